@@ -1,0 +1,103 @@
+//! The entries of a shard's log.
+
+use bytes::Bytes;
+use embedps_table::{Cursor, TableId, TableSet};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Message;
+use crate::{Change, Member};
+
+/// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// One client's stream of pushes to one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId {
+    /// Of the entry that opened it, so a late duplicate of that request opens another instead of reviving it.
+    pub index: u64,
+    /// Drawn by the client, so no other can use the session.
+    pub key: u64,
+}
+
+/// The identity of one shard's part of a push, the same in every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PushTag {
+    /// Whose it is.
+    pub session: SessionId,
+    /// Counts the session's pushes from 0, without gaps.
+    pub sequence: u64,
+    /// The client has the answers to all pushes before this one, so the shard may forget them.
+    pub answered_below: u64,
+}
+
+/// Why a request was turned down for good. It changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Refusal {
+    #[error("the table has been dropped; open it again by its name")]
+    TableDropped(TableId),
+    #[error("a node of the shard is at its memory limit; add nodes, drop a table or raise --memory-limit")]
+    OutOfMemory,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// What an entry does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Command {
+    /// Opens a leader's term.
+    Noop,
+    /// Applies the entry's payload, a batch of gradients, if the tag is the next in its session.
+    Push(PushTag),
+    /// Uses up the tag, if it is the next in its session, so that no retry can be applied either.
+    Refuse(PushTag, Refusal),
+    /// Answers a retry as its first arrival was answered.
+    Repeat(PushTag),
+    /// Opens a session, and ends the least recently used ones beyond `max_sessions`.
+    OpenSession {
+        key: u64,
+        max_sessions: u32,
+    },
+    CloseSession(SessionId),
+    /// Brings the shard's tables up to date with the catalog's.
+    Tables(TableSet),
+    /// Replaces the group's members. It differs from the last such entry by one member.
+    Members {
+        voters: Vec<Member>,
+        learners: Vec<Member>,
+    },
+    /// Has every replica fingerprint the range of rows that starts here.
+    Digest(Cursor),
+    /// Changes the cluster map. Only in the catalog's log.
+    Catalog(Vec<Change>),
+}
+
+/// One entry of a log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Entry {
+    pub position: Position,
+    pub command: Command,
+    /// The batch of a [`Command::Push`], as the client sent it. Otherwise empty.
+    #[serde(skip)]
+    pub payload: Bytes,
+}
+
+impl Entry {
+    /// Roughly what the entry takes, in memory or on disk.
+    pub fn cost_bytes(&self) -> usize {
+        size_of::<Self>() + self.payload.len()
+    }
+}
+
+impl Message for Entry {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        visit(&mut self.payload);
+    }
+}

@@ -1,0 +1,28 @@
+//! What nodes and clients say to each other, and the words they say it in.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+pub mod codec;
+mod entry;
+mod map;
+mod names;
+pub mod peer;
+mod report;
+mod request;
+mod time;
+
+pub use entry::{Command, Entry, Position, PushTag, Refusal, SessionId};
+pub use map::{
+    Change, ClusterMap, Durability, MapDelta, MapUpdate, Member, Membership, NodeInfo, NodeState, Placement,
+    Settings,
+};
+pub use names::{Address, ClusterId, ReplicaId, ShardId};
+pub use report::{Counters, NodeReport, Phase, Relic, ReplicaReport};
+pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
+pub use time::Time;
+
+/// The version of the messages in this crate. Two sides that differ in it refuse each other.
+pub const WIRE_VERSION: u32 = 1;
+
+/// No read is further than this behind the acknowledged pushes.
+pub const MAX_STALENESS: std::time::Duration = std::time::Duration::from_millis(200);

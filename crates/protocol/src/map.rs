@@ -1,0 +1,234 @@
+//! The cluster map: the nodes, where each shard lives, and the tables.
+//!
+//! The catalog decides it, and every node and client holds a copy that may be out of date. That is safe,
+//! because who may answer for a shard is decided by the shard's own log, never by the map.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_table::{Table, TableId, TableSet, TableSpec, mix};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterId, ReplicaId, ShardId};
+
+/// Where a push must be before it is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Synced to the disks of a majority.
+    Disk,
+    /// In the memory of a majority.
+    Memory,
+}
+
+/// What `embedps init` fixes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// From 1 to [`Settings::MAX_SHARDS`].
+    pub shards: u32,
+    /// Of each shard: 1, 3 or 5.
+    pub replicas: u32,
+    /// Of the shards. The catalog is always on disk.
+    pub durability: Durability,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere.
+    pub grace: Duration,
+}
+
+impl Settings {
+    /// The most shards a cluster may have.
+    pub const MAX_SHARDS: u32 = 16_384;
+    /// The default of [`Settings::grace`]: time enough for a reboot.
+    pub const DEFAULT_GRACE: Duration = Duration::from_secs(60);
+}
+
+/// A replica and the node that holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Member {
+    pub id: ReplicaId,
+    pub node: Address,
+}
+
+/// The members of a group, as a committed entry of its log set them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Of that entry. Of two memberships of a group, the one with the greater index is the newer.
+    pub index: u64,
+    /// The replicas that count in every majority.
+    pub voters: Vec<Member>,
+    /// Replicas being built. They count for nothing and serve nothing.
+    pub learners: Vec<Member>,
+}
+
+impl Membership {
+    /// The voters, then the learners.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().chain(&self.learners)
+    }
+
+    /// Whether the replica is a voter or a learner.
+    pub fn contains(&self, id: ReplicaId) -> bool {
+        self.members().any(|member| member.id == id)
+    }
+
+    /// Whether the replica is a voter.
+    pub fn is_voter(&self, id: ReplicaId) -> bool {
+        self.voters.iter().any(|member| member.id == id)
+    }
+
+    /// How many voters are a majority.
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+}
+
+/// Where a group is, and where it should be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// As the group last reported them.
+    pub members: Membership,
+    /// The nodes that should hold it. The first should lead. The group's leader works towards this.
+    pub target: Vec<Address>,
+}
+
+/// Whether a node should hold replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It takes its share.
+    Active,
+    /// An operator asked for it to be emptied. It leaves the map once it is empty and silent.
+    Draining,
+    /// It was silent for the grace period. It leaves the map once it is empty, or is active again if it returns.
+    Dead,
+}
+
+/// What the catalog knows of a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// Nodes that may fail together. Empty if none was given.
+    pub zone: String,
+    /// Whether it should hold replicas.
+    pub state: NodeState,
+    /// The process that `embedps init` found here, which alone may create the node's first replicas.
+    pub founder: Option<u64>,
+}
+
+/// Everything the catalog decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ClusterMap {
+    pub cluster: ClusterId,
+    /// The index in the catalog's log of the last change.
+    pub version: u64,
+    /// Seeds the hashes that spread IDs over shards and segments.
+    pub seed: u64,
+    pub settings: Settings,
+    pub nodes: BTreeMap<Address, NodeInfo>,
+    /// By shard number.
+    pub shards: Vec<Placement>,
+    pub catalog: Placement,
+    pub tables: TableSet,
+}
+
+/// One edit of the map.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Change {
+    /// Adds a node, changes it or, with `None`, removes it.
+    Node(Address, Option<NodeInfo>),
+    Target(ShardId, Vec<Address>),
+    /// Ignored unless it is newer than what the map has.
+    Members(ShardId, Membership),
+    /// Ignored if the name is taken.
+    CreateTable(String, TableSpec),
+    DropTable(TableId),
+}
+
+/// The changes that turn one version of the map into the next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct MapDelta {
+    pub from: u64,
+    pub to: u64,
+    pub changes: Vec<Change>,
+}
+
+/// Brings a copy of the map up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MapUpdate {
+    /// For one who has no map, or a very old one.
+    Whole(Arc<ClusterMap>),
+    /// In order. Empty if there is nothing newer.
+    Deltas(Vec<MapDelta>),
+}
+
+impl ClusterMap {
+    /// The shard that holds the row with this ID, in every table.
+    #[inline]
+    pub fn shard_of(&self, id: u64) -> ShardId {
+        ShardId(((u128::from(mix(id ^ self.seed)) * self.shards.len() as u128) >> 64) as u32)
+    }
+
+    /// Of a shard or the catalog.
+    pub fn placement(&self, shard: ShardId) -> Option<&Placement> {
+        if shard == ShardId::CATALOG { Some(&self.catalog) } else { self.shards.get(shard.0 as usize) }
+    }
+
+    /// Every shard, and then the catalog.
+    pub fn placements(&self) -> impl Iterator<Item = (ShardId, &Placement)> {
+        (0..).map(ShardId).zip(&self.shards).chain([(ShardId::CATALOG, &self.catalog)])
+    }
+
+    /// Applies the delta if it starts from this version, and says whether it did.
+    pub fn apply(&mut self, delta: &MapDelta) -> bool {
+        if delta.from != self.version || delta.to <= delta.from {
+            return false;
+        }
+        delta.changes.iter().for_each(|change| self.edit(change));
+        self.version = delta.to;
+        true
+    }
+
+    /// Makes one change, and leaves the version alone.
+    pub fn edit(&mut self, change: &Change) {
+        match change {
+            Change::Node(address, Some(info)) => drop(self.nodes.insert(address.clone(), info.clone())),
+            Change::Node(address, None) => drop(self.nodes.remove(address)),
+            Change::Target(shard, target) => {
+                if let Some(placement) = self.placement_mut(*shard) {
+                    placement.target.clone_from(target);
+                }
+            }
+            Change::Members(shard, members) => {
+                if let Some(placement) = self.placement_mut(*shard)
+                    && members.index > placement.members.index
+                {
+                    placement.members.clone_from(members);
+                }
+            }
+            Change::CreateTable(name, spec) => {
+                if self.tables.named(name).is_none() {
+                    self.tables.version = self.tables.version.saturating_add(1);
+                    let id = TableId(self.tables.version);
+                    self.tables.tables.push(Table { id, name: name.clone(), spec: *spec });
+                }
+            }
+            Change::DropTable(id) => {
+                if self.tables.get(*id).is_some() {
+                    self.tables.version = self.tables.version.saturating_add(1);
+                    self.tables.tables.retain(|table| table.id != *id);
+                }
+            }
+        }
+    }
+
+    fn placement_mut(&mut self, shard: ShardId) -> Option<&mut Placement> {
+        if shard == ShardId::CATALOG {
+            Some(&mut self.catalog)
+        } else {
+            self.shards.get_mut(shard.0 as usize)
+        }
+    }
+}

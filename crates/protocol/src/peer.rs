@@ -1,0 +1,222 @@
+//! Between two nodes. Any frame may be lost, delayed, reordered or duplicated.
+
+use bytes::Bytes;
+use embedps_table::{Cursor, Piece};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Message;
+use crate::{Address, ClusterId, Entry, MapUpdate, Membership, Position, ReplicaId, ShardId};
+
+/// Two nodes keep a connection for each, so that heartbeats and votes never wait behind rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and urgent.
+    Control,
+    /// Entries of the log.
+    Log,
+    /// Copies of shards, and maps.
+    Copy,
+}
+
+/// All that one node has to say to another on one lane at one moment, whatever shards it is about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    /// The sender.
+    pub from: Address,
+    /// The sender's cluster, once it has one.
+    pub cluster: Option<ClusterId>,
+    /// The sender's version of the map, or 0.
+    pub map_version: u64,
+    /// Whether the sender is at its memory limit.
+    pub out_of_memory: bool,
+    /// In order.
+    pub notes: Vec<Note>,
+}
+
+/// One thing that a node says.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Note {
+    /// From one replica to another.
+    Replica {
+        shard: ShardId,
+        from: ReplicaId,
+        to: ReplicaId,
+        body: Body,
+    },
+    /// To the catalog, or to the nodes in `--join`: this node is alive. `process` is drawn at each start.
+    /// `groups` are the memberships that this node's leaders know and its map does not.
+    Announce {
+        zone: String,
+        process: u64,
+        groups: Vec<(ShardId, Membership)>,
+    },
+    /// Answers an announcement. `leads` is whether the sender leads the catalog.
+    Welcome {
+        leads: bool,
+    },
+    /// Asks for what is newer than the frame's `map_version`.
+    WantMap,
+    Map(MapUpdate),
+    /// Answers a frame from another cluster.
+    WrongCluster,
+    /// From a group's leader: create a replica, to be added to these members.
+    Invite {
+        shard: ShardId,
+        leader: ReplicaId,
+        members: Membership,
+    },
+}
+
+/// What one replica says to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Body {
+    Raft(RaftMessage),
+    /// From the leader: its log starts after this committed position, and yours does not seem to reach it.
+    Compacted {
+        term: u64,
+        position: Position,
+    },
+    /// From the leader: your log is committed up to here.
+    Commit {
+        term: u64,
+        index: u64,
+    },
+    /// Answers `Commit`: this much is committed, and synced here.
+    Knows {
+        index: u64,
+    },
+
+    /// Asks for the commit position, towards a freshness proof.
+    Probe {
+        round: u64,
+    },
+    /// `committed` is `None` while the sender may have forgotten what it knew before a restart.
+    /// `fit` is whether it could take over as leader.
+    Echo {
+        round: u64,
+        committed: Option<Position>,
+        fit: bool,
+    },
+
+    /// From a replica that cannot prove its disk current.
+    Ask {
+        nonce: u64,
+    },
+    Tell {
+        nonce: u64,
+        testimony: Testimony,
+    },
+
+    /// From a replica that is copying. `after` is the end of its log, or `None` to begin at `min_index` or later.
+    Fetch {
+        nonce: u64,
+        min_index: u64,
+        after: Option<u64>,
+        rows_from: Cursor,
+    },
+    Parcel {
+        nonce: u64,
+        parcel: Option<Box<Parcel>>,
+    },
+
+    /// Accepts an invitation.
+    Joining,
+    /// The sender is a member, but not in the group for now. `stuck` asks to be replaced.
+    Away {
+        stuck: bool,
+    },
+    /// The newest membership that the sender knows.
+    Members(Membership),
+    /// From a node, in the name of a replica that it does not have.
+    Absent,
+}
+
+/// A message of the Raft library, in our own encoding.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct RaftMessage {
+    pub kind: RaftKind,
+    pub term: u64,
+    pub position: Position,
+    pub commit: Position,
+    pub reject: bool,
+    pub reject_hint: u64,
+    /// In a vote: the leader asked for this election.
+    pub handover: bool,
+    pub entries: Vec<Entry>,
+}
+
+/// The Raft messages that cross the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum RaftKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+/// What a voter tells one that may have forgotten its promises.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The voter's term when it first heard the question.
+    pub term: u64,
+    /// The end of its log.
+    pub last: Position,
+    /// The newest membership it knows to be committed, and then the later ones in its log.
+    pub memberships: Vec<Membership>,
+    /// Whether its own disk is known to have been rolled back.
+    pub rolled_back: bool,
+}
+
+/// The next part of a copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// In the first parcel: where the copy starts, and everything but the rows as of there.
+    pub start: Option<(Position, Bytes)>,
+    /// Committed entries that follow the asker's log.
+    pub entries: Vec<Entry>,
+    /// The next rows, unless the asker has them all.
+    pub piece: Option<Piece>,
+    /// How far the sender has applied its log.
+    pub applied: u64,
+}
+
+impl Note {
+    /// The connection that it travels on.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
+            Self::Replica { body: Body::Parcel { .. }, .. } | Self::Map(_) => Lane::Copy,
+            _ => Lane::Control,
+        }
+    }
+}
+
+impl Message for Note {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        match self {
+            Self::Replica { body: Body::Raft(message), .. } => {
+                message.entries.iter_mut().for_each(|entry| entry.payloads(visit));
+            }
+            Self::Replica { body: Body::Parcel { parcel: Some(parcel), .. }, .. } => {
+                parcel.entries.iter_mut().for_each(|entry| entry.payloads(visit));
+                parcel.piece.iter_mut().for_each(|piece| piece.payloads(visit));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Message for Frame {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        self.notes.iter_mut().for_each(|note| note.payloads(visit));
+    }
+}

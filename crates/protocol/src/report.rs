@@ -1,0 +1,112 @@
+//! What a node says about itself. `status`, `recover` and the benchmark are built on it.
+
+use std::time::Duration;
+
+use embedps_table::TableId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Membership, Position, ReplicaId, ShardId};
+
+/// One node, now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct NodeReport {
+    pub address: Address,
+    pub zone: String,
+    pub uptime: Duration,
+    /// 0 before `embedps init`.
+    pub map_version: u64,
+    /// Held by rows and their indexes.
+    pub row_bytes: u64,
+    pub memory_limit_bytes: u64,
+    /// Whether the node's shards refuse pushes for lack of memory.
+    pub out_of_memory: bool,
+    /// The part of the log on disk that is still needed.
+    pub log_bytes: u64,
+    /// Whether a write has been waiting for the disk for too long.
+    pub disk_trouble: bool,
+    pub counters: Counters,
+    pub replicas: Vec<ReplicaReport>,
+    pub relics: Vec<Relic>,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Counters {
+    pub pulls: u64,
+    pub pulled_rows: u64,
+    pub declined_pulls: u64,
+    /// Pushes applied, as leader or follower.
+    pub pushes: u64,
+    pub pushed_rows: u64,
+    pub declined_pushes: u64,
+    pub refused_pushes: u64,
+    /// Retries of pushes that had arrived before.
+    pub repeated_pushes: u64,
+    pub elections_won: u64,
+    /// Replicas that could not prove their disk current, and asked the other voters.
+    pub full_recoveries: u64,
+    /// Copies taken from other replicas, to their end.
+    pub copies: u64,
+    pub checkpoints: u64,
+    /// Log and checkpoints.
+    pub disk_written_bytes: u64,
+    /// This and the fields below are filled in by the node's driver.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub cpu: Duration,
+    pub resident_bytes: u64,
+    pub peak_resident_bytes: u64,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    /// Reading its checkpoint and replaying its log.
+    Loading,
+    /// Asking the other voters what it may have forgotten.
+    Recovering,
+    /// Copying the shard from another replica.
+    Copying,
+    /// In the group, as a voter or a learner.
+    Following,
+    /// In the group, as its leader.
+    Leading,
+}
+
+/// One replica, now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct ReplicaReport {
+    pub shard: ShardId,
+    pub id: ReplicaId,
+    pub phase: Phase,
+    /// Whether it holds a freshness proof, and so has caught up and answers pulls.
+    pub fresh: bool,
+    /// Whether it holds every row, as of some index. If not, `recover` has nothing to start from here.
+    pub whole: bool,
+    pub term: u64,
+    /// The end of its log.
+    pub last: Position,
+    pub applied: u64,
+    /// The newest that it knows.
+    pub members: Membership,
+    /// The nodes of the voters that it does not hear, or that have lost their replica.
+    pub missing: Vec<Address>,
+    pub rows: Vec<(TableId, u64)>,
+    pub row_bytes: u64,
+    pub sessions: u64,
+    /// Completed since the node started.
+    pub checkpoints: u64,
+}
+
+/// A checkpoint on a node's disk. Where no whole replica is left, `embedps recover` can start from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relic {
+    /// Whose it is.
+    pub shard: ShardId,
+    /// It holds every push up to here, and parts of some later ones.
+    pub position: Position,
+}

@@ -1,0 +1,183 @@
+//! Between a client and a node.
+//!
+//! A request or its response may be lost, delayed, reordered or duplicated, and any request may be sent
+//! again. Responses come in any order.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_table::{Cursor, Digest, Table, TableId, TableSpec};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Message;
+use crate::{
+    Address, ClusterId, ClusterMap, MapUpdate, NodeReport, NodeState, PushTag, Refusal, ReplicaId, SessionId,
+    Settings, ShardId,
+};
+
+/// From a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The cluster that the client means, once it has seen a map.
+    pub cluster: Option<ClusterId>,
+    /// The client's choice; the response repeats it.
+    pub id: u64,
+    /// What is asked.
+    pub op: Op,
+}
+
+/// What a client can ask. `tables_version` is that of the client's map: a shard that knows less waits.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Op {
+    /// To any voter, for [`Answer::Rows`]. `min_index` is the highest [`Answer::Saved`] the client has had
+    /// from the shard.
+    Pull {
+        shard: ShardId,
+        min_index: u64,
+        tables_version: u64,
+        #[serde(skip)]
+        keys: Bytes,
+    },
+    /// To the leader, for [`Answer::Saved`], [`Answer::Refused`] or [`Answer::SessionEnded`].
+    Push {
+        shard: ShardId,
+        tag: PushTag,
+        tables_version: u64,
+        #[serde(skip)]
+        batch: Bytes,
+    },
+    /// To the leader, for [`Answer::Session`].
+    OpenSession { shard: ShardId, key: u64 },
+    /// To the leader, for [`Answer::Done`].
+    CloseSession { shard: ShardId, session: SessionId },
+    /// To any member, for [`Answer::Done`] and the [`Response::leader`] beside it.
+    FindLeader { shard: ShardId },
+    /// To any node, for [`Answer::Map`] from its own copy. `have` is the client's version, or 0.
+    Map { have: u64 },
+
+    /// To the catalog's leader, for an [`Answer::Map`] that holds every change made before the request.
+    LatestMap { have: u64 },
+    /// To the catalog's leader, for the [`Answer::Table`] of that name, whether or not it has this definition.
+    CreateTable { name: String, spec: TableSpec },
+    /// To the catalog's leader, for [`Answer::Done`].
+    DropTable { id: TableId },
+    /// To the catalog's leader, for [`Answer::Done`]: drains a node, takes that back, or gives it up for dead.
+    SetNodeState { node: Address, state: NodeState },
+
+    /// To any node, for [`Answer::Map`]. `cluster` is drawn by the asker, so that a retry is no second `init`.
+    Init { cluster: ClusterId, nodes: u32, settings: Settings },
+    /// To any node, for [`Answer::Report`].
+    Inspect,
+    /// To the leader, for [`Answer::Saved`]: has every replica fingerprint the range of rows that starts here.
+    StartDigest { shard: ShardId, from: Cursor },
+    /// To each voter, for the [`Answer::Digest`] it took at that index.
+    ReadDigest { shard: ShardId, index: u64 },
+    /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
+    /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
+    ///
+    /// `replica` is drawn by the asker and makes a retry harmless. `above` is the highest index of the group
+    /// that any node reports. `map` is the newest that any node holds.
+    Recover { shard: ShardId, replica: ReplicaId, above: u64, map: Arc<ClusterMap> },
+}
+
+/// From a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    /// Of the request.
+    pub id: u64,
+    /// Who leads the shard that the request was about, if this node knows.
+    pub leader: Option<LeaderHint>,
+    /// Of this node's map, so that the client notices when its own is old.
+    pub map_version: u64,
+    /// The answer, or why this node gives none now.
+    pub result: Result<Answer, Decline>,
+}
+
+/// Of two hints, the one with the greater term is the newer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct LeaderHint {
+    pub term: u64,
+    pub node: Address,
+}
+
+/// The final word on a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    Done,
+    /// The rows of the keys, in their order.
+    Rows(#[serde(skip)] Bytes),
+    /// Acknowledged: every replica that has applied its log up to `index` holds it.
+    Saved {
+        index: u64,
+    },
+    /// It was not applied, and never will be. A refused push has used up its sequence number.
+    Refused(Refusal),
+    /// The shard no longer knows the session, nor whether an earlier copy of this push was applied.
+    SessionEnded,
+    Session(SessionId),
+    Map(MapUpdate),
+    /// `tables_version` is that of the catalog once the table existed.
+    Table {
+        table: Table,
+        tables_version: u64,
+    },
+    Report(Box<NodeReport>),
+    /// `state` fingerprints the sessions, tables and members.
+    Digest {
+        rows: Digest,
+        state: u64,
+    },
+}
+
+/// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier
+/// one, so it must be sent again with the same tag.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Decline {
+    #[error("the node belongs to no cluster yet; run `embedps init`")]
+    Uninitialized,
+    #[error("the node belongs to another cluster, {0}")]
+    WrongCluster(ClusterId),
+    #[error("the node holds no replica of the shard")]
+    NotHere,
+    #[error("the node does not lead the shard")]
+    NotLeader,
+    #[error("the replica is catching up")]
+    Behind,
+    #[error("no majority of the shard's replicas can be reached; missing: {missing:?}")]
+    NoMajority { missing: Vec<Address> },
+    #[error("the shard is overloaded")]
+    Busy,
+    #[error("the node's disk is full or does not answer")]
+    DiskTrouble,
+    /// An earlier push of the session has not arrived. Send again from the first that has no answer.
+    #[error("an earlier push has not arrived")]
+    Gap,
+    #[error("the node is stopping")]
+    Stopping,
+    /// Only for [`Op::Init`].
+    #[error("ask {0} instead")]
+    Redirect(Address),
+    /// Only for [`Op::Init`].
+    #[error("only {} of the nodes have been heard from", found.len())]
+    TooFewNodes { found: Vec<Address> },
+}
+
+impl Message for Request {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &mut self.op {
+            visit(payload);
+        }
+    }
+}
+
+impl Message for Response {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Ok(Answer::Rows(rows)) = &mut self.result {
+            visit(rows);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+use std::time::Duration;
+
+use embedps_protocol::Address;
+
+/// Who a node is.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How others reach it.
+    pub address: Address,
+    /// Empty if none was given.
+    pub zone: String,
+    /// The nodes through which it finds the cluster. It may be one of them.
+    pub join: Vec<Address>,
+    /// Its bounds and periods.
+    pub limits: Limits,
+}
+
+/// Every bound and period of a node. None of them bears on safety, so the simulator draws them at random.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The period of freshness proofs, and the unit of Raft's timers.
+    pub tick: Duration,
+    /// Silent ticks after which a follower may stand for election. It waits up to half as long again.
+    pub election_ticks: usize,
+    /// The period of a node's announcements to the catalog.
+    pub announce: Duration,
+    /// How long a replica holds a pull that it cannot answer yet, before it declines.
+    pub pull_wait: Duration,
+    /// How long a write may wait for the disk before the node gives up leading.
+    pub disk_patience: Duration,
+    /// How long to wait for another replica before trying something else.
+    pub peer_patience: Duration,
+
+    /// The memory that rows may take before the node's shards refuse pushes.
+    pub row_bytes: u64,
+    /// For each shard: pushes that its leader has taken and not yet answered.
+    pub pending_push_bytes: usize,
+    /// For each shard: rows that have been asked for and not yet read.
+    pub pending_pull_bytes: usize,
+    /// For each shard: entries handed to its rows and not yet applied. A pull waits behind at most this.
+    pub apply_bytes: usize,
+    /// For each shard and follower: entries sent and not yet confirmed.
+    pub replication_bytes: usize,
+    /// For the node: applied entries kept in memory for replicas that lag.
+    pub log_cache_bytes: usize,
+    /// For each shard: sessions, beyond which the least recently used end.
+    pub sessions: u32,
+
+    /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
+    pub log_bytes: u64,
+    /// Log smaller than this is never a reason for a checkpoint.
+    pub min_checkpoint_log_bytes: u64,
+    /// A shard that has changed is checkpointed at least this often.
+    pub checkpoint_period: Duration,
+    /// The rows in one piece of a checkpoint or a copy.
+    pub piece_bytes: usize,
+    /// The rows a second that the node copies from others, over all its shards.
+    pub copy_bytes_per_s: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_millis(25),
+            election_ticks: 16,
+            announce: Duration::from_millis(500),
+            pull_wait: Duration::from_millis(50),
+            disk_patience: Duration::from_secs(2),
+            peer_patience: Duration::from_secs(2),
+            row_bytes: u64::MAX,
+            pending_push_bytes: 64 << 20,
+            pending_pull_bytes: 64 << 20,
+            apply_bytes: 4 << 20,
+            replication_bytes: 16 << 20,
+            log_cache_bytes: 256 << 20,
+            sessions: 65_536,
+            log_bytes: 16 << 30,
+            min_checkpoint_log_bytes: 256 << 20,
+            checkpoint_period: Duration::from_secs(45),
+            piece_bytes: 2 << 20,
+            copy_bytes_per_s: 400 << 20,
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What a node asks of its disk. Real files and the simulator both implement this.
+//!
+//! A node has one log, shared by its replicas, and at most one finished checkpoint for each shard.
+//! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_protocol::codec::Message;
+use embedps_protocol::{ClusterMap, Entry, Membership, Position, ReplicaId, ShardId};
+use embedps_table::Piece;
+use serde::{Deserialize, Serialize};
+
+/// Ties a completion to its request. A node never uses one twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// Whether a disk holds all that was ever synced to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trust {
+    /// It does: the mark in the machine's memory says so.
+    Current,
+    /// There is no mark, as after a reboot.
+    #[default]
+    Unproven,
+    /// It does not: the mark is ahead of it.
+    RolledBack,
+}
+
+/// What a replica must remember besides its entries and rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    /// Who it is.
+    pub id: ReplicaId,
+    /// Raft's current term.
+    pub term: u64,
+    /// Whom it voted for in that term.
+    pub vote: Option<ReplicaId>,
+    /// The log is committed at least this far.
+    pub commit: u64,
+    /// It may once have confirmed a log that ended here, and so votes for no shorter one.
+    pub floor: Position,
+    /// Anything but [`Trust::Current`] until it has asked the other voters.
+    pub trust: Trust,
+    /// The newest membership that it knows to be committed.
+    pub members: Membership,
+    /// Its log has no gap from here on. An older checkpoint is only a relic.
+    pub origin: u64,
+}
+
+/// One record of the log.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    /// Replaces the node's map.
+    Map(Arc<ClusterMap>),
+    /// Replaces the shard's [`Meta`].
+    Meta(ShardId, Meta),
+    /// Replaces the shard's entries from this index on. It follows one of them, unless there are none.
+    Entry(ShardId, Entry),
+    /// Forgets the shard's entries and its [`Meta`].
+    Clear(ShardId),
+}
+
+/// A request to the log.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum LogOp {
+    /// Appends the records, all or none, syncs them and advances the mark. Then [`DiskEvent::Synced`].
+    ///
+    /// On a full disk it waits for room. Any other failure ends the process.
+    Write { ticket: Ticket, records: Vec<Record> },
+    /// The shard's entries up to this index are no longer needed. They may still be there after a restart.
+    Trim { shard: ShardId, through: u64 },
+    /// Reads synced entries in `from..=to`: the first, and more while under `max_bytes`. Then
+    /// [`DiskEvent::Entries`]. It need not hold up later writes.
+    Read { shard: ShardId, ticket: Ticket, from: u64, to: u64, max_bytes: usize },
+}
+
+/// Everything in a checkpoint but the rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointHead {
+    /// Who wrote it.
+    pub replica: ReplicaId,
+    /// Where it was begun. No piece has an older stamp.
+    pub position: Position,
+    /// Sessions, tables and members as of there.
+    pub state: Bytes,
+}
+
+/// A request about a shard's checkpoint.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum CheckpointOp {
+    /// Starts a draft, and discards any earlier draft. Drafts do not survive a restart.
+    Begin(CheckpointHead),
+    /// Adds to the draft. Then [`DiskEvent::Written`].
+    Add { ticket: Ticket, piece: Piece },
+    /// Syncs the draft and puts it in the place of the finished checkpoint, atomically. Then
+    /// [`DiskEvent::Written`].
+    Finish { ticket: Ticket },
+    /// Discards the draft.
+    Abandon,
+    /// Reads a piece of the finished checkpoint, counted from 0. Then [`DiskEvent::Piece`].
+    Read { ticket: Ticket, number: u64 },
+    /// Deletes the draft and the finished checkpoint.
+    Delete,
+}
+
+/// The bytes on the disk are not those that were written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Damaged;
+
+/// A request has been carried out.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum DiskEvent {
+    /// This write and all before it are durable.
+    Synced(Ticket),
+    /// Empty if the first entry is no longer there.
+    Entries { shard: ShardId, ticket: Ticket, entries: Result<Vec<Entry>, Damaged> },
+    /// If not `ok`, say on a full disk, the draft is gone and the finished checkpoint is as it was.
+    Written { shard: ShardId, ticket: Ticket, ok: bool },
+    /// A piece that does not exist is damage too.
+    Piece { shard: ShardId, ticket: Ticket, piece: Result<Piece, Damaged> },
+}
+
+/// What a node finds on its disk when it starts. A damaged log is set aside and counts as an empty one.
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    /// What the mark says about the log.
+    pub trust: Trust,
+    /// The last one written.
+    pub map: Option<Arc<ClusterMap>>,
+    /// Of each shard that has a [`Meta`]: that, and its entries in order, **without their payloads**.
+    pub replicas: BTreeMap<ShardId, (Meta, Vec<Entry>)>,
+    /// Of each finished checkpoint whose head is sound.
+    pub checkpoints: BTreeMap<ShardId, CheckpointHead>,
+    /// The size of the log.
+    pub log_bytes: u64,
+}
+
+impl Message for Record {
+    fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        if let Self::Entry(_, entry) = self {
+            entry.payloads(visit);
+        }
+    }
+}
+
+impl Message for CheckpointHead {}

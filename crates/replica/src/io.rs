@@ -1,0 +1,79 @@
+//! What a node asks its driver to do.
+
+use bytes::Bytes;
+use embedps_protocol::peer::{Frame, Lane};
+use embedps_protocol::{Address, Response, ShardId};
+use embedps_table::{Cursor, Digest, Piece, TableId, TableSet};
+
+use crate::disk::{CheckpointOp, LogOp, Ticket};
+
+/// The driver's name for a client's connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(pub u64);
+
+/// One thing for the driver to do. It may drop a response or a frame, but nothing else.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Output {
+    Response(ConnectionId, Response),
+    /// Never to the node itself.
+    Frame(Address, Lane, Frame),
+    Log(LogOp),
+    Checkpoint(ShardId, CheckpointOp),
+    /// For the shard's one `RowWorker`, on any thread, in order.
+    Rows(ShardId, RowJob),
+    /// The node must not go on: tell the operator this, and exit.
+    Fatal(String),
+}
+
+/// Work on a shard's rows. The node decides what is done and in which order; the rows take the time.
+///
+/// Because jobs run in order, a pull that is queued after an entry sees that entry.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum RowJob {
+    /// Drops all rows. A shard that is not `whole` waits for its pieces.
+    Reset {
+        seed: u64,
+        whole: bool,
+    },
+    Tables(TableSet),
+    Apply {
+        ticket: Ticket,
+        index: u64,
+        batch: Bytes,
+    },
+    Gather {
+        ticket: Ticket,
+        keys: Bytes,
+    },
+    Cut {
+        ticket: Ticket,
+        from: Cursor,
+        stamp: u64,
+        max_bytes: usize,
+    },
+    Install {
+        ticket: Ticket,
+        piece: Piece,
+    },
+    Digest {
+        ticket: Ticket,
+        from: Cursor,
+    },
+    Measure {
+        ticket: Ticket,
+    },
+}
+
+/// The result of a [`RowJob`] that had a ticket.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum RowResult {
+    Applied,
+    Gathered(Bytes),
+    Cut(Piece),
+    Installed { sound: bool },
+    Digest(Digest),
+    Measured { bytes: u64, rows: Vec<(TableId, u64)> },
+}

@@ -1,0 +1,10 @@
+//! Everything a node decides, with no IO and no clock.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod config;
+pub mod disk;
+mod io;
+
+pub use config::{Config, Limits};
+pub use io::{ConnectionId, Output, RowJob, RowResult};

@@ -1,0 +1,50 @@
+//! A shard is copied and compared range by range, while pushes keep arriving.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{TableId, TableSpec};
+
+/// A place in the order of all possible rows of a shard: by table, then by a hash of the row's ID.
+///
+/// The order is the same on every replica, however each has laid its rows out in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Cursor {
+    pub table: TableId,
+    pub hash: u32,
+}
+
+impl Cursor {
+    /// No row comes before this.
+    pub const START: Self = Self { table: TableId(0), hash: 0 };
+    /// Every row comes before this.
+    pub const END: Self = Self { table: TableId(u64::MAX), hash: 0 };
+}
+
+/// All the rows in `from..to` as they were at one log index, each with its optimizer state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    /// Where the previous piece ended.
+    pub from: Cursor,
+    /// Where the next piece starts; [`Cursor::END`] in the last.
+    pub to: Cursor,
+    /// The rows hold every entry of the log up to this index, and no later one.
+    pub stamp: u64,
+    /// The one table that has rows in the range, if any has.
+    pub table: Option<(TableId, TableSpec)>,
+    /// The rows. They travel beside the other fields, uncopied.
+    #[serde(skip)]
+    pub rows: Bytes,
+}
+
+/// A fingerprint of the rows in a range, equal on replicas whose rows there are equal to the bit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Where the range ends; [`Cursor::END`] for the last.
+    pub to: Cursor,
+    /// Rows in the range.
+    pub rows: u64,
+    /// Of their IDs, weights and optimizer state.
+    pub hash: u64,
+}

@@ -1,0 +1,76 @@
+//! Cuts a byte stream into messages, each in a buffer of exactly its size.
+//!
+//! Payloads are slices of that buffer and may live long, in a log's cache, so it must hold nothing else.
+//! Small messages come through a shared buffer, many to a system call; of a large one, only what had
+//! already arrived there is copied, and the rest is read straight into place.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use embedps_protocol::codec::{self, MAX_MESSAGE_BYTES, Message};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::Error;
+use crate::traffic::{Meter, TURN_BYTES};
+
+/// Small, because a node has one for each of thousands of clients.
+const BUFFER_BYTES: usize = 16 << 10;
+
+/// The receiving direction of a connection. After an error it is of no further use.
+pub struct Reader {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+    /// The message under way, and its final length.
+    partial: Option<(Vec<u8>, usize)>,
+    meter: Meter,
+}
+
+impl Reader {
+    /// Reads messages from any stream.
+    pub fn new(stream: impl AsyncRead + Send + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), buffer: BytesMut::new(), partial: None, meter: Meter::receiving() }
+    }
+
+    /// The next message, or [`Error::Closed`]. Cancelling the call loses nothing.
+    pub async fn read<M: Message>(&mut self) -> Result<M, Error> {
+        Ok(codec::decode(self.read_bytes().await?)?)
+    }
+
+    /// As [`Reader::read`], but not yet decoded.
+    pub async fn read_bytes(&mut self) -> Result<Bytes, Error> {
+        loop {
+            self.meter.share_thread().await;
+            if self.partial.is_none()
+                && let Ok(length) = self.buffer.try_get_u32_le()
+            {
+                let length = length as usize;
+                if length > MAX_MESSAGE_BYTES {
+                    return Err(Error::Oversized(length));
+                }
+                self.partial = Some((Vec::with_capacity(length), length));
+            }
+            if let Some((message, length)) = &mut self.partial {
+                message.put((&mut self.buffer).take(*length - message.len()));
+                if message.len() == *length {
+                    let message = std::mem::take(message);
+                    self.partial = None;
+                    return Ok(message.into());
+                }
+            }
+            self.fill().await?;
+        }
+    }
+
+    async fn fill(&mut self) -> Result<(), Error> {
+        let read_bytes = match &mut self.partial {
+            Some((message, length)) if *length >= BUFFER_BYTES => {
+                let missing = *length - message.len();
+                self.stream.read_buf(&mut message.limit(missing.min(TURN_BYTES))).await?
+            }
+            _ => {
+                self.buffer.reserve(BUFFER_BYTES - self.buffer.len());
+                self.stream.read_buf(&mut self.buffer).await?
+            }
+        };
+        self.meter.count(read_bytes);
+        if read_bytes == 0 { Err(Error::Closed) } else { Ok(()) }
+    }
+}

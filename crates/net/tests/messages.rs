@@ -1,0 +1,63 @@
+//! Messages arrive whole and in order, queues keep their bounds, and garbage is an error.
+
+use bytes::Bytes;
+use embedps_net::{Error, Outbox, Purpose, Reader, Secret, Writer, accept, connect};
+use embedps_protocol::{Answer, Response};
+use tokio::io::duplex;
+use tokio::net::TcpListener;
+
+const SIZES: [usize; 10] = [0, 1, 100, 16_360, 16_384, 7, 70_000, 3 << 20, 2, 3];
+
+fn rows(size: usize) -> Response {
+    let rows: Bytes = (0..size).map(|at| (at % 251) as u8).collect();
+    Response { id: size as u64, leader: None, map_version: 1, result: Ok(Answer::Rows(rows)) }
+}
+
+async fn carry_all_sizes(mut writer: Writer, mut reader: Reader) {
+    let outbox = Outbox::new(8 << 20);
+    assert!(SIZES.iter().all(|&size| outbox.send(rows(size))));
+    outbox.close();
+    let writing = tokio::spawn(async move { writer.drain(&outbox).await.map(|()| outbox.queued_bytes()) });
+    for size in SIZES {
+        assert!(reader.read::<Response>().await.unwrap() == rows(size), "the message of {size} bytes");
+    }
+    assert_eq!(writing.await.unwrap().unwrap(), 0);
+    assert!(matches!(reader.read_bytes().await, Err(Error::Closed)));
+}
+
+#[tokio::test]
+async fn messages_cross_a_socket() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string().as_str().into();
+    let secret = Secret::new("sesame");
+    let accepting = async { accept(listener.accept().await.unwrap().0, &secret).await };
+    let (caller, node) = tokio::join!(connect(&address, Purpose::Client, &secret), accepting);
+    carry_all_sizes(node.unwrap().1.writer, caller.unwrap().reader).await;
+}
+
+#[tokio::test]
+async fn messages_survive_being_cut_anywhere() {
+    for pipe_bytes in [3, 61, 20_000] {
+        let (a, b) = duplex(pipe_bytes);
+        carry_all_sizes(Writer::new(a), Reader::new(b)).await;
+    }
+}
+
+#[test]
+fn only_an_empty_outbox_admits_more_than_its_bound() {
+    let outbox = Outbox::new(1000);
+    assert!(outbox.send(rows(5000)));
+    assert!(!outbox.send(rows(1)));
+    outbox.clear();
+    assert!(outbox.send(rows(600)));
+    assert!(!outbox.send(rows(600)));
+    assert!(outbox.send(rows(300)));
+}
+
+#[tokio::test]
+async fn garbage_is_an_error() {
+    let read = async |bytes: &'static [u8]| Reader::new(bytes).read::<Response>().await;
+    assert!(matches!(read(b"\xff\xff\xff\xff").await, Err(Error::Oversized(_))));
+    assert!(matches!(read(b"\x05\0\0\0hello").await, Err(Error::Malformed(_))));
+    assert!(matches!(read(b"\x05\0\0\0he").await, Err(Error::Closed)));
+}

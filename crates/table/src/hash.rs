@@ -7,3 +7,32 @@ pub const fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     x ^ (x >> 31)
 }
+
+/// An odd step that spreads a counter over all 64 bits before it is mixed.
+pub(crate) const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The order of a table's rows: a one-to-one hash of their IDs.
+///
+/// Its key is not the cluster's seed itself, which picks shards: the IDs of one shard would then share
+/// their leading bits, and crowd into a few segments.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Order {
+    key: u64,
+}
+
+impl Order {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { key: mix(seed.wrapping_add(STEP)) }
+    }
+
+    #[inline]
+    pub(crate) fn hash(self, id: u64) -> u64 {
+        mix(id ^ self.key)
+    }
+
+    /// The part of the hash that a cursor holds.
+    #[inline]
+    pub(crate) fn cursor_hash(self, id: u64) -> u32 {
+        (self.hash(id) >> 32) as u32
+    }
+}

@@ -5,11 +5,23 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+#[cfg(target_endian = "big")]
+compile_error!("rows are sent and saved as they lie in memory, which must be little-endian");
+
 pub mod batch;
+mod cpu;
 mod hash;
+mod index;
+mod init;
+mod optimizer;
 mod piece;
+mod rows;
+mod slab;
 mod spec;
+mod store;
 
 pub use hash::mix;
-pub use piece::{Cursor, Digest, Piece};
+pub use init::initial_row;
+pub use piece::{BadPiece, Cursor, Digest, Piece};
+pub use rows::Rows;
 pub use spec::{Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableId, TableSet, TableSpec};

@@ -33,9 +33,21 @@ pub struct Piece {
     pub stamp: u64,
     /// The one table that has rows in the range, if any has.
     pub table: Option<(TableId, TableSpec)>,
-    /// The rows. They travel beside the other fields, uncopied.
+    /// The rows in cursor order, each as `id: u64 | optimizer state: f32s | weights: f32s`, little-endian.
+    /// They travel beside the other fields, uncopied.
     #[serde(skip)]
     pub rows: Bytes,
+}
+
+/// Why a [`Piece`] was not installed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a piece of a shard was refused because {0}; the copy must start again")]
+pub struct BadPiece(pub &'static str);
+
+impl BadPiece {
+    pub(crate) fn unless(sound: bool, flaw: &'static str) -> Result<(), Self> {
+        if sound { Ok(()) } else { Err(Self(flaw)) }
+    }
 }
 
 /// A fingerprint of the rows in a range, equal on replicas whose rows there are equal to the bit.

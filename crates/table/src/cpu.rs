@@ -1,0 +1,44 @@
+//! The two things asked of the CPU by name. Neither can change a result, and they are all the `unsafe` here.
+
+#![allow(unsafe_code)]
+
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+
+/// Of a longer run, the hardware fetches the rest by itself.
+const MAX_PREFETCH_BYTES: usize = 512;
+
+/// Starts loading `values` into the cache.
+#[inline(always)]
+pub(crate) fn prefetch<T>(values: &[T]) {
+    for offset in (0..size_of_val(values).min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
+        prefetch_line(values.as_ptr().cast::<i8>().wrapping_add(offset));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn prefetch_line(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch_line(_: *const i8) {}
+
+/// Runs `work`, compiled for AVX2 if the CPU has it. Only what is inlined into `work` is affected.
+///
+/// Rust neither reorders nor fuses floating-point operations, so the width of a vector changes no bit.
+#[inline(always)]
+pub(crate) fn vectorized<R>(work: impl FnOnce() -> R) -> R {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn with_avx2<R>(work: impl FnOnce() -> R) -> R {
+            work()
+        }
+        // SAFETY: the CPU has AVX2.
+        return unsafe { with_avx2(work) };
+    }
+    work()
+}

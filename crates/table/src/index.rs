@@ -1,0 +1,223 @@
+//! Finds a row by its ID, and lists rows in the order of their hashes.
+//!
+//! The hashes are divided into ranges, each with a small open-addressed table of its own: a segment. A full
+//! segment is split in two, so no insertion moves more than one segment's slots. The leading bits of a hash
+//! pick the segment and the trailing bits the slot, so rows that arrive in hash order do not cluster.
+//!
+//! Unlike in extendible hashing, the directory is sized by the number of segments and not by the narrowest
+//! one, and a lookup walks on along a list. So IDs with like hashes cannot blow the directory up.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::cpu::prefetch;
+use crate::hash::Order;
+use crate::slab::Slab;
+
+/// The only segment of a small table starts with this many slots, and doubles.
+const MIN_SEGMENT_SLOTS: usize = 8;
+const MAX_SEGMENT_SLOTS: usize = 1024;
+/// Segments all split at about the same time, and are then half this full. Slots take 40 bytes a row at worst.
+const MAX_LOAD_SIXTEENTHS: usize = 13;
+
+/// What the index knows of a row.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Slot {
+    pub(crate) id: u64,
+    /// 0 in an empty slot, which leaves every ID free for use.
+    row_plus_one: u32,
+    /// The optimizer's state for the whole row. Here it costs no cache miss, and leaves the weights aligned.
+    pub(crate) state: f32,
+}
+
+impl Slot {
+    /// The number of the record that holds the weights.
+    #[inline]
+    pub(crate) fn row(&self) -> usize {
+        self.row_plus_one as usize - 1
+    }
+
+    #[inline]
+    fn is_used(&self) -> bool {
+        self.row_plus_one != 0
+    }
+}
+
+/// Where a slot is, until the next insertion.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Place {
+    segment: u32,
+    slot: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Segment {
+    first_hash: u64,
+    last_hash: u64,
+    /// The segment that starts after `last_hash`, if any hash does.
+    next: u32,
+    used_slots: u32,
+}
+
+pub(crate) struct Index {
+    order: Order,
+    len: usize,
+    segments: Vec<Segment>,
+    /// One record for each segment.
+    slots: Slab<Slot>,
+    /// By the leading bits of a hash, the segment of the least hash that has them. A power of two long.
+    directory: Vec<u32>,
+}
+
+impl Index {
+    pub(crate) fn new(order: Order) -> Self {
+        let mut slots = Slab::new(MIN_SEGMENT_SLOTS);
+        slots.push();
+        let all = Segment { first_hash: 0, last_hash: u64::MAX, next: 0, used_slots: 0 };
+        Self { order, len: 0, segments: vec![all], slots, directory: vec![0; 2] }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.slots.memory_bytes() + size_of_val(&*self.segments) + size_of_val(&*self.directory)
+    }
+
+    /// Where the search for an ID starts.
+    #[inline(always)]
+    pub(crate) fn home(&self, id: u64) -> Place {
+        let hash = self.order.hash(id);
+        Place { segment: self.segment_of(hash), slot: hash as u32 & (self.slots.width() as u32 - 1) }
+    }
+
+    /// Starts loading the slots at which a search from `home` will most likely end.
+    #[inline(always)]
+    pub(crate) fn prefetch(&self, home: Place) {
+        let slots = self.slots.get(home.segment as usize);
+        for ahead in [0, 3] {
+            prefetch(&slots[(home.slot as usize + ahead) & (slots.len() - 1)..][..1]);
+        }
+    }
+
+    /// The slot that has this ID, or else the empty one where it belongs.
+    #[inline(always)]
+    pub(crate) fn search(&self, id: u64, home: Place) -> Result<Place, Place> {
+        let slots = self.slots.get(home.segment as usize);
+        let mut place = home;
+        loop {
+            let slot = &slots[place.slot as usize];
+            if !slot.is_used() {
+                return Err(place);
+            } else if slot.id == id {
+                return Ok(place);
+            }
+            place.slot = (place.slot + 1) & (slots.len() as u32 - 1);
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn slot(&self, place: Place) -> &Slot {
+        &self.slots.get(place.segment as usize)[place.slot as usize]
+    }
+
+    #[inline(always)]
+    pub(crate) fn slot_mut(&mut self, place: Place) -> &mut Slot {
+        &mut self.slots.get_mut(place.segment as usize)[place.slot as usize]
+    }
+
+    /// The slot of this ID. If it has none, it gets one with a state of 0 and the row that `create` returns.
+    pub(crate) fn find_or_insert(&mut self, id: u64, create: impl FnOnce() -> usize) -> Place {
+        loop {
+            match self.search(id, self.home(id)) {
+                Ok(place) => return place,
+                Err(place) if self.is_full(place.segment) => self.make_room(place.segment),
+                Err(place) => {
+                    let row_plus_one =
+                        u32::try_from(create() + 1).expect("a shard's table has under 2^32 rows");
+                    self.fill(place, Slot { id, row_plus_one, state: 0.0 });
+                    self.len += 1;
+                    return place;
+                }
+            }
+        }
+    }
+
+    /// The rows whose hash is at least `from_hash`, in order. Only the segments that are reached are read.
+    pub(crate) fn ordered(&self, from_hash: u64) -> impl Iterator<Item = Slot> {
+        let next = |segment: &u32| {
+            let segment = &self.segments[*segment as usize];
+            (segment.last_hash != u64::MAX).then_some(segment.next)
+        };
+        std::iter::successors(Some(self.segment_of(from_hash)), next).flat_map(move |segment| {
+            let mut rows: Vec<_> = self.used(segment).map(|slot| (self.order.hash(slot.id), slot)).collect();
+            rows.retain(|(hash, _)| *hash >= from_hash);
+            rows.sort_unstable_by_key(|(hash, _)| *hash);
+            rows.into_iter().map(|(_, slot)| slot)
+        })
+    }
+
+    #[inline(always)]
+    fn segment_of(&self, hash: u64) -> u32 {
+        let mut segment = self.directory[(hash >> self.directory_shift()) as usize];
+        while hash > self.segments[segment as usize].last_hash {
+            segment = self.segments[segment as usize].next;
+        }
+        segment
+    }
+
+    #[inline(always)]
+    fn directory_shift(&self) -> u32 {
+        u64::BITS - self.directory.len().trailing_zeros()
+    }
+
+    fn used(&self, segment: u32) -> impl Iterator<Item = Slot> {
+        self.slots.get(segment as usize).iter().copied().filter(Slot::is_used)
+    }
+
+    fn is_full(&self, segment: u32) -> bool {
+        self.segments[segment as usize].used_slots as usize >= self.slots.width() * MAX_LOAD_SIXTEENTHS / 16
+    }
+
+    fn fill(&mut self, place: Place, slot: Slot) {
+        *self.slot_mut(place) = slot;
+        self.segments[place.segment as usize].used_slots += 1;
+    }
+
+    fn make_room(&mut self, segment: u32) {
+        let moved: Vec<Slot> = self.used(segment).collect();
+        self.segments[segment as usize].used_slots = 0;
+        if self.slots.width() < MAX_SEGMENT_SLOTS {
+            self.slots = Slab::new(self.slots.width() * 2);
+        } else {
+            self.slots.get_mut(segment as usize).fill(Slot::zeroed());
+            self.halve_range(segment);
+        }
+        self.slots.push();
+        for slot in moved {
+            let (Ok(place) | Err(place)) = self.search(slot.id, self.home(slot.id));
+            self.fill(place, slot);
+        }
+    }
+
+    /// Gives the upper half of an emptied segment's range to a new segment.
+    fn halve_range(&mut self, segment: u32) {
+        let (whole, upper) = (self.segments[segment as usize], self.segments.len() as u32);
+        let middle = whole.first_hash.midpoint(whole.last_hash);
+        self.segments[segment as usize] = Segment { last_hash: middle, next: upper, ..whole };
+        self.segments.push(Segment { first_hash: middle + 1, ..whole });
+        if self.segments.len() * 2 <= self.directory.len() {
+            self.enter_in_directory(upper);
+        } else {
+            self.directory = vec![0; self.directory.len() * 2];
+            (0..=upper).for_each(|segment| self.enter_in_directory(segment));
+        }
+    }
+
+    fn enter_in_directory(&mut self, segment: u32) {
+        let (range, shift) = (self.segments[segment as usize], self.directory_shift());
+        let entries = range.first_hash.div_ceil(1 << shift) as usize..(range.last_hash >> shift) as usize + 1;
+        self.directory[entries].fill(segment);
+    }
+}

@@ -1,0 +1,175 @@
+//! What all tasks share: the time, their timers, the way out, and what is known of the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_protocol::{Address, Op, Request, ShardId, Time};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use super::map::MapState;
+use super::nodes::Nodes;
+use super::routes::Route;
+use super::{CallId, Output, Stats};
+use crate::Limits;
+
+pub(super) struct Context {
+    pub now: Time,
+    pub limits: Limits,
+    pub rng: Xoshiro256PlusPlus,
+    pub timers: Timers,
+    pub outputs: Vec<Output>,
+    pub stats: Stats,
+    pub map: MapState,
+    pub nodes: Nodes,
+    pub routes: BTreeMap<ShardId, Route>,
+    last_serial: u64,
+}
+
+impl Context {
+    pub(super) fn new(seeds: Vec<Address>, limits: Limits, seed: u64, now: Time) -> Self {
+        Self {
+            now,
+            limits,
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            timers: Timers::default(),
+            outputs: Vec::new(),
+            stats: Stats::default(),
+            map: MapState::new(seeds),
+            nodes: Nodes::default(),
+            routes: BTreeMap::new(),
+            last_serial: 0,
+        }
+    }
+
+    /// A number that this client has not used before.
+    pub(super) fn serial(&mut self) -> u64 {
+        self.last_serial += 1;
+        self.last_serial
+    }
+
+    pub(super) fn send(&mut self, to: &Address, topic: Topic, attempt: Attempt, op: Op) {
+        if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &op {
+            self.stats.bytes_sent += payload.len() as u64;
+        }
+        let cluster = self.map.current.as_ref().map(|map| map.cluster);
+        self.outputs.push(Output::Send(to.clone(), Request { cluster, id: topic.request_id(attempt), op }));
+    }
+
+    /// Has the task run in the next poll.
+    pub(super) fn wake(&mut self, task: Task) {
+        self.timers.set(task, self.now);
+    }
+
+    /// For news that may concern any task: a node has gone or come back, or the map has changed.
+    pub(super) fn wake_all(&mut self) {
+        let waiting: Vec<_> = self.timers.by_task.keys().copied().collect();
+        waiting.into_iter().for_each(|task| self.wake(task));
+    }
+
+    /// When to try again after this many failures in a row.
+    pub(super) fn backoff(&mut self, failures: u32) -> Time {
+        let pause = self.limits.min_backoff.saturating_mul(1 << failures.min(16));
+        self.jittered(pause.min(self.limits.max_backoff))
+    }
+
+    /// Between half the span and all of it from now, so that many clients do not act in step.
+    pub(super) fn jittered(&mut self, span: Duration) -> Time {
+        self.now + span.mul_f64(self.rng.random_range(0.5..=1.0))
+    }
+}
+
+/// Something that is woken by inputs and by time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Task {
+    Map,
+    Pull(u64),
+    Window(ShardId),
+    Table(CallId),
+}
+
+/// When each task is to run next.
+#[derive(Default)]
+pub(super) struct Timers {
+    by_time: BTreeSet<(Time, Task)>,
+    by_task: BTreeMap<Task, Time>,
+}
+
+impl Timers {
+    pub(super) fn set(&mut self, task: Task, at: Time) {
+        self.remove(task);
+        self.by_task.insert(task, at);
+        self.by_time.insert((at, task));
+    }
+
+    pub(super) fn remove(&mut self, task: Task) {
+        if let Some(at) = self.by_task.remove(&task) {
+            self.by_time.remove(&(at, task));
+        }
+    }
+
+    pub(super) fn pop_due(&mut self, now: Time) -> Option<Task> {
+        let &(_, task) = self.by_time.first().filter(|(at, _)| *at <= now)?;
+        self.remove(task);
+        Some(task)
+    }
+
+    pub(super) fn next(&self) -> Option<Time> {
+        self.by_time.first().map(|(at, _)| *at)
+    }
+
+    pub(super) fn clear(&mut self) {
+        *self = Self::default();
+    }
+}
+
+/// Tells apart the copies of one request, so that the decline of an old copy is not taken for news. It wraps
+/// round, which at worst costs a needless retry.
+pub(super) type Attempt = u16;
+
+/// What a request is about. It is packed into the request's ID, so an answer to any copy finds its way back
+/// and nothing has to be remembered about requests that are never answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Topic {
+    Map,
+    Probe(ShardId),
+    Session(ShardId),
+    Close(ShardId),
+    /// The serial number of a part.
+    Pull(u64),
+    /// The serial number of a part.
+    Push(u64),
+    Table(CallId),
+}
+
+impl Topic {
+    /// `subject: 45 bits | kind: 3 | attempt: 16`. A million serial numbers a second last for a year, and a
+    /// worker on 600 shards uses 12,000.
+    fn request_id(self, attempt: Attempt) -> u64 {
+        let (kind, subject) = match self {
+            Self::Map => (0, 0),
+            Self::Probe(shard) => (1, shard.0.into()),
+            Self::Session(shard) => (2, shard.0.into()),
+            Self::Close(shard) => (3, shard.0.into()),
+            Self::Pull(serial) => (4, serial),
+            Self::Push(serial) => (5, serial),
+            Self::Table(call) => (6, call.0),
+        };
+        subject << 19 | kind << 16 | u64::from(attempt)
+    }
+
+    pub(super) fn parse(id: u64) -> Option<(Self, Attempt)> {
+        let subject = id >> 19;
+        let topic = match id >> 16 & 7 {
+            0 => Self::Map,
+            1 => Self::Probe(ShardId(subject as u32)),
+            2 => Self::Session(ShardId(subject as u32)),
+            3 => Self::Close(ShardId(subject as u32)),
+            4 => Self::Pull(subject),
+            5 => Self::Push(subject),
+            6 => Self::Table(CallId(subject)),
+            _ => return None,
+        };
+        Some((topic, id as Attempt))
+    }
+}

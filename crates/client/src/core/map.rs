@@ -1,0 +1,129 @@
+//! Keeps the client's copy of the map good enough, with no traffic while nothing changes.
+//!
+//! Any node can supply it, so this works while the catalog is down. The first map pins the cluster: later
+//! requests name it, and a map of another cluster is ignored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, MapUpdate, Op, Time};
+use embedps_table::Table;
+use rand::seq::IndexedRandom;
+
+use super::context::{Context, Task, Topic};
+
+#[derive(Default)]
+pub(super) struct MapState {
+    pub current: Option<Arc<ClusterMap>>,
+    /// From the seeds, while there is no map.
+    pub declines: BTreeMap<Address, Decline>,
+    /// The tables as this client last changed them. Its requests wait for a shard to know as much.
+    pub own_tables_version: u64,
+    seeds: Vec<Address>,
+    seeds_asked: usize,
+    wanted: bool,
+    /// A node that has shown a newer version.
+    source: Option<Address>,
+    /// Deltas did not fit, so only a whole map will do.
+    broken: bool,
+    not_before: Time,
+}
+
+impl MapState {
+    pub(super) fn new(seeds: Vec<Address>) -> Self {
+        Self { seeds, ..Self::default() }
+    }
+
+    /// The version to ask for changes from.
+    pub(super) fn have(&self) -> u64 {
+        self.current.as_ref().filter(|_| !self.broken).map_or(0, |map| map.version)
+    }
+
+    /// What a shard must know to serve a request for these tables. Asking for no more than that keeps the
+    /// request from waiting for a table that somebody else has just created.
+    pub(super) fn tables_version(&self, tables: &[Table]) -> u64 {
+        tables.iter().map(|table| table.id.0).fold(self.own_tables_version, u64::max)
+    }
+}
+
+impl Context {
+    /// Asks some node for its map soon. Whoever still suspects the map afterwards calls this again.
+    pub(super) fn doubt_map(&mut self) {
+        if !std::mem::replace(&mut self.map.wanted, true) {
+            self.wake(Task::Map);
+        }
+    }
+
+    pub(super) fn saw_map_version(&mut self, node: &Address, version: u64) {
+        if self.map.current.as_ref().is_some_and(|map| map.version < version) {
+            self.map.source = Some(node.clone());
+            self.doubt_map();
+        }
+    }
+
+    pub(super) fn refresh_map(&mut self) -> Option<Time> {
+        let Some(map) = self.map.current.clone() else { return self.ask_next_seed() };
+        if !self.map.wanted {
+            return None;
+        }
+        if self.now < self.map.not_before {
+            return Some(self.map.not_before);
+        }
+        // Silent nodes are drawn too: after a long outage they may be the only ones left.
+        let known: Vec<_> = map.nodes.keys().chain(&self.map.seeds).collect();
+        let drawn = known.choose_multiple(&mut self.rng, 2).min_by_key(|node| self.nodes.is_doubted(node));
+        let node = self.map.source.take().or(drawn.map(|node| (*node).clone()))?;
+        self.send(&node, Topic::Map, 0, Op::Map { have: self.map.have() });
+        self.map.wanted = false;
+        self.map.not_before = self.jittered(2 * self.limits.map_period);
+        None
+    }
+
+    /// In the order given: at once after a failure until all have been tried, and then at a steady pace.
+    fn ask_next_seed(&mut self) -> Option<Time> {
+        let MapState { seeds, seeds_asked, not_before, .. } = &self.map;
+        if *seeds_asked >= seeds.len() && self.now < *not_before {
+            return Some(*not_before);
+        }
+        let seed = seeds.get(seeds_asked.checked_rem(seeds.len())?)?.clone();
+        self.send(&seed, Topic::Map, 0, Op::Map { have: 0 });
+        self.map.seeds_asked += 1;
+        self.map.not_before = self.jittered(self.limits.max_backoff);
+        Some(self.map.not_before)
+    }
+
+    pub(super) fn handle_map(&mut self, from: &Address, result: Result<Answer, Decline>) {
+        match result {
+            Ok(Answer::Map(update)) => drop(self.update_map(update)),
+            Err(decline) if self.map.current.is_none() => {
+                self.map.declines.insert(from.clone(), decline);
+                self.wake(Task::Map);
+            }
+            _ => {}
+        }
+    }
+
+    /// Says whether the map is now at least as new as the update.
+    pub(super) fn update_map(&mut self, update: MapUpdate) -> bool {
+        let before = self.map.current.as_ref().map(|map| map.version);
+        let fits = match (update, &mut self.map.current) {
+            (MapUpdate::Whole(new), _) if new.shards.is_empty() => false,
+            (MapUpdate::Whole(new), Some(map)) if new.cluster != map.cluster => false,
+            (MapUpdate::Whole(new), Some(map)) if new.version <= map.version => true,
+            (MapUpdate::Whole(new), current) => {
+                *current = Some(new);
+                true
+            }
+            (MapUpdate::Deltas(deltas), Some(map)) => {
+                deltas.iter().all(|delta| delta.to <= map.version || Arc::make_mut(map).apply(delta))
+            }
+            (MapUpdate::Deltas(_), None) => false,
+        };
+        self.map.broken = !fits;
+        if self.map.current.as_ref().map(|map| map.version) != before {
+            self.map.declines.clear();
+            self.wake_all();
+        }
+        fits
+    }
+}

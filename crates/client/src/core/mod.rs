@@ -1,0 +1,259 @@
+//! Decides what to send to whom, and when. It does no IO: time, randomness and messages are arguments.
+//!
+//! Work is divided into *tasks*: one shard's part of a pull, one shard's window of pushes, a call about tables,
+//! the refreshing of the map. An input changes a task's state and wakes it; the task then sends whatever its
+//! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
+
+mod context;
+mod latency;
+mod map;
+mod nodes;
+mod pull;
+mod push;
+mod routes;
+mod tables;
+#[cfg(test)]
+pub(crate) mod tests;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, Request, Response, ShardId, Time};
+use embedps_table::Table;
+
+use self::context::{Context, Task, Topic};
+use self::pull::Pulls;
+use self::push::Pushes;
+pub use self::tables::TableCall;
+use self::tables::TableCalls;
+use crate::{Error, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
+
+/// Names a call until it ends. Later calls have greater IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallId(pub u64);
+
+/// Which shards a call may leave out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Skip {
+    /// None.
+    Nothing,
+    /// Those that have been failing for [`Limits::outage`].
+    Unavailable,
+    /// Those too whose window of pushes is full.
+    Full,
+}
+
+/// What the core asks of its driver, or tells it.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Output {
+    /// The driver may drop it.
+    Send(Address, Request),
+    /// Shards that were skipped or did not answer in time are missing from an `Ok`.
+    Pulled(CallId, Result<Pulled, Error>),
+    /// One part of a push is acknowledged, and every later pull will see it.
+    Saved { call: CallId, shard: ShardId },
+    /// Every part of a push has its outcome.
+    Pushed(CallId, PushReport),
+    /// The table that was created, opened or dropped, or all tables.
+    Tables(CallId, Result<Vec<Table>, Error>),
+}
+
+/// Counts since the client was made. A pull or a push counts once for each shard that it touches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Stats {
+    pub pulls: u64,
+    /// Pulls sent to another replica because the first was late or silent.
+    pub hedges: u64,
+    /// Pulls sent again after a decline or a loss.
+    pub pull_retries: u64,
+    pub pushes: u64,
+    pub push_resends: u64,
+    /// Of IDs and gradients.
+    pub bytes_sent: u64,
+    /// Of rows.
+    pub bytes_received: u64,
+    /// Of the pushes that are unanswered now.
+    pub window_bytes: u64,
+}
+
+/// The logic of one client. Call [`Core::poll`] after every other call, and at [`Core::next_tick`].
+pub struct Core {
+    cx: Context,
+    pulls: Pulls,
+    pushes: Pushes,
+    tables: TableCalls,
+    closed: bool,
+}
+
+impl Core {
+    /// A client that fetches the map from one of `seeds`. It takes no calls until [`Core::map`] is there.
+    pub fn new(seeds: Vec<Address>, limits: Limits, seed: u64, now: Time) -> Self {
+        let pulls = Pulls::new(&limits);
+        let mut cx = Context::new(seeds, limits, seed, now);
+        cx.wake(Task::Map);
+        Self { cx, pulls, pushes: Pushes::default(), tables: TableCalls::default(), closed: false }
+    }
+
+    /// The newest map that the client has seen.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.cx.map.current.as_ref()
+    }
+
+    /// What the seeds that gave no map said instead.
+    pub fn seed_declines(&self) -> impl Iterator<Item = (&Address, &Decline)> {
+        self.cx.map.declines.iter()
+    }
+
+    /// Starts a pull, which ends in [`Output::Pulled`].
+    pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, timeout: Duration) -> CallId {
+        let call = self.begin(now);
+        match self.check(&plan.tables) {
+            Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, now + timeout),
+            Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
+        }
+        call
+    }
+
+    /// Takes a push, which ends in [`Output::Pushed`] however long that takes, and names the shards left out.
+    ///
+    /// After an error nothing has been taken. [`Error::Unavailable`] means that windows are full.
+    pub fn push(&mut self, now: Time, plan: &PushPlan, skip: Skip) -> Result<(CallId, Vec<Outage>), Error> {
+        let call = self.begin(now);
+        self.check(&plan.tables)?;
+        Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip)?))
+    }
+
+    /// Starts a call to the catalog, which ends in [`Output::Tables`].
+    pub fn table(&mut self, now: Time, what: TableCall, timeout: Duration) -> CallId {
+        let call = self.begin(now);
+        match self.check(&[]).and_then(|()| what.validate()) {
+            Ok(()) => self.tables.start(&mut self.cx, call, what, now + timeout),
+            Err(error) => self.cx.outputs.push(Output::Tables(call, Err(error))),
+        }
+        call
+    }
+
+    /// Forgets a pull or a call to the catalog. A push cannot be taken back.
+    pub fn cancel(&mut self, call: CallId) {
+        self.pulls.cancel(&mut self.cx, call);
+        self.tables.cancel(call);
+    }
+
+    /// The shards that still owe an answer to this push or an earlier one.
+    pub fn unanswered(&self, up_to: CallId) -> Vec<Outage> {
+        self.pushes.unanswered(&self.cx, up_to)
+    }
+
+    /// Ends every call, and asks once for each session to be closed. Unanswered pushes end in doubt.
+    pub fn close(&mut self, now: Time) {
+        self.cx.now = now;
+        self.closed = true;
+        self.pulls.close(&mut self.cx);
+        self.pushes.close(&mut self.cx);
+        self.tables.close(&mut self.cx);
+        self.cx.timers.clear();
+    }
+
+    /// Whether [`Core::close`] has been called, and its requests have been answered.
+    pub fn is_closed(&self) -> bool {
+        self.closed && self.pushes.closing.is_empty()
+    }
+
+    /// Takes in a response, however late or often it comes.
+    pub fn handle_response(&mut self, now: Time, from: &Address, response: Response) {
+        let Some((topic, attempt)) = Topic::parse(response.id) else { return };
+        if self.closed {
+            if let Topic::Close(shard) = topic {
+                self.pushes.closing.remove(&shard);
+            }
+            return;
+        }
+        let cx = &mut self.cx;
+        cx.now = now;
+        if cx.nodes.heard(from) {
+            cx.wake_all();
+        }
+        if let Ok(Answer::Rows(rows)) = &response.result {
+            cx.stats.bytes_received += rows.len() as u64;
+        }
+        let shard = match topic {
+            Topic::Probe(shard) | Topic::Session(shard) | Topic::Close(shard) => Some(shard),
+            Topic::Pull(serial) => self.pulls.shard_of(serial),
+            Topic::Push(serial) => self.pushes.shard_of(serial),
+            Topic::Table(_) => Some(ShardId::CATALOG),
+            Topic::Map => None,
+        };
+        if !matches!(response.result, Err(Decline::WrongCluster(_))) {
+            cx.saw_map_version(from, response.map_version);
+        }
+        if let Some(shard) = shard
+            && cx.learn_route(shard, from, &response)
+        {
+            self.pushes.wake(cx, shard);
+            self.tables.wake(cx, shard);
+        }
+        match topic {
+            Topic::Map => cx.handle_map(from, response.result),
+            Topic::Pull(serial) => self.pulls.handle(cx, serial, attempt, response.result),
+            Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
+            Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
+            Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
+            Topic::Probe(_) | Topic::Close(_) => {}
+        }
+    }
+
+    /// Takes in that a connection broke or could not be made, which saves waiting for its requests to time out.
+    pub fn handle_disconnect(&mut self, now: Time, node: &Address, reason: &str) {
+        self.cx.now = now;
+        if !self.closed && self.cx.nodes.disconnected(now, node, reason) {
+            self.cx.wake_all();
+        }
+    }
+
+    /// Runs the tasks that are due.
+    pub fn poll(&mut self, now: Time) -> impl Iterator<Item = Output> + '_ {
+        let cx = &mut self.cx;
+        cx.now = now;
+        while let Some(task) = cx.timers.pop_due(now) {
+            let next = match task {
+                Task::Map => cx.refresh_map(),
+                Task::Pull(serial) => self.pulls.drive(cx, serial),
+                Task::Window(shard) => self.pushes.drive(cx, shard),
+                Task::Table(call) => self.tables.drive(cx, call),
+            };
+            if let Some(next) = next {
+                cx.timers.set(task, next.max(now + Duration::from_micros(1)));
+            }
+        }
+        cx.outputs.drain(..)
+    }
+
+    /// When to poll next if nothing else happens.
+    pub fn next_tick(&self) -> Option<Time> {
+        self.cx.timers.next()
+    }
+
+    /// What the client has done so far.
+    pub fn stats(&self) -> Stats {
+        self.cx.stats
+    }
+
+    fn begin(&mut self, now: Time) -> CallId {
+        self.cx.now = now;
+        CallId(self.cx.serial())
+    }
+
+    fn check(&self, tables: &[Table]) -> Result<(), Error> {
+        if self.closed {
+            return Err(Error::Closed);
+        }
+        let known = &self.map().ok_or_else(|| Error::Connect("no node has sent the map yet".into()))?.tables;
+        match tables.iter().find(|table| table.id.0 <= known.version && known.get(table.id).is_none()) {
+            Some(table) => Err(Error::TableDropped(table.name.clone())),
+            None => Ok(()),
+        }
+    }
+}

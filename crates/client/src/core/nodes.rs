@@ -1,0 +1,123 @@
+//! Which nodes respond, and how fast.
+//!
+//! A late answer alone does not tell a paused node from a busy one. A *probe* does: it is a request so cheap
+//! that any running node answers it at once. A node that does not is *silent*, and gets nothing but probes
+//! until it is heard from again. So a paused node is not buried in retries, and a busy one is not abandoned.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Op, ShardId, Time};
+
+use super::context::{Context, Topic};
+
+/// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
+const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Nodes(BTreeMap<Address, Node>);
+
+#[derive(Default)]
+struct Node {
+    /// When the oldest probe since it was last heard from was sent.
+    probed_since: Option<Time>,
+    last_probe: Option<Time>,
+    /// Why its connection failed, until it is heard from again.
+    failure: Option<String>,
+    /// Counts its connections. What was sent in an earlier one is lost.
+    connection: u32,
+    /// Tasks have avoided it, and must be told when it is back.
+    missed: bool,
+    pulls_in_flight: u32,
+    /// How much longer than usual its pulls took, less one, and when that was.
+    slowness: (f64, Time),
+}
+
+impl Node {
+    fn slowness(&self, now: Time) -> f64 {
+        let half_lives = (now - self.slowness.1).div_duration_f64(SLOWNESS_HALF_LIFE);
+        self.slowness.0 / f64::from(1u32 << (half_lives as u32).min(31))
+    }
+}
+
+impl Nodes {
+    fn node(&mut self, address: &Address) -> &mut Node {
+        self.0.entry(address.clone()).or_default()
+    }
+
+    /// Says whether any task has been waiting for this.
+    pub(super) fn heard(&mut self, address: &Address) -> bool {
+        let node = self.node(address);
+        node.probed_since = None;
+        node.failure = None;
+        std::mem::take(&mut node.missed)
+    }
+
+    /// Says whether that is news.
+    pub(super) fn disconnected(&mut self, now: Time, address: &Address, reason: &str) -> bool {
+        let node = self.node(address);
+        node.connection = node.connection.wrapping_add(1);
+        node.probed_since.get_or_insert(now);
+        node.failure.replace(reason.to_owned()).is_none()
+    }
+
+    pub(super) fn connection(&self, address: &Address) -> u32 {
+        self.0.get(address).map_or(0, |node| node.connection)
+    }
+
+    /// Whether it owes the answer to a probe.
+    pub(super) fn is_doubted(&self, address: &Address) -> bool {
+        self.0.get(address).is_some_and(|node| node.probed_since.is_some())
+    }
+
+    pub(super) fn failure(&self, address: &Address) -> Option<&str> {
+        self.0.get(address)?.failure.as_deref()
+    }
+
+    pub(super) fn pull_sent(&mut self, address: &Address) {
+        self.node(address).pulls_in_flight += 1;
+    }
+
+    pub(super) fn pull_ended(&mut self, address: &Address) {
+        self.node(address).pulls_in_flight -= 1;
+    }
+
+    /// Takes in that a pull took `ratio` times as long as usual.
+    pub(super) fn pull_took(&mut self, now: Time, address: &Address, ratio: f64) {
+        let node = self.node(address);
+        node.slowness = (0.75 * node.slowness(now) + 0.25 * (ratio.clamp(0.5, 50.0) - 1.0), now);
+    }
+
+    /// In proportion to how long one more pull would take there.
+    pub(super) fn cost(&self, now: Time, address: &Address) -> f64 {
+        self.0
+            .get(address)
+            .map_or(1.0, |node| f64::from(node.pulls_in_flight + 1) * (1.0 + node.slowness(now)))
+    }
+}
+
+impl Context {
+    /// Whether its connection has failed, or it has ignored a probe for `patience`. If so it is probed again,
+    /// and its answer will wake every task.
+    pub(super) fn is_silent(&mut self, address: &Address, shard: ShardId, patience: Duration) -> bool {
+        let Some(node) = self.nodes.0.get_mut(address) else { return false };
+        let silent = node.failure.is_some() || node.probed_since.is_some_and(|at| at + patience <= self.now);
+        if silent {
+            node.missed = true;
+            self.probe(address, shard);
+        }
+        silent
+    }
+
+    /// Probes the node, unless that was done just now. The pace slows as the silence lasts.
+    pub(super) fn probe(&mut self, address: &Address, shard: ShardId) {
+        let (now, limits, node) = (self.now, &self.limits, self.nodes.node(address));
+        let silence = now - node.probed_since.unwrap_or(now);
+        let period = (silence / 4).max(limits.min_backoff).min(limits.max_backoff);
+        if node.last_probe.is_none_or(|last| last + period <= now) {
+            node.last_probe = Some(now);
+            node.probed_since.get_or_insert(now);
+            self.send(address, Topic::Probe(shard), 0, Op::FindLeader { shard });
+        }
+    }
+}

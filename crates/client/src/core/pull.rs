@@ -1,0 +1,307 @@
+//! Gets each part of a pull from whichever replica answers first, so that no pull depends on one node.
+//!
+//! A part goes to the cheapest replica. It goes to another at once if that one declines or loses its
+//! connection. If it is merely late it is *hedged*, within a budget, so that overload does not feed itself;
+//! once a probe has shown the node to be silent, the budget does not apply.
+//!
+//! Every copy is sent after the pull was called, and carries the index of the last push saved by then. So
+//! whichever answer comes first is fresh enough and holds the client's own pushes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use embedps_protocol::{Address, Answer, Decline, Op, Refusal, ShardId, Time};
+use embedps_table::{Table, batch};
+use rand::Rng;
+
+use super::context::{Attempt, Context, Task, Topic};
+use super::latency::Latency;
+use super::{CallId, Output, Skip};
+use crate::{Error, Limits, PullPlan, Pulled};
+
+/// The copies of a part whose answers are still accepted.
+const MAX_COPIES: usize = 8;
+
+pub(super) struct Pulls {
+    calls: BTreeMap<CallId, Call>,
+    parts: BTreeMap<u64, Part>,
+    /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
+    canaries: BTreeMap<ShardId, u64>,
+    latency: Latency,
+    hedge_budget: f64,
+}
+
+struct Call {
+    tables: Vec<Table>,
+    serials: Vec<u64>,
+    pulled: Pulled,
+}
+
+struct Part {
+    /// None for a canary.
+    call: Option<CallId>,
+    shard: ShardId,
+    keys: Bytes,
+    answer_bytes: usize,
+    min_index: u64,
+    tables_version: u64,
+    skip: Skip,
+    started: Time,
+    deadline: Time,
+    /// Sent and not answered, oldest first.
+    copies: Vec<Sent>,
+    attempts: Attempt,
+    /// The nodes that have declined since the last pause.
+    declined: Vec<Address>,
+    pauses: u32,
+    paused_until: Time,
+}
+
+struct Sent {
+    node: Address,
+    connection: u32,
+    attempt: Attempt,
+    at: Time,
+}
+
+impl Pulls {
+    pub(super) fn new(limits: &Limits) -> Self {
+        let (calls, parts, canaries, latency) = Default::default();
+        Self { calls, parts, canaries, latency, hedge_budget: limits.hedge_burst }
+    }
+
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context,
+        call: CallId,
+        plan: &PullPlan,
+        skip: Skip,
+        deadline: Time,
+    ) {
+        let tables_version = cx.map.tables_version(&plan.tables);
+        let mut serials = Vec::with_capacity(plan.parts.len());
+        for (shard, keys, answer_bytes) in plan.parts.iter().cloned() {
+            let part = Part {
+                call: Some(call),
+                shard,
+                keys,
+                answer_bytes,
+                min_index: cx.route(shard).saved_index,
+                tables_version,
+                skip,
+                started: cx.now,
+                deadline,
+                copies: Vec::new(),
+                attempts: 0,
+                declined: Vec::new(),
+                pauses: 0,
+                paused_until: cx.now,
+            };
+            let serial = cx.serial();
+            self.parts.insert(serial, part);
+            serials.push(serial);
+            cx.wake(Task::Pull(serial));
+            cx.stats.pulls += 1;
+            self.hedge_budget = (self.hedge_budget + cx.limits.hedge_share).min(cx.limits.hedge_burst);
+        }
+        self.calls.insert(call, Call { tables: plan.tables.clone(), serials, pulled: Pulled::default() });
+        self.record(cx, Some(call), |_| {});
+    }
+
+    pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
+        self.parts.get(&serial).map(|part| part.shard)
+    }
+
+    pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
+        let (now, part) = (cx.now, self.parts.get_mut(&serial)?);
+        let late_after = self.latency.late_after(part.answer_bytes).max(cx.limits.min_hedge);
+        // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
+        let skip_at = match cx.route(part.shard).failing_since {
+            Some(since) if part.skip != Skip::Nothing => {
+                (since + cx.limits.outage).max(part.started + late_after)
+            }
+            _ => part.deadline,
+        };
+        let give_up_at = part.deadline.min(skip_at);
+        if now >= give_up_at {
+            let (call, outage) = (part.call, cx.outage(part.shard));
+            self.abandon(cx, serial);
+            self.record(cx, call, |pulled| pulled.outages.push(outage));
+            return None;
+        }
+        // A probe's answer may have to queue behind rows.
+        let patience = cx.limits.silence.max(2 * self.latency.usual(part.answer_bytes));
+        Some(part.advance(cx, serial, late_after, patience, &mut self.hedge_budget).min(give_up_at))
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        attempt: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        let Some(part) = self.parts.get_mut(&serial) else { return };
+        let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
+        let (call, shard) = (part.call, part.shard);
+        match result {
+            Ok(Answer::Rows(rows)) if rows.len() == part.answer_bytes || call.is_none() => {
+                // The copies that were overtaken have taken at least this long.
+                let usual = self.latency.usual(part.answer_bytes).max(Duration::from_micros(1));
+                for copy in &part.copies[..=at] {
+                    cx.nodes.pull_took(cx.now, &copy.node, (cx.now - copy.at).div_duration_f64(usual));
+                }
+                self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
+                cx.route(shard).failing_since = None;
+                self.remove(cx, serial);
+                self.record(cx, call, |pulled| drop(pulled.rows.insert(shard, rows)));
+            }
+            Ok(Answer::Refused(refusal)) => {
+                cx.route(shard).failing_since = None;
+                self.remove(cx, serial);
+                call.into_iter().for_each(|call| self.refuse(cx, call, refusal.clone()));
+            }
+            _ => {
+                let copy = part.copies.remove(at);
+                cx.nodes.pull_ended(&copy.node);
+                part.declined.push(copy.node);
+                cx.wake(Task::Pull(serial));
+            }
+        }
+    }
+
+    pub(super) fn cancel(&mut self, cx: &mut Context, call: CallId) {
+        let serials = self.calls.remove(&call).map_or(Vec::new(), |call| call.serials);
+        serials.into_iter().for_each(|serial| self.abandon(cx, serial));
+    }
+
+    pub(super) fn close(&mut self, cx: &mut Context) {
+        self.parts.clear();
+        let calls = std::mem::take(&mut self.calls).into_keys();
+        cx.outputs.extend(calls.map(|call| Output::Pulled(call, Err(Error::Closed))));
+    }
+
+    /// Adds to a call's result, and ends the call if that was all it lacked.
+    fn record(&mut self, cx: &mut Context, call: Option<CallId>, add: impl FnOnce(&mut Pulled)) {
+        let Some((id, call)) = call.and_then(|id| Some((id, self.calls.get_mut(&id)?))) else { return };
+        add(&mut call.pulled);
+        if call.pulled.rows.len() + call.pulled.outages.len() == call.serials.len() {
+            cx.outputs.push(Output::Pulled(id, Ok(std::mem::take(&mut call.pulled))));
+            self.calls.remove(&id);
+        }
+    }
+
+    fn refuse(&mut self, cx: &mut Context, call: CallId, refusal: Refusal) {
+        let mut tables = self.calls.get(&call).into_iter().flat_map(|call| &call.tables);
+        let error = match tables.find(|table| refusal == Refusal::TableDropped(table.id)) {
+            Some(table) => Error::TableDropped(table.name.clone()),
+            None => Error::Refused(refusal),
+        };
+        self.cancel(cx, call);
+        cx.outputs.push(Output::Pulled(call, Err(error)));
+    }
+
+    /// Stops waiting for a part, but keeps it as a canary if its shard needs one.
+    fn abandon(&mut self, cx: &mut Context, serial: u64) {
+        let Some(part) = self.parts.get_mut(&serial).filter(|part| part.call.is_some()) else { return };
+        if cx.route(part.shard).failing_since.is_none() || self.canaries.contains_key(&part.shard) {
+            return self.remove(cx, serial);
+        }
+        if let Some(Ok(first)) = batch::sections(&part.keys.clone()).next() {
+            part.keys = [&batch::header(first.table, 0, 1)[..], &first.ids[0]].concat().into();
+        }
+        (part.call, part.answer_bytes, part.skip, part.deadline) =
+            (None, 0, Skip::Nothing, cx.now + Duration::MAX);
+        self.canaries.insert(part.shard, serial);
+        cx.wake(Task::Pull(serial));
+    }
+
+    fn remove(&mut self, cx: &mut Context, serial: u64) {
+        let Some(part) = self.parts.remove(&serial) else { return };
+        part.copies.iter().for_each(|copy| cx.nodes.pull_ended(&copy.node));
+        cx.timers.remove(Task::Pull(serial));
+        if part.call.is_none() {
+            self.canaries.remove(&part.shard);
+        }
+    }
+}
+
+impl Part {
+    /// Sends a copy if one is called for, and says when to look again.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        late_after: Duration,
+        patience: Duration,
+        hedge_budget: &mut f64,
+    ) -> Time {
+        let (now, shard) = (cx.now, self.shard);
+        for lost in self
+            .copies
+            .extract_if(.., |copy| copy.connection != cx.nodes.connection(&copy.node))
+            .collect::<Vec<_>>()
+        {
+            cx.nodes.pull_ended(&lost.node);
+        }
+        // The copies that may still be answered soon.
+        let lost_after = cx.limits.resend.max(4 * late_after);
+        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
+        let live: Vec<_> =
+            self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
+        let late_at = live.last().map(|(_, at)| *at + late_after);
+        if let Some(wait) = late_at.or(Some(self.paused_until)).filter(|wait| now < *wait) {
+            return wait;
+        }
+        live.iter().for_each(|(node, _)| cx.probe(node, shard));
+
+        let mut free = cx.replicas(shard);
+        free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
+        free.retain(|node| !cx.is_silent(node, shard, patience));
+        let may_send = live.is_empty() || *hedge_budget >= 1.0;
+        match self.cheapest(cx, free).filter(|_| may_send) {
+            Some(node) => {
+                *hedge_budget -= f64::from(u8::from(!live.is_empty()));
+                self.send(cx, serial, node);
+                now + late_after
+            }
+            None if live.is_empty() => {
+                cx.route(shard).failing_since.get_or_insert(now);
+                cx.doubt_map();
+                self.declined.clear();
+                self.paused_until = cx.backoff(self.pauses);
+                self.pauses += 1;
+                self.paused_until
+            }
+            None => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
+        }
+    }
+
+    fn cheapest(&self, cx: &mut Context, nodes: Vec<Address>) -> Option<Address> {
+        let ranked = nodes.into_iter().map(|node| {
+            let tried = self.copies.iter().any(|copy| copy.node == node);
+            // The noise keeps clients that have seen the same from all choosing the same.
+            let cost = cx.nodes.cost(cx.now, &node) * cx.rng.random_range(1.0..2.0);
+            ((tried, cx.is_shunned(self.shard, &node)), cost, node)
+        });
+        ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
+    }
+
+    fn send(&mut self, cx: &mut Context, serial: u64, node: Address) {
+        if !self.copies.is_empty() {
+            cx.stats.hedges += 1;
+        } else if self.attempts > 0 {
+            cx.stats.pull_retries += 1;
+        }
+        if self.copies.len() == MAX_COPIES {
+            cx.nodes.pull_ended(&self.copies.remove(0).node);
+        }
+        self.attempts = self.attempts.wrapping_add(1);
+        let Self { shard, min_index, tables_version, attempts: attempt, .. } = *self;
+        let op = Op::Pull { shard, min_index, tables_version, keys: self.keys.clone() };
+        cx.send(&node, Topic::Pull(serial), attempt, op);
+        cx.nodes.pull_sent(&node);
+        self.copies.push(Sent { connection: cx.nodes.connection(&node), node, attempt, at: cx.now });
+    }
+}

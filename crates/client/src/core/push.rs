@@ -1,0 +1,134 @@
+//! Admits a push to the windows of all its shards or of none, and collects the outcomes of its parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Answer, Decline, ShardId, Time};
+
+use super::context::{Attempt, Context, Task};
+use super::window::{Ended, Part, Window};
+use super::{CallId, Output, Skip};
+use crate::{Error, Outage, Outcome, PushPlan, PushReport};
+
+#[derive(Default)]
+pub(super) struct Pushes {
+    /// The shards that have been asked to close a session, and have not answered.
+    pub closing: BTreeSet<ShardId>,
+    windows: BTreeMap<ShardId, Window>,
+    /// For each unanswered part, by serial number.
+    shards: BTreeMap<u64, ShardId>,
+    /// How many parts each push has, and the outcomes so far.
+    calls: BTreeMap<CallId, (usize, PushReport)>,
+}
+
+impl Pushes {
+    /// Returns the shards that were left out.
+    pub(super) fn admit(
+        &mut self,
+        cx: &mut Context,
+        call: CallId,
+        plan: &PushPlan,
+        skip: Skip,
+    ) -> Result<Vec<Outage>, Error> {
+        let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());
+        for (shard, batch) in &plan.parts {
+            let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
+            if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
+                skipped.push(cx.outage(*shard));
+            } else if window.is_full(cx) {
+                let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
+                if skip == Skip::Full { &mut skipped } else { &mut full }
+                    .push(Outage { shard: *shard, reason });
+            } else {
+                admitted.push((*shard, batch.clone()));
+            }
+        }
+        if !full.is_empty() {
+            return Err(Error::Unavailable(full));
+        }
+        if admitted.is_empty() {
+            cx.outputs.push(Output::Pushed(call, PushReport::default()));
+            return Ok(skipped);
+        }
+        self.calls.insert(call, (admitted.len(), PushReport::default()));
+        let tables_version = cx.map.tables_version(&plan.tables);
+        for (shard, batch) in admitted {
+            let serial = cx.serial();
+            self.shards.insert(serial, shard);
+            let part = Part { serial, call, batch, tables_version, admitted: cx.now, sent: None };
+            self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
+            cx.stats.pushes += 1;
+        }
+        Ok(skipped)
+    }
+
+    pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
+        self.shards.get(&serial).copied()
+    }
+
+    pub(super) fn wake(&self, cx: &mut Context, shard: ShardId) {
+        if self.windows.contains_key(&shard) {
+            cx.wake(Task::Window(shard));
+        }
+    }
+
+    pub(super) fn drive(&mut self, cx: &mut Context, shard: ShardId) -> Option<Time> {
+        self.windows.get_mut(&shard)?.drive(cx)
+    }
+
+    pub(super) fn handle_push(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        round: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        let Some(shard) = self.shard_of(serial) else { return };
+        let ended = self.windows.get_mut(&shard).map(|window| window.handle_push(cx, serial, round, result));
+        self.record(cx, shard, ended.unwrap_or_default());
+    }
+
+    pub(super) fn handle_session(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        round: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        let ended = self.windows.get_mut(&shard).map(|window| window.handle_session(cx, round, result));
+        self.record(cx, shard, ended.unwrap_or_default());
+    }
+
+    pub(super) fn unanswered(&self, cx: &Context, up_to: CallId) -> Vec<Outage> {
+        let owing =
+            self.windows.iter().filter(|(_, window)| window.oldest().is_some_and(|call| call <= up_to));
+        owing.map(|(shard, _)| cx.outage(*shard)).collect()
+    }
+
+    pub(super) fn close(&mut self, cx: &mut Context) {
+        for (shard, mut window) in std::mem::take(&mut self.windows) {
+            let ended = window.abandon(cx);
+            self.record(cx, shard, ended);
+            if window.close_session(cx) {
+                self.closing.insert(shard);
+            }
+        }
+    }
+
+    fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
+        for (Part { serial, call, .. }, outcome) in ended {
+            self.shards.remove(&serial);
+            if let Outcome::Saved { index } = outcome {
+                let route = cx.route(shard);
+                route.saved_index = route.saved_index.max(index);
+                cx.outputs.push(Output::Saved { call, shard });
+            }
+            let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");
+            report.shards.push((shard, outcome));
+            if report.shards.len() == *parts {
+                report.shards.sort_by_key(|(shard, _)| *shard);
+                cx.outputs.push(Output::Pushed(call, std::mem::take(report)));
+                self.calls.remove(&call);
+            }
+        }
+    }
+}

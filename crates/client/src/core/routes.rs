@@ -1,0 +1,141 @@
+//! What the client knows of each shard: who serves it, who leads it, and what has gone wrong there.
+//!
+//! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
+//! declines.
+
+use embedps_protocol::{Address, Decline, LeaderHint, Op, Response, ShardId, Time};
+use rand::seq::IndexedRandom;
+
+use super::context::{Context, Topic};
+use crate::Outage;
+
+/// The declines remembered for a shard: more than it has members.
+const MAX_DECLINES: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Route {
+    /// The highest index at which this client's pushes were saved. Pulls wait for it.
+    pub saved_index: u64,
+    /// Since when no replica has served a pull, though all were tried.
+    pub failing_since: Option<Time>,
+    leader: Option<LeaderHint>,
+    next_search: Time,
+    /// The last from each node, oldest first.
+    declines: Vec<(Address, Time, Decline)>,
+}
+
+impl Context {
+    pub(super) fn route(&mut self, shard: ShardId) -> &mut Route {
+        self.routes.entry(shard).or_insert_with(|| {
+            // Term 0 marks a guess, which any hint replaces.
+            let placement = self.map.current.as_ref().and_then(|map| map.placement(shard));
+            let guess = placement.and_then(|placement| placement.target.first());
+            Route { leader: guess.map(|node| LeaderHint { term: 0, node: node.clone() }), ..Route::default() }
+        })
+    }
+
+    /// The nodes that may serve the shard. With the catalog down, the leader may be one that the map lacks.
+    pub(super) fn replicas(&self, shard: ShardId) -> Vec<Address> {
+        let Some(placement) = self.map.current.as_ref().and_then(|map| map.placement(shard)) else {
+            return Vec::new();
+        };
+        let mut nodes: Vec<_> = placement.members.voters.iter().map(|voter| voter.node.clone()).collect();
+        if nodes.is_empty() {
+            nodes.clone_from(&placement.target);
+        }
+        let hint = self.routes.get(&shard).and_then(|route| route.leader.as_ref());
+        nodes
+            .extend(hint.filter(|hint| hint.term > 0 && !nodes.contains(&hint.node)).map(|h| h.node.clone()));
+        nodes
+    }
+
+    /// Takes in what any response says about its shard, and says whether it named a new leader.
+    pub(super) fn learn_route(&mut self, shard: ShardId, from: &Address, response: &Response) -> bool {
+        if self.map.current.as_ref().and_then(|map| map.placement(shard)).is_none() {
+            return false;
+        }
+        let (now, route) = (self.now, self.route(shard));
+        let before = route.leader.clone();
+        if let Err(decline) = &response.result {
+            if !matches!(decline, Decline::Gap | Decline::NotLeader) {
+                route.declines.retain(|(node, ..)| node != from);
+                route.declines.push((from.clone(), now, decline.clone()));
+                route.declines.drain(..route.declines.len().saturating_sub(MAX_DECLINES));
+            }
+            if !matches!(decline, Decline::Gap | Decline::Busy) {
+                route.leader.take_if(|leader| leader.node == *from);
+            }
+        }
+        if let Some(hint) = &response.leader
+            && !matches!(response.result, Err(Decline::WrongCluster(_)))
+            && route.leader.as_ref().is_none_or(|known| known.term < hint.term)
+        {
+            route.leader = Some(hint.clone());
+        }
+        let changed = route.leader.is_some() && route.leader != before;
+        if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
+            self.doubt_map();
+        }
+        changed
+    }
+
+    /// Whether the node has lately declined a request for the shard.
+    pub(super) fn is_shunned(&self, shard: ShardId, node: &Address) -> bool {
+        let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
+        declines.iter().any(|(from, at, _)| from == node && self.now < *at + self.limits.shun)
+    }
+
+    /// Who leads the shard as far as is known, unless that node is silent.
+    pub(super) fn leader(&mut self, shard: ShardId) -> Option<LeaderHint> {
+        let leader = self.route(shard).leader.clone()?;
+        (!self.is_silent(&leader.node, shard, self.limits.silence)).then_some(leader)
+    }
+
+    /// Probes the leader and asks another replica who leads, for a request that has waited since `since`.
+    /// Returns when to do so again: often while an election may be ending, and less often after that.
+    pub(super) fn search_leader(&mut self, shard: ShardId, since: Time) -> Time {
+        let (now, route) = (self.now, self.route(shard));
+        if now < route.next_search {
+            return route.next_search;
+        }
+        let leader = route.leader.as_ref().map(|leader| leader.node.clone());
+        let mut others = self.replicas(shard);
+        others.retain(|node| {
+            Some(node) != leader.as_ref() && !self.is_silent(node, shard, self.limits.silence)
+        });
+        if let Some(node) = others.choose(&mut self.rng) {
+            self.send(node, Topic::Probe(shard), 0, Op::FindLeader { shard });
+        }
+        if let Some(leader) = leader {
+            self.probe(&leader, shard);
+        }
+        if others.is_empty() || now - since >= self.limits.resend {
+            self.doubt_map();
+        }
+        let period = ((now - since) / 12).max(self.limits.silence).min(self.limits.max_backoff);
+        self.route(shard).next_search = now + period;
+        now + period
+    }
+
+    /// Whether pulls have been failing for longer than an election or a hedge could explain.
+    pub(super) fn is_unavailable(&self, shard: ShardId) -> bool {
+        let since = self.routes.get(&shard).and_then(|route| route.failing_since);
+        since.is_some_and(|since| self.now >= since + self.limits.outage)
+    }
+
+    /// What each of the shard's nodes last said or did.
+    pub(super) fn outage(&self, shard: ShardId) -> Outage {
+        let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
+        let describe = |node: &Address| {
+            let decline = declines.iter().find(|(from, ..)| from == node);
+            let decline = decline.filter(|(_, at, _)| self.now - *at <= 2 * self.limits.outage);
+            match (self.nodes.failure(node), decline) {
+                (Some(failure), _) => format!("{node}: {failure}"),
+                (None, Some((.., decline))) => format!("{node}: {decline}"),
+                (None, None) if self.nodes.is_doubted(node) => format!("{node}: does not respond"),
+                (None, None) => format!("{node}: no answer yet"),
+            }
+        };
+        Outage { shard, reason: self.replicas(shard).iter().map(describe).collect::<Vec<_>>().join("; ") }
+    }
+}

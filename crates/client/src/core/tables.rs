@@ -1,0 +1,200 @@
+//! Creates, opens, lists and drops tables.
+//!
+//! Each call first gets the latest map from the catalog's leader, and changes something only if that map
+//! calls for it. A drop names the table's ID, so a late copy of it cannot hit a newer table of the same name.
+//! While the catalog is down, a table that the nodes' maps list can still be opened, so workers can start.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use embedps_protocol::{Address, Answer, Decline, Op, ShardId, Time};
+use embedps_table::{Table, TableSpec};
+
+use super::context::{Attempt, Context, Task, Topic};
+use super::{CallId, Output};
+use crate::Error;
+
+/// A call to the catalog. Tables are given by name.
+#[derive(Clone, Debug, PartialEq)]
+pub enum TableCall {
+    /// Creates the table, or opens it if it has this definition.
+    Create(String, TableSpec),
+    /// Opens the table whatever its definition.
+    Open(String),
+    /// Lists all tables.
+    List,
+    /// Deletes the table and its rows.
+    Drop(String),
+}
+
+impl TableCall {
+    pub(super) fn validate(&self) -> Result<(), Error> {
+        match self {
+            Self::Create(name, _) if name.is_empty() => Err(Error::Invalid("a table needs a name".into())),
+            Self::Create(name, spec) => {
+                spec.validate().map_err(|why| Error::Invalid(format!("table {name:?}: {why}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn opens(&self, table: Table) -> Result<Vec<Table>, Error> {
+        match self {
+            Self::Create(_, asked) if *asked != table.spec => {
+                Err(Error::TableConflict { name: table.name, existing: table.spec, asked: *asked })
+            }
+            _ => Ok(vec![table]),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TableCalls(BTreeMap<CallId, Call>);
+
+enum Stage {
+    Look,
+    Create(String, TableSpec),
+    Drop(Table),
+    /// Fetches the map without the table, so that its handles fail from now on.
+    Dropped(Table),
+}
+
+struct Call {
+    what: TableCall,
+    stage: Stage,
+    started: Time,
+    deadline: Time,
+    attempt: Attempt,
+    /// The node, its connection, and when the request counts as lost.
+    sent: Option<(Address, u32, Time)>,
+    failures: u32,
+    paused_until: Time,
+}
+
+impl TableCalls {
+    pub(super) fn start(&mut self, cx: &mut Context, id: CallId, what: TableCall, deadline: Time) {
+        let (stage, started, paused_until) = (Stage::Look, cx.now, cx.now);
+        self.0.insert(
+            id,
+            Call { what, stage, started, deadline, attempt: 0, sent: None, failures: 0, paused_until },
+        );
+        cx.wake(Task::Table(id));
+    }
+
+    pub(super) fn wake(&self, cx: &mut Context, shard: ShardId) {
+        if shard == ShardId::CATALOG {
+            self.0.keys().for_each(|id| cx.wake(Task::Table(*id)));
+        }
+    }
+
+    pub(super) fn drive(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
+        let (now, call) = (cx.now, self.0.get_mut(&id)?);
+        if now >= call.deadline.min(call.started + cx.limits.outage) {
+            let known = match (&call.what, &call.stage) {
+                (TableCall::Create(name, _) | TableCall::Open(name), Stage::Look) => named(cx, name),
+                _ => None,
+            };
+            // Only the catalog can say that a definition conflicts: this map may be out of date.
+            let opened = known.map(|table| call.what.opens(table)).filter(Result::is_ok);
+            let late = || Err(Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]));
+            if let Some(result) = opened.or_else(|| (now >= call.deadline).then(late)) {
+                self.end(cx, id, result);
+                return None;
+            }
+        }
+        Some(call.advance(cx, id).min(call.deadline))
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        cx: &mut Context,
+        id: CallId,
+        attempt: Attempt,
+        result: Result<Answer, Decline>,
+    ) {
+        let Some(call) = self.0.get_mut(&id) else { return };
+        cx.wake(Task::Table(id));
+        let is_latest = matches!(&result, Ok(Answer::Map(update)) if cx.update_map(update.clone()));
+        let next = match (&call.stage, result) {
+            (Stage::Look, _) if is_latest => call.decide(cx),
+            (Stage::Create(..), Ok(Answer::Table { table, tables_version })) => {
+                cx.map.own_tables_version = cx.map.own_tables_version.max(tables_version);
+                Break(call.what.opens(table))
+            }
+            (Stage::Drop(table), Ok(Answer::Done)) => Continue(Stage::Dropped(table.clone())),
+            (Stage::Dropped(table), _) if is_latest && named(cx, &table.name).as_ref() != Some(table) => {
+                let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
+                cx.map.own_tables_version = cx.map.own_tables_version.max(version);
+                Break(Ok(vec![table.clone()]))
+            }
+            (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
+            _ => {
+                if attempt == call.attempt && call.sent.take().is_some() {
+                    call.paused_until = cx.backoff(call.failures);
+                    call.failures += 1;
+                }
+                return;
+            }
+        };
+        match next {
+            Continue(stage) => (call.stage, call.sent) = (stage, None),
+            Break(result) => self.end(cx, id, result),
+        }
+    }
+
+    pub(super) fn cancel(&mut self, id: CallId) {
+        self.0.remove(&id);
+    }
+
+    pub(super) fn close(&mut self, cx: &mut Context) {
+        let calls = std::mem::take(&mut self.0).into_keys();
+        cx.outputs.extend(calls.map(|id| Output::Tables(id, Err(Error::Closed))));
+    }
+
+    fn end(&mut self, cx: &mut Context, id: CallId, result: Result<Vec<Table>, Error>) {
+        self.0.remove(&id);
+        cx.outputs.push(Output::Tables(id, result));
+    }
+}
+
+impl Call {
+    /// With the latest map: the next stage, or else the call's result.
+    fn decide(&self, cx: &Context) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
+        let (TableCall::Create(name, _) | TableCall::Open(name) | TableCall::Drop(name)) = &self.what else {
+            return Break(Ok(cx.map.current.as_ref().map_or(Vec::new(), |map| map.tables.tables.clone())));
+        };
+        match (&self.what, named(cx, name)) {
+            (TableCall::Drop(_), Some(table)) => Continue(Stage::Drop(table)),
+            (TableCall::Create(_, spec), None) => Continue(Stage::Create(name.clone(), *spec)),
+            (_, Some(table)) => Break(self.what.opens(table)),
+            (_, None) => Break(Err(Error::NoSuchTable(name.clone()))),
+        }
+    }
+
+    fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
+        let Some(leader) = cx.leader(ShardId::CATALOG) else {
+            return cx.search_leader(ShardId::CATALOG, self.started);
+        };
+        if cx.now < self.paused_until {
+            return self.paused_until;
+        }
+        let connection = cx.nodes.connection(&leader.node);
+        self.sent.take_if(|sent| sent.0 != leader.node || sent.1 != connection || sent.2 <= cx.now);
+        if self.sent.is_none() {
+            let op = match &self.stage {
+                Stage::Look | Stage::Dropped(_) => Op::LatestMap { have: cx.map.have() },
+                Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
+                Stage::Drop(table) => Op::DropTable { id: table.id },
+            };
+            self.attempt = self.attempt.wrapping_add(1);
+            cx.send(&leader.node, Topic::Table(id), self.attempt, op);
+            self.sent = Some((leader.node, connection, cx.now + cx.limits.resend));
+        }
+        let late_at = self.started + cx.limits.push_late;
+        if cx.now < late_at { late_at } else { cx.search_leader(ShardId::CATALOG, self.started) }
+    }
+}
+
+fn named(cx: &Context, name: &str) -> Option<Table> {
+    cx.map.current.as_ref()?.tables.named(name).cloned()
+}

@@ -1,0 +1,284 @@
+//! One shard's unanswered pushes, and the session that makes them apply in order and exactly once.
+//!
+//! A part gets its sequence number when it is first sent, and keeps it and its session for good. Whatever goes
+//! wrong, the cure is a new *round*: every unanswered part is sent again from the oldest, under the same tags,
+//! and the shard tells the repeats from the new. If the session ends, the parts that have a number are in doubt
+//! and are never sent again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use embedps_protocol::{Answer, Decline, LeaderHint, Op, PushTag, Refusal, SessionId, ShardId, Time};
+use rand::Rng;
+
+use super::CallId;
+use super::context::{Attempt, Context, Task, Topic};
+use crate::Outcome;
+
+/// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
+const PART_OVERHEAD_BYTES: usize = 256;
+/// The wait before a resend doubles at most this often.
+const MAX_RESEND_DOUBLINGS: u32 = 2;
+
+pub(super) struct Part {
+    pub serial: u64,
+    pub call: CallId,
+    pub batch: Bytes,
+    pub tables_version: u64,
+    pub admitted: Time,
+    /// Its sequence number, once it has been sent.
+    pub sent: Option<u64>,
+}
+
+/// Parts that have left their window.
+pub(super) type Ended = Vec<(Part, Outcome)>;
+
+#[derive(Clone, Copy)]
+enum Session {
+    None,
+    Opening { key: u64 },
+    Open { id: SessionId, next_sequence: u64 },
+}
+
+/// Where and when a round began.
+struct Flight {
+    leader: LeaderHint,
+    connection: u32,
+    at: Time,
+}
+
+pub(super) struct Window {
+    shard: ShardId,
+    session: Session,
+    /// In order of serial number. Those that were ever sent come first.
+    parts: VecDeque<Part>,
+    bytes: usize,
+    /// Since when the oldest part has been the oldest.
+    waiting_since: Time,
+    round: Attempt,
+    /// None until something is sent in this round.
+    flight: Option<Flight>,
+    /// How many of the first parts have been sent in this round, and their size.
+    in_flight: usize,
+    in_flight_bytes: usize,
+    /// Rounds that have failed since the last progress. After one, a single part tests the way.
+    failures: u32,
+    paused_until: Time,
+}
+
+impl Part {
+    fn cost_bytes(&self) -> usize {
+        self.batch.len() + PART_OVERHEAD_BYTES
+    }
+}
+
+impl Window {
+    pub(super) fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            session: Session::None,
+            parts: VecDeque::new(),
+            bytes: 0,
+            waiting_since: Time::default(),
+            round: 0,
+            flight: None,
+            in_flight: 0,
+            in_flight_bytes: 0,
+            failures: 0,
+            paused_until: Time::default(),
+        }
+    }
+
+    /// The size of the next part does not count, so a large one cannot starve.
+    pub(super) fn is_full(&self, cx: &Context) -> bool {
+        let limits = &cx.limits;
+        self.parts.front().is_some_and(|oldest| {
+            self.bytes >= limits.window_bytes
+                || cx.stats.window_bytes >= limits.total_window_bytes as u64
+                || (self.bytes >= limits.min_window_bytes && cx.now - oldest.admitted >= limits.window_span)
+        })
+    }
+
+    pub(super) fn is_stuck(&self, cx: &Context) -> bool {
+        !self.parts.is_empty() && cx.now - self.waiting_since >= cx.limits.outage
+    }
+
+    pub(super) fn oldest(&self) -> Option<CallId> {
+        self.parts.front().map(|part| part.call)
+    }
+
+    pub(super) fn add(&mut self, cx: &mut Context, part: Part) {
+        if self.parts.is_empty() {
+            self.waiting_since = cx.now;
+        }
+        self.bytes += part.cost_bytes();
+        cx.stats.window_bytes += part.cost_bytes() as u64;
+        self.parts.push_back(part);
+        cx.wake(Task::Window(self.shard));
+    }
+
+    pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
+        self.parts.front()?;
+        let Some(leader) = cx.leader(self.shard) else {
+            return Some(cx.search_leader(self.shard, self.waiting_since));
+        };
+        if let Some(flight) = &self.flight {
+            let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
+            let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
+            if reelected
+                || flight.leader.node != leader.node
+                || flight.connection != cx.nodes.connection(&leader.node)
+            {
+                self.new_round();
+            } else if cx.now >= flight.at.max(self.waiting_since) + patience {
+                self.failures += 1;
+                self.new_round();
+            }
+        }
+        if cx.now < self.paused_until {
+            return Some(self.paused_until);
+        }
+        self.send(cx, leader);
+        let late_at = self.waiting_since + cx.limits.push_late;
+        Some(if cx.now < late_at { late_at } else { cx.search_leader(self.shard, self.waiting_since) })
+    }
+
+    fn send(&mut self, cx: &mut Context, leader: LeaderHint) {
+        let (shard, node) = (self.shard, leader.node.clone());
+        if let Session::None = self.session {
+            self.session = Session::Opening { key: cx.rng.random() };
+        }
+        match &mut self.session {
+            Session::Opening { key } if self.flight.is_none() => {
+                cx.send(&node, Topic::Session(shard), self.round, Op::OpenSession { shard, key: *key });
+            }
+            Session::Open { id, next_sequence } => {
+                let answered_below = self.parts[0].sent.unwrap_or(*next_sequence);
+                let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
+                while let Some(part) = self.parts.get_mut(self.in_flight)
+                    && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
+                {
+                    cx.stats.push_resends += u64::from(part.sent.is_some());
+                    let sequence = *part.sent.get_or_insert(*next_sequence);
+                    *next_sequence = (*next_sequence).max(sequence + 1);
+                    let tag = PushTag { session: *id, sequence, answered_below };
+                    let op = Op::Push {
+                        shard,
+                        tag,
+                        tables_version: part.tables_version,
+                        batch: part.batch.clone(),
+                    };
+                    cx.send(&node, Topic::Push(part.serial), self.round, op);
+                    self.in_flight += 1;
+                    self.in_flight_bytes += part.cost_bytes();
+                }
+            }
+            _ => {}
+        }
+        self.flight.get_or_insert(Flight { leader, connection: cx.nodes.connection(&node), at: cx.now });
+    }
+
+    /// An answer is final whichever round's copy it is for.
+    pub(super) fn handle_push(
+        &mut self,
+        cx: &mut Context,
+        serial: u64,
+        round: Attempt,
+        result: Result<Answer, Decline>,
+    ) -> Ended {
+        let found = self.parts.binary_search_by_key(&serial, |part| part.serial);
+        let Some(at) = found.ok().filter(|at| self.parts[*at].sent.is_some()) else { return Ended::new() };
+        cx.wake(Task::Window(self.shard));
+        match result {
+            Ok(Answer::Saved { index }) => vec![(self.take(cx, at), Outcome::Saved { index })],
+            Ok(Answer::Refused(refusal)) => vec![(self.take(cx, at), Outcome::Refused(refusal))],
+            Ok(Answer::SessionEnded) => {
+                self.session = Session::None;
+                self.new_round();
+                let sent = self.parts.iter().take_while(|part| part.sent.is_some()).count();
+                (0..sent).map(|_| (self.take(cx, 0), Outcome::InDoubt)).collect()
+            }
+            _ => self.declined(cx, round),
+        }
+    }
+
+    pub(super) fn handle_session(
+        &mut self,
+        cx: &mut Context,
+        round: Attempt,
+        result: Result<Answer, Decline>,
+    ) -> Ended {
+        let Session::Opening { key } = self.session else { return Ended::new() };
+        cx.wake(Task::Window(self.shard));
+        match result {
+            // Each opening has its own key, so a late answer cannot bring back a session that was used before.
+            Ok(Answer::Session(id)) if id.key == key => {
+                self.session = Session::Open { id, next_sequence: 0 };
+                self.progress(cx);
+                self.new_round();
+                Ended::new()
+            }
+            Ok(Answer::Refused(refusal)) if round == self.round => {
+                self.new_round();
+                (0..self.parts.len()).map(|_| (self.take(cx, 0), Outcome::Refused(refusal.clone()))).collect()
+            }
+            _ => self.declined(cx, round),
+        }
+    }
+
+    /// Gives up every part.
+    pub(super) fn abandon(&mut self, cx: &mut Context) -> Ended {
+        let unsent =
+            Outcome::Refused(Refusal::Invalid("the client was closed before it could be sent".into()));
+        let end = |part: Part| match part.sent {
+            Some(_) => (part, Outcome::InDoubt),
+            None => (part, unsent.clone()),
+        };
+        (0..self.parts.len()).map(|_| end(self.take(cx, 0))).collect()
+    }
+
+    /// Says whether there was a session to close, and a leader to ask.
+    pub(super) fn close_session(self, cx: &mut Context) -> bool {
+        let (shard, Session::Open { id: session, .. }) = (self.shard, self.session) else { return false };
+        let Some(leader) = cx.leader(shard) else { return false };
+        cx.send(&leader.node, Topic::Close(shard), 0, Op::CloseSession { shard, session });
+        true
+    }
+
+    /// Only the first decline of a round counts: the rest are its echoes.
+    fn declined(&mut self, cx: &mut Context, round: Attempt) -> Ended {
+        if round == self.round {
+            self.paused_until = cx.backoff(self.failures);
+            self.failures += 1;
+            self.new_round();
+        }
+        Ended::new()
+    }
+
+    fn new_round(&mut self) {
+        self.round = self.round.wrapping_add(1);
+        (self.flight, self.in_flight, self.in_flight_bytes) = (None, 0, 0);
+    }
+
+    fn progress(&mut self, cx: &Context) {
+        (self.waiting_since, self.failures) = (cx.now, 0);
+    }
+
+    fn take(&mut self, cx: &mut Context, at: usize) -> Part {
+        let part = self.parts.remove(at).expect("the caller has found it");
+        self.bytes -= part.cost_bytes();
+        cx.stats.window_bytes -= part.cost_bytes() as u64;
+        if at < self.in_flight {
+            self.in_flight -= 1;
+            self.in_flight_bytes -= part.cost_bytes();
+        }
+        // Answers to later parts are no progress: the oldest one's may be lost, and must then time out.
+        if at == 0 {
+            self.progress(cx);
+        }
+        if self.parts.is_empty() {
+            self.new_round();
+        }
+        part
+    }
+}

@@ -1,0 +1,115 @@
+//! How calls end, other than well.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use embedps_protocol::{Refusal, ShardId};
+use embedps_table::TableSpec;
+
+/// A message explains this many shards or pushes, and counts the rest.
+const MAX_EXPLAINED: usize = 3;
+
+/// Why a call failed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    /// The arguments are wrong. Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+    /// These shards did not answer in time, or their windows stayed full.
+    #[error("{}; try again, or see `embedps status`", abridge(.0))]
+    Unavailable(Vec<Outage>),
+    /// These pushes were not saved everywhere.
+    #[error("{}", abridge(.0))]
+    Push(Vec<PushReport>),
+    /// The client was closed while pushes were waiting for these shards.
+    #[error("closed before every push was saved: {}; {}", abridge(.outages), abridge(.reports))]
+    Abandoned { outages: Vec<Outage>, reports: Vec<PushReport> },
+    #[error("the cluster refused the request: {0}")]
+    Refused(Refusal),
+    #[error("there is no table {0:?}; give its definition to create it")]
+    NoSuchTable(String),
+    #[error("table {0:?} has been dropped; create it or open it again by its name")]
+    TableDropped(String),
+    #[error("table {name:?} exists as {existing:?}, not as {asked:?}; open it by its name alone, or drop it")]
+    TableConflict { name: String, existing: TableSpec, asked: TableSpec },
+    #[error("cannot connect to the cluster: {0}")]
+    Connect(String),
+    #[error("the client is closed")]
+    Closed,
+}
+
+/// A shard that does not serve, and what each of its nodes last said or did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Outage {
+    pub shard: ShardId,
+    pub reason: String,
+}
+
+/// What became of one shard's part of a push.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Outcome {
+    /// Applied exactly once.
+    Saved { index: u64 },
+    /// Not applied, and it never will be.
+    Refused(Refusal),
+    /// Applied once or not at all, and there is no way left to learn which.
+    InDoubt,
+}
+
+/// What became of a push. It is atomic within a shard, but not across shards.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PushReport {
+    /// For each shard that it touched, in order.
+    pub shards: Vec<(ShardId, Outcome)>,
+}
+
+impl PushReport {
+    /// Whether it was saved on every shard.
+    pub fn is_saved(&self) -> bool {
+        self.shards.iter().all(|(_, outcome)| matches!(outcome, Outcome::Saved { .. }))
+    }
+
+    fn shards_where(&self, test: impl Fn(&Outcome) -> bool) -> Vec<u32> {
+        self.shards.iter().filter(|(_, outcome)| test(outcome)).map(|(shard, _)| shard.0).collect()
+    }
+}
+
+impl fmt::Display for PushReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let saved = self.shards_where(|outcome| matches!(outcome, Outcome::Saved { .. }));
+        write!(f, "a push was saved on shards {saved:?}")?;
+        let why = |outcome: &Outcome| match outcome {
+            Outcome::Refused(refusal) => Some(refusal.to_string()),
+            _ => None,
+        };
+        for reason in self.shards.iter().filter_map(|(_, outcome)| why(outcome)).collect::<BTreeSet<_>>() {
+            let refused = self.shards_where(|outcome| why(outcome).as_ref() == Some(&reason));
+            write!(f, ", refused on shards {refused:?} ({reason})")?;
+        }
+        let in_doubt = self.shards_where(|outcome| *outcome == Outcome::InDoubt);
+        if !in_doubt.is_empty() {
+            write!(f, ", in doubt on shards {in_doubt:?} (pushing it again may apply it twice)")?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Outage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.shard {
+            ShardId::CATALOG => write!(f, "the catalog is unavailable ({})", self.reason),
+            shard => write!(f, "shard {shard} is unavailable ({})", self.reason),
+        }
+    }
+}
+
+fn abridge(items: &[impl fmt::Display]) -> String {
+    let mut explained: Vec<_> = items.iter().take(MAX_EXPLAINED).map(ToString::to_string).collect();
+    if items.len() > MAX_EXPLAINED {
+        explained.push(format!("and {} more", items.len() - MAX_EXPLAINED));
+    }
+    explained.join("; ")
+}

@@ -1,0 +1,17 @@
+//! The client of an embedps cluster.
+//!
+//! A call takes three steps. A *plan* ([`PullPlan`], [`PushPlan`]) does the work that grows with the batch,
+//! on the caller's thread. The [`Core`] decides what to send where and when; it does no IO, so the simulator
+//! runs it as it is. A driver moves the core's messages.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod core;
+mod error;
+mod limits;
+mod plan;
+
+pub use self::core::{CallId, Core, Output, Skip, Stats, TableCall};
+pub use error::{Error, Outage, Outcome, PushReport};
+pub use limits::Limits;
+pub use plan::{Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};

@@ -1,0 +1,63 @@
+use std::time::Duration;
+
+/// Every bound and period of a client. None of them bears on safety, so the simulator may shrink them all.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// The shortest pause before trying again. It doubles with each failure.
+    pub min_backoff: Duration,
+    /// The longest such pause, and so roughly how long a recovery goes unnoticed.
+    pub max_backoff: Duration,
+    /// How long to wait for an answer from a responsive node before taking it for lost.
+    pub resend: Duration,
+    /// A node that leaves a probe unanswered for this long is steered round.
+    pub silence: Duration,
+    /// A shard that fails for this long is unavailable. It must outlast an election.
+    pub outage: Duration,
+    /// The shortest time between two requests for the map.
+    pub map_period: Duration,
+
+    /// No pull is sent to a second replica sooner than this.
+    pub min_hedge: Duration,
+    /// The hedges that each pull earns.
+    pub hedge_share: f64,
+    /// The hedges that can be saved up.
+    pub hedge_burst: f64,
+    /// How long a replica that has declined is the last choice for its shard.
+    pub shun: Duration,
+
+    /// When a shard's oldest push has waited this long, the other replicas are asked who leads.
+    pub push_late: Duration,
+    /// For each shard: pushes sent and not yet answered.
+    pub in_flight_bytes: usize,
+    /// A shard's window is full once its oldest push is this old...
+    pub window_span: Duration,
+    /// ...unless it holds less than this.
+    pub min_window_bytes: usize,
+    /// A shard's window is also full at this size.
+    pub window_bytes: usize,
+    /// When all windows together hold this, only empty ones admit a push.
+    pub total_window_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            min_backoff: Duration::from_millis(10),
+            max_backoff: Duration::from_millis(200),
+            resend: Duration::from_secs(1),
+            silence: Duration::from_millis(30),
+            outage: Duration::from_secs(2),
+            map_period: Duration::from_millis(250),
+            min_hedge: Duration::from_millis(8),
+            hedge_share: 0.045,
+            hedge_burst: 16.0,
+            shun: Duration::from_secs(1),
+            push_late: Duration::from_millis(150),
+            in_flight_bytes: 16 << 20,
+            window_span: Duration::from_secs(2),
+            min_window_bytes: 256 << 10,
+            window_bytes: 256 << 20,
+            total_window_bytes: 2 << 30,
+        }
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! A call takes three steps. A *plan* ([`PullPlan`], [`PushPlan`]) does the work that grows with the batch,
 //! on the caller's thread. The [`Core`] decides what to send where and when; it does no IO, so the simulator
-//! runs it as it is. A driver moves the core's messages.
+//! runs it as it is. [`Client`] moves the core's messages over sockets, and is what programs use.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -10,8 +10,11 @@ mod core;
 mod error;
 mod limits;
 mod plan;
+#[allow(clippy::disallowed_methods)]
+mod socket;
 
 pub use self::core::{CallId, Core, Output, Skip, Stats, TableCall};
 pub use error::{Error, Outage, Outcome, PushReport};
 pub use limits::Limits;
 pub use plan::{Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
+pub use socket::{Ack, Client, Config, Prefetch};

@@ -1,0 +1,243 @@
+//! Holds the core under a lock, and carries out what it asks for.
+//!
+//! Callers, connections and the timer all run the core themselves, so a request reaches its outbox with no
+//! hop between threads. Nothing under the lock touches a row or waits.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use embedps_net::{Outbox, Secret};
+use embedps_protocol::{Address, Request, Time};
+use embedps_table::Table;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Ack, Config, link};
+use crate::{CallId, Core, Error, Outcome, Output, Pulled, PushReport};
+
+/// The failed pushes kept for the next flush. Later ones are merged into the last.
+const MAX_FAILURES: usize = 1024;
+/// A waiter looks again this often, because time alone can make a shard unavailable.
+const RECHECK: Duration = Duration::from_millis(50);
+
+pub(super) struct Driver {
+    pub secret: Secret,
+    state: Mutex<State>,
+    runtime: Handle,
+    /// Requests share their bytes with the windows, so the bound of all windows does for one node too.
+    outbox_bytes: usize,
+    /// The core needs polling sooner than the timer knows.
+    hurry: Notify,
+    /// A push has ended, or the client's own state has changed.
+    changed: Notify,
+}
+
+pub(super) struct State {
+    pub core: Core,
+    pub waiters: BTreeMap<CallId, Waiter>,
+    pub last_push: CallId,
+    /// Pushes that no flush has reported yet.
+    pub failures: Vec<PushReport>,
+    links: BTreeMap<Address, Link>,
+    tasks: Vec<AbortHandle>,
+    timer: Option<Time>,
+}
+
+pub(super) enum Waiter {
+    Pull(oneshot::Sender<Result<Pulled, Error>>),
+    Push(Ack),
+    Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
+}
+
+struct Link {
+    outbox: Outbox,
+    failure: Option<embedps_net::Error>,
+}
+
+/// Cancels a call that nobody waits for any more.
+pub(super) struct CancelOnDrop(Arc<Driver>, CallId);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.act(|state, _| state.waiters.remove(&self.1).map(|_| state.core.cancel(self.1)));
+    }
+}
+
+impl State {
+    /// Why the last connection to the node ended.
+    pub(super) fn link_failure(&self, node: &Address) -> Option<&embedps_net::Error> {
+        self.links.get(node)?.failure.as_ref()
+    }
+
+    fn keep_failure(&mut self, report: &PushReport) {
+        if self.failures.len() < MAX_FAILURES {
+            return self.failures.push(report.clone());
+        }
+        let last = &mut self.failures[MAX_FAILURES - 1].shards;
+        for part in report.shards.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Saved { .. })) {
+            if !last.contains(part) {
+                last.push(part.clone());
+            }
+        }
+    }
+}
+
+impl Driver {
+    pub(super) fn start(config: Config) -> Arc<Self> {
+        let outbox_bytes = config.limits.total_window_bytes;
+        let state = State {
+            core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now()),
+            waiters: BTreeMap::new(),
+            last_push: CallId(0),
+            failures: Vec::new(),
+            links: BTreeMap::new(),
+            tasks: Vec::new(),
+            timer: None,
+        };
+        let driver = Arc::new(Self {
+            secret: config.token.map_or_else(Secret::default, Secret::new),
+            state: Mutex::new(state),
+            runtime: Handle::current(),
+            outbox_bytes,
+            hurry: Notify::new(),
+            changed: Notify::new(),
+        });
+        let timer = driver.runtime.spawn(driver.clone().keep_time());
+        driver.lock().tasks.push(timer.abort_handle());
+        driver
+    }
+
+    pub(super) fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the client's core has panicked")
+    }
+
+    /// Gives the core an input or a call, and carries out what follows from it.
+    pub(super) fn act<T>(self: &Arc<Self>, action: impl FnOnce(&mut State, Time) -> T) -> T {
+        let state = &mut *self.lock();
+        let now = embedps_net::now();
+        let was_starting = state.core.map().is_none();
+        let result = action(state, now);
+        for output in state.core.poll(now).collect::<Vec<_>>() {
+            self.carry_out(state, output);
+        }
+        if state.core.next_tick().is_some_and(|next| state.timer.is_none_or(|timer| next < timer)) {
+            state.timer = state.core.next_tick();
+            self.hurry.notify_one();
+        }
+        if (was_starting && state.core.map().is_some()) || state.core.is_closed() {
+            self.changed.notify_waiters();
+        }
+        result
+    }
+
+    /// Runs `check` until it gives a result. It is told when the time is up, and must give one then.
+    pub(super) async fn wait_until<T>(
+        self: &Arc<Self>,
+        limit: Duration,
+        mut check: impl FnMut(&mut State, Time, bool) -> Option<T>,
+    ) -> T {
+        let started = Instant::now();
+        loop {
+            let left = limit.saturating_sub(started.elapsed());
+            let changed = self.changed.notified();
+            if let Some(result) = self.act(|state, now| check(state, now, left.is_zero())) {
+                return result;
+            }
+            let _ = timeout(left.min(RECHECK), changed).await;
+        }
+    }
+
+    pub(super) fn cancel_on_drop(self: &Arc<Self>, call: CallId) -> CancelOnDrop {
+        CancelOnDrop(self.clone(), call)
+    }
+
+    /// Closes the core, and reports every push that is not saved and has not been reported.
+    pub(super) fn abandon(self: &Arc<Self>) -> Result<(), Error> {
+        let outages = self.act(|state, now| {
+            let outages = state.core.unanswered(state.last_push);
+            state.core.close(now);
+            outages
+        });
+        match std::mem::take(&mut self.lock().failures) {
+            reports if !outages.is_empty() => Err(Error::Abandoned { outages, reports }),
+            reports if !reports.is_empty() => Err(Error::Push(reports)),
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) fn stop(&self) {
+        let tasks = std::mem::take(&mut self.lock().tasks);
+        tasks.iter().for_each(AbortHandle::abort);
+    }
+
+    /// The outbox is emptied under the lock, so the core knows exactly which requests went down with it.
+    pub(super) fn link_failed(self: &Arc<Self>, node: &Address, error: embedps_net::Error) {
+        self.act(|state, now| {
+            state.core.handle_disconnect(now, node, &error.to_string());
+            if let Some(link) = state.links.get_mut(node) {
+                link.outbox.clear();
+                link.failure = Some(error);
+            }
+        });
+    }
+
+    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output) {
+        match output {
+            Output::Send(node, request) => self.send(state, node, request),
+            Output::Pulled(call, result) => {
+                if let Some(Waiter::Pull(sender)) = state.waiters.remove(&call) {
+                    let _ = sender.send(result);
+                }
+            }
+            Output::Tables(call, result) => {
+                if let Some(Waiter::Tables(sender)) = state.waiters.remove(&call) {
+                    let _ = sender.send(result);
+                }
+            }
+            Output::Saved { call, shard } => {
+                if let Some(Waiter::Push(ack)) = state.waiters.get(&call) {
+                    ack.note_saved(shard);
+                }
+            }
+            Output::Pushed(call, report) => {
+                if !report.is_saved() {
+                    state.keep_failure(&report);
+                }
+                if let Some(Waiter::Push(ack)) = state.waiters.remove(&call) {
+                    ack.finish(report);
+                }
+                self.changed.notify_waiters();
+            }
+        }
+    }
+
+    fn send(self: &Arc<Self>, state: &mut State, node: Address, request: Request) {
+        let link = state.links.entry(node).or_insert_with_key(|node| {
+            let outbox = Outbox::new(self.outbox_bytes);
+            state.tasks.push(
+                self.runtime.spawn(link::run(self.clone(), node.clone(), outbox.clone())).abort_handle(),
+            );
+            Link { outbox, failure: None }
+        });
+        // A request that does not fit is lost like any other, and the core sends it again.
+        let _ = link.outbox.send(request);
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.act(|_, _| {});
+            let next = {
+                let mut state = self.lock();
+                state.timer = state.core.next_tick();
+                state.timer
+            };
+            tokio::select! {
+                () = sleep(next.map_or(Duration::MAX, |next| next - embedps_net::now())) => {}
+                () = self.hurry.notified() => {}
+            }
+        }
+    }
+}

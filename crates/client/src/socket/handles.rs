@@ -1,0 +1,96 @@
+//! Calls that go on in the background.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use embedps_protocol::ShardId;
+use tokio::sync::{Notify, oneshot};
+
+use super::driver::CancelOnDrop;
+use crate::{Error, PullPlan, Pulled, PushReport, Rows, Skip};
+
+/// A pull under way. It goes on whether or not it is polled, until it is dropped.
+pub struct Prefetch {
+    _guard: CancelOnDrop,
+    plan: Option<PullPlan>,
+    skip: Skip,
+    receiver: oneshot::Receiver<Result<Pulled, Error>>,
+}
+
+impl Prefetch {
+    pub(super) fn new(
+        guard: CancelOnDrop,
+        plan: PullPlan,
+        skip: Skip,
+        receiver: oneshot::Receiver<Result<Pulled, Error>>,
+    ) -> Self {
+        Self { _guard: guard, plan: Some(plan), skip, receiver }
+    }
+}
+
+impl Future for Prefetch {
+    type Output = Result<Rows, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let pulled = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(Error::Closed))?;
+        let rows = self.plan.take().expect("a finished future is not polled").assemble(pulled);
+        if self.skip == Skip::Nothing && !rows.outages().is_empty() {
+            return Poll::Ready(Err(Error::Unavailable(rows.outages().to_vec())));
+        }
+        Poll::Ready(Ok(rows))
+    }
+}
+
+/// A push under way. It goes on even if this is dropped, and `flush` and `close` report a failure too.
+#[derive(Clone)]
+pub struct Ack(Arc<Progress>);
+
+#[derive(Default)]
+struct Progress {
+    saved: Mutex<Vec<(ShardId, Instant)>>,
+    end: OnceLock<(PushReport, Instant)>,
+    ended: Notify,
+}
+
+impl Ack {
+    pub(super) fn new() -> Self {
+        Self(Arc::default())
+    }
+
+    /// Waits until every shard has given its last word, or the client is closed.
+    pub async fn wait(&self) -> &PushReport {
+        loop {
+            let ended = self.0.ended.notified();
+            match self.report() {
+                Some(report) => return report,
+                None => ended.await,
+            }
+        }
+    }
+
+    /// What [`Ack::wait`] returns, if it would not wait.
+    pub fn report(&self) -> Option<&PushReport> {
+        self.0.end.get().map(|(report, _)| report)
+    }
+
+    /// When the last shard answered.
+    pub fn finished_at(&self) -> Option<Instant> {
+        self.0.end.get().map(|(_, at)| *at)
+    }
+
+    /// The shards that have saved their part so far, and when the client learnt of it.
+    pub fn saved(&self) -> Vec<(ShardId, Instant)> {
+        self.0.saved.lock().expect("nothing panics under this lock").clone()
+    }
+
+    pub(super) fn note_saved(&self, shard: ShardId) {
+        self.0.saved.lock().expect("nothing panics under this lock").push((shard, Instant::now()));
+    }
+
+    pub(super) fn finish(&self, report: PushReport) {
+        self.0.end.get_or_init(|| (report, Instant::now()));
+        self.0.ended.notify_waiters();
+    }
+}

@@ -1,0 +1,33 @@
+//! The one connection to a node. It is made when there is something to send, and made again after a failure.
+//!
+//! The core paces the attempts: a node whose connection has failed gets only probes, ever more rarely.
+
+use std::sync::Arc;
+
+use embedps_net::{Connection, Error, Outbox, Purpose, Reader};
+use embedps_protocol::Address;
+
+use super::driver::Driver;
+
+pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox) {
+    loop {
+        outbox.filled().await;
+        let error = match embedps_net::connect(&node, Purpose::Client, &driver.secret).await {
+            Ok(Connection { reader, mut writer }) => tokio::select! {
+                result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
+                error = receive(&driver, &node, reader) => error,
+            },
+            Err(error) => error,
+        };
+        driver.link_failed(&node, error);
+    }
+}
+
+async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader) -> Error {
+    loop {
+        match reader.read().await {
+            Ok(response) => driver.act(|state, now| state.core.handle_response(now, node, response)),
+            Err(error) => return error,
+        }
+    }
+}

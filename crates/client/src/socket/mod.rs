@@ -1,0 +1,230 @@
+//! The client that programs use: the core, run over sockets on a tokio runtime.
+//!
+//! Every `async` method may be dropped halfway, which is how a caller yields to Ctrl-C. A push that is dropped
+//! before it returns has sent nothing.
+
+mod driver;
+mod handles;
+mod link;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_net::Secret;
+use embedps_protocol::{Address, ClusterMap, Decline};
+use embedps_table::{Table, TableSpec};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use self::driver::{Driver, State, Waiter};
+pub use self::handles::{Ack, Prefetch};
+use crate::{Error, Gradients, Keys, Limits, Outage, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
+
+/// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
+const INIT_GRACE: Duration = Duration::from_secs(1);
+/// How long `close` waits for sessions to end. One that stays open only takes up a little room.
+const GOODBYE: Duration = Duration::from_millis(250);
+
+/// How to reach a cluster.
+#[derive(Clone)]
+pub struct Config {
+    /// Any of its nodes.
+    pub addresses: Vec<Address>,
+    /// Its secret, if it has one.
+    pub token: Option<String>,
+    /// The client's bounds and periods.
+    pub limits: Limits,
+}
+
+impl Config {
+    /// With the secret in `$EMBEDPS_TOKEN`, and the default limits.
+    pub fn new(addresses: Vec<Address>) -> Self {
+        Self { addresses, token: std::env::var(Secret::VARIABLE).ok(), limits: Limits::default() }
+    }
+}
+
+/// One worker's connections and sessions. Clones share them.
+///
+/// Call [`Client::close`] before dropping the last clone, or unanswered pushes end in doubt. A forked process
+/// must neither use nor drop it.
+#[derive(Clone)]
+pub struct Client(Arc<Owner>);
+
+/// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
+struct Owner(Arc<Driver>);
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        if let Err(error) = self.0.abandon() {
+            tracing::warn!("a client was dropped without being closed: {error}");
+        }
+        self.0.stop();
+    }
+}
+
+impl Client {
+    /// Fetches the map. The client's tasks run on the runtime that this is awaited on.
+    ///
+    /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once.
+    pub async fn connect(config: Config, timeout: Duration) -> Result<Self, Error> {
+        let seeds = config.addresses.clone();
+        if seeds.is_empty() {
+            return Err(Error::Invalid("no address was given".into()));
+        }
+        let (client, started) = (Self(Arc::new(Owner(Driver::start(config)))), Instant::now());
+        let check = |state: &mut State, _, is_late: bool| {
+            if state.core.map().is_some() {
+                return Some(Ok(()));
+            }
+            let (mut reasons, mut is_hopeless) = (Vec::new(), true);
+            for seed in &seeds {
+                let decline = state.core.seed_declines().find(|(node, _)| *node == seed);
+                let (reason, is_final) = match (decline, state.link_failure(seed)) {
+                    (Some((_, why)), _) => {
+                        (why.to_string(), *why == Decline::Uninitialized && started.elapsed() >= INIT_GRACE)
+                    }
+                    (None, Some(error)) => (error.to_string(), error.is_permanent()),
+                    (None, None) => ("does not respond".into(), false),
+                };
+                reasons.push(format!("{seed}: {reason}"));
+                is_hopeless &= is_final;
+            }
+            (is_late || is_hopeless).then(|| Err(Error::Connect(reasons.join("; "))))
+        };
+        client.driver().wait_until(timeout, check).await?;
+        Ok(client)
+    }
+
+    /// The newest map that the client has seen. [`ClusterMap::shard_of`] is the same in all.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.driver().lock().core.map().expect("`connect` waited for it").clone()
+    }
+
+    /// What the client has done so far.
+    pub fn stats(&self) -> Stats {
+        self.driver().lock().core.stats()
+    }
+
+    /// Creates the table, or opens it if it has this definition.
+    pub async fn create_table(&self, name: &str, spec: TableSpec, timeout: Duration) -> Result<Table, Error> {
+        Ok(self.ask_catalog(TableCall::Create(name.into(), spec), timeout).await?.remove(0))
+    }
+
+    /// Opens a table that exists.
+    pub async fn open_table(&self, name: &str, timeout: Duration) -> Result<Table, Error> {
+        Ok(self.ask_catalog(TableCall::Open(name.into()), timeout).await?.remove(0))
+    }
+
+    /// All tables, oldest first.
+    pub async fn tables(&self, timeout: Duration) -> Result<Vec<Table>, Error> {
+        self.ask_catalog(TableCall::List, timeout).await
+    }
+
+    /// Deletes a table and its rows.
+    pub async fn drop_table(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        self.ask_catalog(TableCall::Drop(name.into()), timeout).await.map(drop)
+    }
+
+    /// The rows of all the keys, at most 200 ms behind and with every push of this client that is saved.
+    pub async fn pull_many(&self, keys: &[Keys<'_>], timeout: Duration) -> Result<Rows, Error> {
+        self.prefetch(keys, Skip::Nothing, timeout)?.await
+    }
+
+    /// Starts a pull. Unless `skip` is [`Skip::Nothing`], its rows may lack shards that are unavailable or late.
+    pub fn prefetch(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
+        let plan = PullPlan::new(&self.map(), keys)?;
+        let (sender, receiver) = oneshot::channel();
+        let call = self.driver().act(|state, now| {
+            let call = state.core.pull(now, &plan, skip, timeout);
+            state.waiters.insert(call, Waiter::Pull(sender));
+            call
+        });
+        Ok(Prefetch::new(self.driver().cancel_on_drop(call), plan, skip, receiver))
+    }
+
+    /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.
+    pub async fn push_many(&self, gradients: &[Gradients<'_>], timeout: Duration) -> Result<Ack, Error> {
+        Ok(self.push(gradients, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+    }
+
+    /// As [`Client::push_many`], but leaves out and names the shards that are unavailable or stay full.
+    pub async fn push_available(
+        &self,
+        gradients: &[Gradients<'_>],
+        timeout: Duration,
+    ) -> Result<(Ack, Vec<Outage>), Error> {
+        self.push(gradients, Skip::Unavailable, Skip::Full, timeout).await
+    }
+
+    /// Waits for every push so far. Each push that has failed is reported by one `flush` or `close`.
+    pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
+        self.settle(timeout).await?;
+        let failures = std::mem::take(&mut self.driver().lock().failures);
+        if failures.is_empty() { Ok(()) } else { Err(Error::Push(failures)) }
+    }
+
+    /// Flushes, and ends the sessions and connections. The client is closed even if that fails.
+    pub async fn close(&self, timeout: Duration) -> Result<(), Error> {
+        // `abandon` reports whatever is still unanswered.
+        let _ = self.settle(timeout).await;
+        let result = self.driver().abandon();
+        self.driver()
+            .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(()))
+            .await;
+        self.driver().stop();
+        result
+    }
+
+    fn driver(&self) -> &Arc<Driver> {
+        &self.0.0
+    }
+
+    async fn ask_catalog(&self, what: TableCall, timeout: Duration) -> Result<Vec<Table>, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.driver().act(|state, now| {
+            let call = state.core.table(now, what, timeout);
+            state.waiters.insert(call, Waiter::Tables(sender));
+            call
+        });
+        let _guard = self.driver().cancel_on_drop(call);
+        receiver.await.unwrap_or(Err(Error::Closed))
+    }
+
+    async fn push(
+        &self,
+        gradients: &[Gradients<'_>],
+        skip: Skip,
+        skip_when_late: Skip,
+        timeout: Duration,
+    ) -> Result<(Ack, Vec<Outage>), Error> {
+        let plan = PushPlan::new(&self.map(), gradients)?;
+        let admit = |state: &mut State, now, is_late| match state.core.push(
+            now,
+            &plan,
+            if is_late { skip_when_late } else { skip },
+        ) {
+            Ok((call, skipped)) => {
+                let ack = Ack::new();
+                state.waiters.insert(call, Waiter::Push(ack.clone()));
+                state.last_push = call;
+                Some(Ok((ack, skipped)))
+            }
+            Err(Error::Unavailable(_)) if !is_late => None,
+            Err(error) => Some(Err(error)),
+        };
+        self.driver().wait_until(timeout, admit).await
+    }
+
+    async fn settle(&self, timeout: Duration) -> Result<(), Error> {
+        let last = self.driver().lock().last_push;
+        let check = |state: &mut State, _, is_late: bool| {
+            let is_owed = state.waiters.range(..=last).any(|(_, waiter)| matches!(waiter, Waiter::Push(_)));
+            if is_owed {
+                is_late.then(|| Err(Error::Unavailable(state.core.unanswered(last))))
+            } else {
+                Some(Ok(()))
+            }
+        };
+        self.driver().wait_until(timeout, check).await
+    }
+}

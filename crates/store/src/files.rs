@@ -1,0 +1,242 @@
+//! Files that are written and read in whole blocks, past the page cache where the filesystem allows it.
+//!
+//! Logs and checkpoints are written once and seldom read. Caching them would cost a copy of every byte, take
+//! memory from the rows, and save up their writes for one long flush. Every change to a log or a checkpoint
+//! goes through [`Disk`], which is where tests stage errors and crashes.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, OFlags};
+use rustix::io::Errno;
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use crate::FileError;
+use crate::error::Action;
+
+/// No disk in use has larger sectors, so a torn write harms no block but its own.
+pub(crate) const BLOCK_BYTES: u64 = 4096;
+/// The most bytes in one system call that writes. Enough to keep a disk busy.
+const WRITE_BYTES: usize = 4 << 20;
+
+pub(crate) type Result<T> = std::result::Result<T, FileError>;
+
+pub(crate) fn whole_blocks(bytes: u64) -> u64 {
+    bytes.next_multiple_of(BLOCK_BYTES)
+}
+
+pub(crate) fn random() -> u64 {
+    let mut bytes = [0; 8];
+    rustix::io::retry_on_intr(|| getrandom(&mut bytes, GetRandomFlags::empty()))
+        .expect("Linux has getrandom");
+    u64::from_le_bytes(bytes)
+}
+
+#[cfg(test)]
+pub(crate) type Fault = dyn Fn(Action, &Path) -> io::Result<()> + Send + Sync;
+
+/// The filesystem.
+#[derive(Clone, Default)]
+pub(crate) struct Disk {
+    /// Runs before each step.
+    #[cfg(test)]
+    pub(crate) fault: Option<std::sync::Arc<Fault>>,
+}
+
+impl Disk {
+    fn step<T>(&self, action: Action, path: &Path, step: impl FnOnce() -> io::Result<T>) -> Result<T> {
+        #[cfg(test)]
+        let step = || self.fault.as_ref().map_or(Ok(()), |fault| fault(action, path)).and_then(|()| step());
+        step().map_err(|cause| FileError::new(action, path, cause))
+    }
+
+    /// Opens a file for reading.
+    pub(crate) fn open(&self, path: &Path) -> Result<File> {
+        self.step(Action::Read, path, || File::new(self, path, fs::File::open(path)?))
+    }
+
+    /// Opens a file for writing, with what it holds, or creates it.
+    pub(crate) fn edit(&self, path: &Path) -> Result<File> {
+        let mut options = fs::File::options();
+        self.step(Action::Create, path, || {
+            File::new(self, path, options.write(true).create(true).open(path)?)
+        })
+    }
+
+    /// Creates or replaces a small file, durably and in one step.
+    pub(crate) fn replace(&self, folder: &Path, name: &str, contents: &[u8]) -> Result<()> {
+        let draft = folder.join(format!("{name}.draft"));
+        self.step(Action::Write, &draft, || fs::write(&draft, contents))?;
+        self.sync(&draft)?;
+        self.rename(&draft, &folder.join(name))?;
+        self.sync(folder)
+    }
+
+    /// Creates a folder and those above it, durably.
+    pub(crate) fn create_folder(&self, path: &Path) -> Result<()> {
+        if path.is_dir() {
+            return Ok(());
+        }
+        let parent = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+        self.create_folder(parent)?;
+        self.step(Action::Create, path, || fs::create_dir_all(path))?;
+        self.sync(parent)
+    }
+
+    /// The names in a folder.
+    pub(crate) fn list(&self, folder: &Path) -> Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        self.step(Action::Read, folder, || fs::read_dir(folder)?.map(name).collect())
+    }
+
+    /// Makes a file durable, or the names in a folder.
+    pub(crate) fn sync(&self, path: &Path) -> Result<()> {
+        let file = self.step(Action::Read, path, || fs::File::open(path))?;
+        self.step(Action::Sync, path, || file.sync_all())
+    }
+
+    pub(crate) fn rename(&self, from: &Path, to: &Path) -> Result<()> {
+        self.step(Action::Rename, from, || fs::rename(from, to))
+    }
+
+    /// Removes a file, and says whether there was one.
+    pub(crate) fn remove(&self, path: &Path) -> Result<bool> {
+        match self.step(Action::Remove, path, || fs::remove_file(path)) {
+            Err(error) if error.is_missing() => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+}
+
+/// An open file.
+pub(crate) struct File {
+    disk: Disk,
+    path: PathBuf,
+    file: fs::File,
+    direct: bool,
+    byte_len: u64,
+}
+
+impl File {
+    fn new(disk: &Disk, path: &Path, file: fs::File) -> io::Result<Self> {
+        let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
+        Ok(Self { disk: disk.clone(), path: path.into(), direct, byte_len: file.metadata()?.len(), file })
+    }
+
+    pub(crate) fn byte_len(&self) -> u64 {
+        self.byte_len
+    }
+
+    /// Writes the chunks from the start of a block, and then zeros up to `end`. Each byte is copied once.
+    pub(crate) fn write<'a>(
+        &mut self,
+        buffer: &mut Buffer,
+        mut offset: u64,
+        end: u64,
+        chunks: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        let mut chunks = chunks.into_iter();
+        let mut chunk: &[u8] = &[];
+        while offset < end {
+            let blocks = buffer.aligned(WRITE_BYTES.min((end - offset) as usize));
+            let mut room = &mut *blocks;
+            while !room.is_empty() {
+                if chunk.is_empty() {
+                    let Some(next) = chunks.next() else { break };
+                    chunk = next;
+                }
+                let (taken, rest) = chunk.split_at(chunk.len().min(room.len()));
+                let (target, left) = room.split_at_mut(taken.len());
+                target.copy_from_slice(taken);
+                (chunk, room) = (rest, left);
+            }
+            room.fill(0);
+            self.transfer(Action::Write, |file| file.write_all_at(blocks, offset))?;
+            offset += blocks.len() as u64;
+            self.byte_len = self.byte_len.max(offset);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sync(&self) -> Result<()> {
+        self.disk.step(Action::Sync, &self.path, || self.file.sync_data())?;
+        if !self.direct {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+        Ok(())
+    }
+
+    /// Some filesystems accept `O_DIRECT` and refuse it only when it is used.
+    fn transfer<T>(&mut self, action: Action, mut call: impl FnMut(&fs::File) -> io::Result<T>) -> Result<T> {
+        self.disk.step(action, &self.path, || match call(&self.file) {
+            Err(error) if self.direct && Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
+                self.direct = false;
+                call(&self.file)
+            }
+            result => result,
+        })
+    }
+}
+
+/// Memory that starts on a block's boundary, as `O_DIRECT` demands. It grows with the largest use.
+#[derive(Default)]
+pub(crate) struct Buffer(Vec<u8>);
+
+impl Buffer {
+    fn aligned(&mut self, bytes: usize) -> &mut [u8] {
+        let block = BLOCK_BYTES as usize;
+        if self.0.len() < bytes + block {
+            self.0 = vec![0; bytes.next_power_of_two() + block];
+        }
+        let start = self.0.as_ptr().addr().wrapping_neg() % block;
+        &mut self.0[start..start + bytes]
+    }
+}
+
+/// Reads any range of a file, and remembers the blocks that it read last.
+pub(crate) struct Window<'a> {
+    file: File,
+    buffer: &'a mut Buffer,
+    held: std::ops::Range<u64>,
+}
+
+impl<'a> Window<'a> {
+    pub(crate) fn new(file: File, buffer: &'a mut Buffer) -> Self {
+        Self { file, buffer, held: 0..0 }
+    }
+
+    pub(crate) fn byte_len(&self) -> u64 {
+        self.file.byte_len
+    }
+
+    /// `None` if the file ends too soon. If it has to go to the disk, it takes `ahead_bytes` more along.
+    pub(crate) fn read(&mut self, offset: u64, bytes: u64, ahead_bytes: u64) -> Result<Option<&[u8]>> {
+        let Some(end) = offset.checked_add(bytes).filter(|end| *end <= self.file.byte_len) else {
+            return Ok(None);
+        };
+        if offset < self.held.start || end > self.held.end {
+            let start = offset - offset % BLOCK_BYTES;
+            let wanted = (self.file.byte_len.min(end + ahead_bytes) - start) as usize;
+            let blocks = self.buffer.aligned(whole_blocks(wanted as u64) as usize);
+            self.held = start..start;
+            let mut filled = 0;
+            while filled < wanted {
+                let read = |file: &fs::File| match file.read_at(&mut blocks[filled..], start + filled as u64)
+                {
+                    Err(error) if error.kind() == ErrorKind::Interrupted => Ok(None),
+                    result => result.map(Some),
+                };
+                match self.file.transfer(Action::Read, read)? {
+                    Some(0) => return Ok(None),
+                    count => filled += count.unwrap_or(0),
+                }
+            }
+            self.held.end += filled as u64;
+        }
+        let held = self.buffer.aligned((end - self.held.start) as usize);
+        Ok(Some(&held[(offset - self.held.start) as usize..]))
+    }
+}

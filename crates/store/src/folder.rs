@@ -1,0 +1,100 @@
+//! Whose a data folder is: one process at a time, and one node for ever.
+//!
+//! A node's address is its name in every membership, so a folder that was started under another address would
+//! bring replicas that nobody can find.
+
+use std::fs::{self, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use embedps_protocol::Address;
+
+use crate::checksum::checksum;
+use crate::error::Action;
+use crate::files::{Disk, random};
+use crate::{FORMAT_VERSION, FileError, OpenError};
+
+const IDENTITY: &str = "identity";
+
+/// Keeps other processes out of the folder.
+#[derive(Debug)]
+pub(crate) struct Lock(fs::File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing is not enough while a forked child still holds the descriptor.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Creates the folder if need be, and locks it.
+pub(crate) fn lock(disk: &Disk, folder: &Path) -> Result<Lock, OpenError> {
+    disk.create_folder(folder)?;
+    let path = folder.join("lock");
+    let file = fs::File::create(&path).map_err(|cause| FileError::new(Action::Create, &path, cause))?;
+    match file.try_lock() {
+        Ok(()) => Ok(Lock(file)),
+        Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: folder.into() }),
+        Err(TryLockError::Error(cause)) => Err(FileError::new(Action::Lock, &path, cause).into()),
+    }
+}
+
+/// Checks that the folder is this node's, or makes it so, and returns the disk's ID.
+///
+/// The log's checksums depend on that ID. So a folder that has lost its identity has lost its log too.
+pub(crate) fn identify(disk: &Disk, folder: &Path, address: &Address) -> Result<u64, OpenError> {
+    let path = folder.join(IDENTITY);
+    match fs::read(&path) {
+        Ok(bytes) => match parse(&String::from_utf8_lossy(&bytes), folder, address) {
+            Some(verdict) => return verdict,
+            None => {
+                let kept = set_aside(disk, folder, IDENTITY)?;
+                tracing::error!("{} is damaged; it has been moved to {}", path.display(), kept.display());
+            }
+        },
+        Err(cause) if cause.kind() == ErrorKind::NotFound => {}
+        Err(cause) => return Err(FileError::new(Action::Read, &path, cause).into()),
+    }
+    let disk_id = random();
+    disk.replace(folder, IDENTITY, format(FORMAT_VERSION, disk_id, address).as_bytes())?;
+    Ok(disk_id)
+}
+
+/// Every version of the format must keep the first line and the last, so that it is refused and not replaced.
+pub(crate) fn format(version: u32, disk_id: u64, address: &Address) -> String {
+    let text = format!("format {version}\ndisk {disk_id:016x}\naddress {address}\n");
+    format!("{text}checksum {:016x}\n", checksum(0, text.as_bytes()))
+}
+
+/// `None` if the text is damaged.
+fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<u64, OpenError>> {
+    let (text, sum) = text.rsplit_once("checksum ")?;
+    if u64::from_str_radix(sum.trim_end(), 16) != Ok(checksum(0, text.as_bytes())) {
+        return None;
+    }
+    let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
+    let version = field("format ")?;
+    if version.parse() != Ok(FORMAT_VERSION) {
+        return Some(Err(OpenError::OtherVersion { folder: folder.into(), version: version.into() }));
+    }
+    let owner = Address::from(field("address ")?);
+    if owner != *address {
+        return Some(Err(OpenError::OtherNode { folder: folder.into(), owner, address: address.clone() }));
+    }
+    u64::from_str_radix(field("disk ")?, 16).ok().map(Ok)
+}
+
+/// Moves a file or a folder out of the way, in one step, and returns its new path. Nothing is ever deleted:
+/// it may be the last copy of something.
+pub(crate) fn set_aside(disk: &Disk, folder: &Path, name: &str) -> Result<PathBuf, FileError> {
+    let mut number = 1;
+    while folder.join(format!("damaged-{number}/{name}")).exists() {
+        number += 1;
+    }
+    let shelf = folder.join(format!("damaged-{number}"));
+    disk.create_folder(&shelf)?;
+    disk.rename(&folder.join(name), &shelf.join(name))?;
+    disk.sync(&shelf)?;
+    disk.sync(folder)?;
+    Ok(shelf.join(name))
+}

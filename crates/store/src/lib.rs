@@ -1,0 +1,185 @@
+//! A node's data folder: [`embedps_replica::disk`] on real files.
+//!
+//! ```text
+//! identity                  the format's version, the disk's ID and the node's address
+//! lock                      held while a process uses the folder
+//! log/0000000042.log        the log of all the node's replicas
+//! checkpoints/7.checkpoint  the rows of shard 7
+//! damaged-1/                a log that failed its checks, kept for a person to look at
+//! ```
+//!
+//! Three threads do the work, so that no kind of it waits for another: one appends to the log, one reads from
+//! it, and one writes and reads checkpoints. Their queues have no bound of their own, because the node bounds
+//! in bytes what it has asked for and not yet heard about.
+
+mod checkpoint;
+mod checksum;
+mod error;
+mod files;
+mod folder;
+mod log;
+mod mark;
+mod outbox;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use embedps_protocol::{Address, ShardId};
+use embedps_replica::disk::{CheckpointOp, DiskEvent, Found, LogOp};
+
+use crate::checkpoint::Checkpoints;
+pub use crate::error::{FileError, OpenError};
+use crate::files::Disk;
+use crate::folder::Lock;
+use crate::mark::Mark;
+use crate::outbox::Outbox;
+
+/// The version of the files in a data folder. A folder of another version is refused.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// What the store tells its owner, from its own threads.
+#[derive(Clone, Debug)]
+pub enum StoreEvent {
+    /// A request has been carried out.
+    Disk(DiskEvent),
+    /// The disk has failed. The store does nothing more, and the process should end with this message.
+    Failed(String),
+}
+
+/// What tests choose for themselves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The size at which the log moves on to its next file.
+    pub log_file_bytes: u64,
+    /// A folder that a reboot empties: `$EMBEDPS_MARK_DIR`, or else `/dev/shm`.
+    pub mark_folder: PathBuf,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let mark_folder = std::env::var_os("EMBEDPS_MARK_DIR").unwrap_or_else(|| "/dev/shm".into());
+        Self { log_file_bytes: 64 << 20, mark_folder: mark_folder.into() }
+    }
+}
+
+/// An open data folder. Dropping it finishes the work that is queued, unless that waits for room.
+#[derive(Debug)]
+pub struct Store {
+    // Fields drop in this order: closing the queues ends the threads, and the lock outlasts them.
+    log: mpsc::Sender<LogOp>,
+    checkpoints: mpsc::Sender<(ShardId, CheckpointOp)>,
+    _threads: Threads,
+    _lock: Lock,
+}
+
+impl Store {
+    /// Opens the folder, or creates it. All that it returns is durable. `events` must not block.
+    ///
+    /// If the disk is not known to be current, every `Meta` says so, now and after later restarts, until the
+    /// node writes otherwise.
+    pub fn open(
+        folder: &Path,
+        address: &Address,
+        events: impl Fn(StoreEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, Found), OpenError> {
+        Self::open_with(folder, address, &Options::default(), events)
+    }
+
+    /// Like [`Store::open`], with other options than the default ones.
+    pub fn open_with(
+        folder: &Path,
+        address: &Address,
+        options: &Options,
+        events: impl Fn(StoreEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, Found), OpenError> {
+        Self::open_on(&Disk::default(), folder, address, options, Box::new(events))
+    }
+
+    fn open_on(
+        disk: &Disk,
+        folder: &Path,
+        address: &Address,
+        options: &Options,
+        events: Box<dyn Fn(StoreEvent) + Send + Sync>,
+    ) -> Result<(Self, Found), OpenError> {
+        let lock = folder::lock(disk, folder)?;
+        let mark_path = mark::path(&options.mark_folder, folder, address);
+        let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
+        let load = || {
+            let disk_id = folder::identify(disk, folder, address)?;
+            // First, because deleting the drafts may be what makes room for the log.
+            let (checkpoints, heads) = Checkpoints::open(disk, folder)?;
+            let mark = Mark::open(mark_path.clone(), disk_id);
+            let (writer, found) = log::open(disk, folder, disk_id, mark, options.log_file_bytes)?;
+            Ok((checkpoints, writer, Found { checkpoints: heads, ..found }))
+        };
+        let (checkpoints, writer, found) = load().inspect_err(|error| {
+            if matches!(error, OpenError::File(error) if error.is_sync()) {
+                mark::remove(&mark_path);
+            }
+        })?;
+
+        // Declared before the queues, so that an early return closes them before it waits for the threads.
+        let mut threads = Threads(Vec::new());
+        let (log, log_ops) = mpsc::channel();
+        let (reader, reads) = mpsc::channel();
+        let (checkpoint_queue, checkpoint_ops) = mpsc::channel();
+        let disk = disk.clone();
+        threads.start("log-writer", &outbox, move |outbox| log::serve(writer, &log_ops, &reader, outbox))?;
+        threads.start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &reads, outbox))?;
+        threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;
+        Ok((Self { log, checkpoints: checkpoint_queue, _threads: threads, _lock: lock }, found))
+    }
+
+    /// Queues a request to the log, and returns at once.
+    pub fn log(&self, op: LogOp) {
+        // A queue is closed only by a failure, and that has been reported.
+        let _ = self.log.send(op);
+    }
+
+    /// Queues a request about a shard's checkpoint, and returns at once.
+    pub fn checkpoint(&self, shard: ShardId, op: CheckpointOp) {
+        let _ = self.checkpoints.send((shard, op));
+    }
+}
+
+/// The room left on the filesystem that holds this folder, which must exist.
+pub fn available_bytes(folder: &Path) -> io::Result<u64> {
+    let filesystem = rustix::fs::statvfs(folder)?;
+    Ok(filesystem.f_bavail.saturating_mul(filesystem.f_frsize))
+}
+
+/// Removes what a node keeps in the machine's memory. Call it before deleting the node's folder for good.
+pub fn remove_mark(folder: &Path, address: &Address) {
+    mark::remove(&mark::path(&Options::default().mark_folder, folder, address));
+}
+
+/// Waits for its threads when it is dropped.
+#[derive(Debug)]
+struct Threads(Vec<JoinHandle<()>>);
+
+impl Threads {
+    fn start(
+        &mut self,
+        name: &str,
+        outbox: &Arc<Outbox>,
+        work: impl FnOnce(&Outbox) -> Result<(), FileError> + Send + 'static,
+    ) -> Result<(), OpenError> {
+        let outbox = Arc::clone(outbox);
+        let thread = thread::Builder::new().name(name.into()).spawn(move || outbox.supervise(work));
+        self.0.push(thread.map_err(OpenError::Thread)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        for thread in self.0.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What the records so far add up to. Writing and restarting use the same rules, so they cannot disagree.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use embedps_protocol::{ClusterMap, ShardId};
+use embedps_replica::disk::{Meta, Record};
+
+use super::format::Body;
+
+/// Where an entry's body is.
+#[derive(Clone, Copy)]
+pub(super) struct Location {
+    pub(super) file: u64,
+    pub(super) offset: u64,
+    pub(super) body: Body,
+}
+
+/// One item for each of a shard's entries, which have no gaps.
+pub(super) struct Run<T> {
+    first: u64,
+    pub(super) items: VecDeque<T>,
+}
+
+impl<T> Default for Run<T> {
+    fn default() -> Self {
+        Self { first: 0, items: VecDeque::new() }
+    }
+}
+
+impl<T> Run<T> {
+    /// Replaces the items from this index on.
+    pub(super) fn put(&mut self, index: u64, item: T) {
+        match index.checked_sub(self.first) {
+            Some(kept) if kept <= self.items.len() as u64 => self.items.truncate(kept as usize),
+            // Trims are not logged, so a gap means that everything before it had been trimmed.
+            _ => *self = Self { first: index, items: VecDeque::new() },
+        }
+        self.items.push_back(item);
+    }
+
+    fn trim(&mut self, through: u64) {
+        let Some(last) = through.checked_sub(self.first) else { return };
+        let count = last.saturating_add(1).min(self.items.len() as u64);
+        self.items.drain(..count as usize);
+        self.first = self.first.saturating_add(count);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    pub(super) map: Option<Arc<ClusterMap>>,
+    pub(super) metas: BTreeMap<ShardId, Meta>,
+    entries: BTreeMap<ShardId, Run<Location>>,
+}
+
+impl Index {
+    pub(super) fn apply(&mut self, record: &Record, location: Location) {
+        match record {
+            Record::Map(map) => self.map = Some(Arc::clone(map)),
+            Record::Meta(shard, meta) => drop(self.metas.insert(*shard, meta.clone())),
+            Record::Entry(shard, entry) => {
+                self.entries.entry(*shard).or_default().put(entry.position.index, location);
+            }
+            Record::Clear(shard) => {
+                self.metas.remove(shard);
+                self.entries.remove(shard);
+            }
+        }
+    }
+
+    pub(super) fn trim(&mut self, shard: ShardId, through: u64) {
+        if let Some(run) = self.entries.get_mut(&shard) {
+            run.trim(through);
+        }
+    }
+
+    /// The entries in `from..=to`, or none if the first is not there.
+    pub(super) fn locate(&self, shard: ShardId, from: u64, to: u64) -> impl Iterator<Item = Location> {
+        let entries = self.entries.get(&shard).and_then(|run| {
+            let skipped = from.checked_sub(run.first)?.min(run.items.len() as u64);
+            Some(run.items.range(skipped as usize..))
+        });
+        entries.into_iter().flatten().zip(from..=to).map(|(location, _)| *location)
+    }
+
+    /// The oldest file that holds a live entry.
+    pub(super) fn first_file(&self) -> Option<u64> {
+        self.entries.values().filter_map(|run| Some(run.items.front()?.file)).min()
+    }
+
+    /// All but the entries. Each file starts with this, so that only entries keep old files alive.
+    pub(super) fn summary(&self) -> Vec<Record> {
+        let metas = self.metas.iter().map(|(shard, meta)| Record::Meta(*shard, meta.clone()));
+        self.map.clone().map(Record::Map).into_iter().chain(metas).collect()
+    }
+}

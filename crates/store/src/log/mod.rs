@@ -1,0 +1,25 @@
+//! One log for all the node's replicas, so that one sync serves them all.
+//!
+//! The log is a chain of batches in numbered files. A batch is written only when the one before it is synced, so
+//! a crash can tear the last batch and no other: anything else that is unreadable is damage.
+//!
+//! - [`format`]: what a batch looks like.
+//! - [`chain`]: finds the batches after a restart, and tells a torn tail from damage.
+//! - [`restart`]: rebuilds the state from them, and settles how far it can be trusted.
+//! - [`index`]: which entries are live, and where.
+//! - [`writer`] and [`shelf`]: append batches; recycle files.
+//! - [`queue`] and [`reader`]: the two threads.
+
+mod chain;
+mod format;
+mod index;
+mod queue;
+mod reader;
+mod restart;
+mod shelf;
+mod writer;
+
+pub(crate) use format::BatchId;
+pub(crate) use queue::serve;
+pub(crate) use reader::serve_reads;
+pub(crate) use restart::open;

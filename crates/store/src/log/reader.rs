@@ -1,0 +1,65 @@
+//! The thread that reads entries back, so that a replica that lags never holds up a sync.
+//!
+//! An entry comes back with the bytes that were written, or not at all.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+
+use embedps_protocol::{Entry, ShardId};
+use embedps_replica::disk::{Damaged, DiskEvent, Ticket};
+
+use super::index::Location;
+use crate::checksum::decode_body;
+use crate::files::{Buffer, Disk, Result, Window};
+use crate::outbox::Outbox;
+
+/// Other shards' entries lie between those of one shard. Up to this much, reading them too beats a second read.
+const GAP_BYTES: u64 = 128 << 10;
+/// The most that one read takes along.
+const READ_AHEAD_BYTES: u64 = 2 << 20;
+
+/// A read whose entries have been looked up. Holding the paths keeps their files from being recycled.
+pub(crate) struct Read {
+    pub(super) shard: ShardId,
+    pub(super) ticket: Ticket,
+    pub(super) entries: Vec<(Arc<Path>, Location)>,
+}
+
+/// Serves reads until their channel is closed or the disk fails.
+pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) -> Result<()> {
+    for Read { shard, ticket, entries } in reads.iter().take_while(|_| !outbox.has_failed()) {
+        let entries = match read(disk, entries) {
+            Err(error) if error.is_loss() => Err(Damaged),
+            result => result?.ok_or(Damaged),
+        };
+        if entries.is_err() {
+            tracing::error!(%shard, "an entry in the log is damaged; check the disk");
+        }
+        outbox.send(DiskEvent::Entries { shard, ticket, entries });
+    }
+    Ok(())
+}
+
+fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Option<Vec<Entry>>> {
+    let buffer = &mut Buffer::default();
+    let mut entries = Vec::with_capacity(wanted.len());
+    let end = |location: &Location| location.offset + location.body.bytes;
+    for in_file in wanted.chunk_by(|(_, a), (_, b)| a.file == b.file) {
+        let mut window = Window::new(disk.open(&in_file[0].0)?, buffer);
+        for cluster in in_file.chunk_by(|(_, a), (_, b)| b.offset <= end(a) + GAP_BYTES) {
+            let cluster_end = end(&cluster[cluster.len() - 1].1);
+            for (_, location) in cluster {
+                let ahead_bytes = READ_AHEAD_BYTES.min(cluster_end - end(location));
+                let body = window.read(location.offset, location.body.bytes, ahead_bytes)?;
+                let Some((entry, payload)) =
+                    body.and_then(|body| decode_body(0, body, location.body.checksum))
+                else {
+                    return Ok(None);
+                };
+                entries.push(Entry { payload, ..entry });
+            }
+        }
+    }
+    Ok(Some(entries))
+}

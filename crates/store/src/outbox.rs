@@ -1,0 +1,51 @@
+//! What the store's threads share. Once one of them has failed, none reports a success again.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use embedps_replica::disk::DiskEvent;
+
+use crate::{FileError, StoreEvent, mark};
+
+pub(crate) struct Outbox {
+    events: Box<dyn Fn(StoreEvent) + Send + Sync>,
+    mark_path: PathBuf,
+    failed: AtomicBool,
+    /// A checkpoint has found the disk full, so the log should give up its spare files.
+    pub(crate) room_wanted: AtomicBool,
+}
+
+impl Outbox {
+    pub(crate) fn new(events: Box<dyn Fn(StoreEvent) + Send + Sync>, mark_path: PathBuf) -> Self {
+        Self { events, mark_path, failed: AtomicBool::new(false), room_wanted: AtomicBool::new(false) }
+    }
+
+    pub(crate) fn send(&self, event: DiskEvent) {
+        if !self.has_failed() {
+            (self.events)(StoreEvent::Disk(event));
+        }
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failed.load(Ordering::SeqCst)
+    }
+
+    /// Runs a thread's work. If it ends badly the owner hears of it, instead of waiting for ever.
+    pub(crate) fn supervise(&self, work: impl FnOnce(&Self) -> Result<(), FileError>) {
+        let message = match catch_unwind(AssertUnwindSafe(|| work(self))) {
+            Ok(Ok(())) => return,
+            Ok(Err(error)) => {
+                // After a failed sync nobody knows what the disk holds, so nothing may vouch for it.
+                if error.is_sync() {
+                    mark::remove(&self.mark_path);
+                }
+                error.to_string()
+            }
+            Err(_) => "a disk thread panicked; start the node again, and report this as a bug".into(),
+        };
+        if !self.failed.swap(true, Ordering::SeqCst) {
+            (self.events)(StoreEvent::Failed(message));
+        }
+    }
+}

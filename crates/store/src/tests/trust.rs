@@ -1,0 +1,144 @@
+//! Who may open a folder, and when its disk counts as current.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use super::*;
+
+/// The verdict on the disk, and that in the replica's `Meta`.
+fn trusts(machine: &Machine) -> (Trust, Trust) {
+    let (_, found) = machine.open();
+    (found.trust, found.replicas[&A].0.trust)
+}
+
+/// Writes a term, and returns a copy of the disk.
+fn write_term(machine: &Machine, term: u64) -> Image {
+    machine.open().0.write([meta(A, term)]);
+    image(&machine.data())
+}
+
+#[test]
+fn a_folder_has_one_user_one_node_and_one_version() {
+    let machine = Machine::new();
+    fs::create_dir_all(machine.data().join("lost+found")).unwrap();
+    let (running, found) = machine.open();
+    assert!(found.trust == Trust::Unproven && found.replicas.is_empty() && found.log_bytes == 0);
+    assert!(crate::available_bytes(&machine.data()).unwrap() > 0);
+    assert!(matches!(machine.try_open("node:1"), Err(OpenError::InUse { .. })));
+    drop(running);
+    assert!(matches!(machine.try_open("node:2"), Err(OpenError::OtherNode { .. })));
+    fs::write(machine.data().join("identity"), crate::folder::format(99, 1, &"node:1".into())).unwrap();
+    assert!(matches!(machine.try_open("node:1"), Err(OpenError::OtherVersion { .. })));
+}
+
+#[test]
+fn doubt_after_a_reboot_lasts_until_the_replica_itself_ends_it() {
+    let machine = Machine::new();
+    write_term(&machine, 1);
+    assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+    machine.reboot();
+    assert_eq!(trusts(&machine), (Trust::Unproven, Trust::Unproven));
+    assert_eq!(trusts(&machine), (Trust::Current, Trust::Unproven));
+    write_term(&machine, 2);
+    assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+}
+
+#[test]
+fn an_old_copy_is_rolled_back_and_a_reboot_does_not_clear_that() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    running.write([meta(A, 1)]);
+    let old = image(&machine.data());
+    running.write([meta(A, 2)]);
+    drop(running);
+    restore(&machine.data(), &old);
+    assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
+    machine.reboot();
+    assert_eq!(trusts(&machine), (Trust::Unproven, Trust::RolledBack));
+}
+
+#[test]
+fn another_history_is_rolled_back_however_long_it_is() {
+    let machine = Machine::new();
+    let old = write_term(&machine, 1);
+    for newer in [2, 3, 4].map(|term| write_term(&machine, term)) {
+        restore(&machine.data(), &old);
+        write_term(&machine, 2);
+        restore(&machine.data(), &newer);
+        assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
+    }
+}
+
+#[test]
+fn a_mark_of_another_disk_or_one_left_behind_proves_nothing() {
+    let machine = Machine::new();
+    let first_disk = write_term(&machine, 1);
+    restore(&machine.data(), &Image::new());
+    write_term(&machine, 1);
+    restore(&machine.data(), &first_disk);
+    assert_eq!(trusts(&machine).0, Trust::Unproven);
+
+    let stale = image(&machine.marks());
+    write_term(&machine, 2);
+    restore(&machine.marks(), &stale);
+    assert_eq!(trusts(&machine).0, Trust::Unproven);
+
+    fs::remove_dir_all(machine.marks()).unwrap();
+    write_term(&machine, 3);
+    assert_eq!(trusts(&machine), (Trust::Unproven, Trust::Unproven));
+}
+
+/// Opens the folder and dies before the given step. False if there are not so many.
+fn crash_while_opening(machine: &Machine, step: usize) -> bool {
+    let (steps, opener) = (AtomicUsize::new(0), std::thread::current().id());
+    machine.break_disk(move |_, _| {
+        if std::thread::current().id() == opener && steps.fetch_add(1, Ordering::SeqCst) == step {
+            resume_unwind(Box::new(()));
+        }
+        Ok(())
+    });
+    let crashed = catch_unwind(AssertUnwindSafe(|| machine.open())).is_err();
+    machine.mend_disk();
+    crashed
+}
+
+#[test]
+fn crashes_while_opening_change_no_verdict() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    running.write([meta(A, 1)]);
+    let old = (image(&machine.data()), image(&machine.marks()));
+    running.write([meta(A, 2)]);
+    drop(running);
+    let new = (image(&machine.data()), image(&machine.marks()));
+    for (disk, marks, expected) in [
+        (&new.0, &new.1, Trust::Current),
+        (&new.0, &old.1, Trust::Current),
+        (&old.0, &new.1, Trust::RolledBack),
+        (&new.0, &Image::new(), Trust::Unproven),
+    ] {
+        for step in 0.. {
+            restore(&machine.data(), disk);
+            restore(&machine.marks(), marks);
+            let crashed = crash_while_opening(&machine, step);
+            (0..2).for_each(|_| _ = crash_while_opening(&machine, step));
+            assert_eq!(trusts(&machine).1, expected, "at step {step}");
+            if !crashed {
+                assert!(step > 10);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_crash_while_creating_the_folder_does_no_harm() {
+    for step in 0.. {
+        let machine = Machine::new();
+        if !crash_while_opening(&machine, step) {
+            break;
+        }
+        write_term(&machine, 1);
+        assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+    }
+}

@@ -5,6 +5,8 @@
 mod config;
 pub mod disk;
 mod io;
+#[allow(dead_code, unused_imports)]
+mod placement;
 
 pub use config::{Config, Limits};
 pub use io::{ConnectionId, Output, RowJob, RowResult};

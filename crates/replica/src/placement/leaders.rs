@@ -1,0 +1,57 @@
+//! Evens out how many shards each node leads, as far as their replica sets allow.
+//!
+//! A busy node often shares no shard with an idle one, because nodes have few partners. So leadership is
+//! passed along a chain, in which only the two ends see their count change. Each chain narrows a gap of two
+//! or more, so the work ends, and an even placement is left as it is.
+
+use std::collections::{BTreeMap, VecDeque};
+
+/// Reorders targets, whose first node leads. A shard passes only between nodes for which
+/// `may_lead(shard, node)` holds.
+pub(super) fn balance(targets: &mut [Vec<usize>], nodes: usize, may_lead: impl Fn(usize, usize) -> bool) {
+    let mut led = vec![Vec::new(); nodes];
+    for (shard, target) in targets.iter().enumerate() {
+        target.iter().take(1).for_each(|leader| led[*leader].push(shard));
+    }
+    let fewest = led.iter().map(Vec::len).min().unwrap_or(0);
+    // Nodes from which no chain can help, now or after other chains.
+    let mut settled = vec![false; nodes];
+    while let Some(busiest) = (0..nodes).filter(|node| !settled[*node]).max_by_key(|node| led[*node].len())
+        && led[busiest].len() >= fewest + 2
+    {
+        // For each node that was reached, the shard that it would take over.
+        let mut takes = BTreeMap::from([(busiest, None)]);
+        let mut queue = VecDeque::from([busiest]);
+        let mut idle = None;
+        while idle.is_none()
+            && let Some(giver) = queue.pop_front()
+        {
+            for &shard in led[giver].iter().filter(|shard| may_lead(**shard, giver)) {
+                for &node in targets[shard].iter().filter(|node| !settled[**node] && may_lead(shard, **node))
+                {
+                    takes.entry(node).or_insert_with(|| {
+                        queue.push_back(node);
+                        Some(shard)
+                    });
+                }
+            }
+            let relieves = |node: &usize| led[*node].len() + 2 <= led[busiest].len();
+            idle = queue.iter().copied().filter(relieves).min_by_key(|node| led[*node].len());
+        }
+        let Some(mut taker) = idle else {
+            takes.keys().for_each(|node| settled[*node] = true);
+            continue;
+        };
+        while let Some(shard) = takes[&taker] {
+            let giver = targets[shard][0];
+            put_first(&mut targets[shard], taker);
+            led[giver].retain(|other| *other != shard);
+            led[taker].push(shard);
+            taker = giver;
+        }
+    }
+}
+
+pub(super) fn put_first(target: &mut [usize], leader: usize) {
+    target.sort_by_key(|node| *node != leader);
+}

@@ -1,0 +1,63 @@
+//! Decides which nodes should hold each group, and which of them should lead it.
+//!
+//! These are pure functions of the map, so a new leader of the catalog carries on where the last one left
+//! off. They only set targets. Each group moves itself, by its own log, so no decision here can lose data.
+
+mod initial;
+mod layout;
+mod leaders;
+mod plan;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Address, NodeInfo};
+
+pub(crate) use initial::initial;
+pub(crate) use plan::plan;
+
+/// How many replicas the catalog should have: an odd number, and as many as a shard or more.
+pub(crate) fn catalog_replicas(nodes: usize, replicas: u32) -> usize {
+    match (replicas, nodes) {
+        (5, _) => 5,
+        (_, 3..) => 3,
+        _ => 1,
+    }
+}
+
+/// The zone of each node, by the node's number: its rank in the order of addresses.
+struct Zones(Vec<usize>);
+
+impl Zones {
+    /// A zone is numbered like its first node. A node that was given no zone is alone in one.
+    fn new(nodes: &BTreeMap<Address, NodeInfo>) -> Self {
+        let mut named = BTreeMap::new();
+        let zones = nodes.values().enumerate().map(|(node, info)| match info.zone.as_str() {
+            "" => node,
+            name => *named.entry(name).or_insert(node),
+        });
+        Self(zones.collect())
+    }
+
+    /// How many of `others` are in the zone of `node`.
+    fn neighbours(&self, node: usize, others: impl IntoIterator<Item = usize>) -> usize {
+        others.into_iter().filter(|other| self.0[*other] == self.0[node]).count()
+    }
+
+    /// How many pairs of these nodes share a zone. It is least when they are spread as evenly as can be.
+    fn crowding(&self, nodes: &[usize]) -> usize {
+        (0..nodes.len()).map(|at| self.neighbours(nodes[at], nodes[..at].iter().copied())).sum()
+    }
+
+    /// Up to `count` of the candidates, with the least crowding. Among equals, the earlier is taken.
+    fn spread(&self, candidates: &[usize], count: usize) -> Vec<usize> {
+        let mut chosen = Vec::new();
+        for _ in 0..count {
+            let rest = candidates.iter().copied().filter(|node| !chosen.contains(node));
+            let best = rest.min_by_key(|node| self.neighbours(*node, chosen.iter().copied()));
+            chosen.extend(best);
+        }
+        chosen
+    }
+}

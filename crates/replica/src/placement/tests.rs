@@ -1,0 +1,350 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::plan::MAX_INBOUND_COPIES;
+use super::{catalog_replicas, initial, plan};
+
+fn address(node: usize) -> Address {
+    format!("n{node:03}:7400").as_str().into()
+}
+
+fn info(zone: &str) -> NodeInfo {
+    NodeInfo { zone: zone.into(), state: NodeState::Active, founder: None }
+}
+
+fn membership(nodes: &[Address]) -> Membership {
+    let voters = nodes.iter().map(|node| Member { id: ReplicaId(0), node: node.clone() }).collect();
+    Membership { index: 1, voters, learners: vec![] }
+}
+
+fn voters(placement: &Placement) -> BTreeSet<&Address> {
+    placement.members.voters.iter().map(|member| &member.node).collect()
+}
+
+fn gap(counts: &[usize]) -> usize {
+    counts.iter().max().unwrap() - counts.iter().min().unwrap()
+}
+
+/// A map whose groups move when they are told to, if they can.
+struct Cluster {
+    map: ClusterMap,
+    up: BTreeSet<Address>,
+    copies: usize,
+}
+
+impl Cluster {
+    fn new(zones: &[&str], shards: u32, replicas: u32) -> Self {
+        let nodes: BTreeMap<_, _> =
+            zones.iter().enumerate().map(|(n, zone)| (address(n), info(zone))).collect();
+        let (targets, catalog) = initial(&nodes, shards, replicas);
+        let placement = |target: Vec<Address>| Placement { members: membership(&target), target };
+        let map = ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            seed: 1,
+            settings: Settings {
+                shards,
+                replicas,
+                durability: Durability::Disk,
+                grace: Settings::DEFAULT_GRACE,
+            },
+            nodes,
+            shards: targets.into_iter().map(placement).collect(),
+            catalog: placement(catalog),
+            tables: Default::default(),
+        };
+        Self { up: map.nodes.keys().cloned().collect(), map, copies: 0 }
+    }
+
+    fn add(&mut self, zone: &str) {
+        let node = address(self.map.nodes.len());
+        self.map.nodes.insert(node.clone(), info(zone));
+        self.up.insert(node);
+    }
+
+    fn set(&mut self, node: usize, state: NodeState, up: bool) {
+        self.map.nodes.get_mut(&address(node)).unwrap().state = state;
+        let _ = if up { self.up.insert(address(node)) } else { self.up.remove(&address(node)) };
+    }
+
+    fn is_usable(&self, node: &Address) -> bool {
+        self.up.contains(node) && self.map.nodes[node].state == NodeState::Active
+    }
+
+    fn has_majority(&self, placement: &Placement) -> bool {
+        voters(placement).iter().filter(|node| self.up.contains(**node)).count()
+            >= placement.members.majority()
+    }
+
+    /// For each usable node, the shards of which this holds.
+    fn count(&self, holds: impl Fn(&Placement, &Address) -> bool) -> Vec<usize> {
+        let usable = self.map.nodes.keys().filter(|node| self.is_usable(node));
+        usable.map(|node| self.map.shards.iter().filter(|shard| holds(shard, node)).count()).collect()
+    }
+
+    fn replicas(&self) -> Vec<usize> {
+        self.count(|shard, node| shard.target.contains(node))
+    }
+
+    fn leads(&self) -> Vec<usize> {
+        self.count(|shard, node| shard.target[0] == *node)
+    }
+
+    fn inbound(&self) -> Vec<usize> {
+        self.count(|shard, node| {
+            shard.target.contains(node) && !voters(shard).contains(node) && self.has_majority(shard)
+        })
+    }
+
+    fn most_partners(&self) -> usize {
+        let partners = |node| {
+            let shared = self.map.shards.iter().filter(|shard| shard.target.contains(node));
+            shared
+                .flat_map(|shard| &shard.target)
+                .filter(|other| *other != node)
+                .collect::<BTreeSet<_>>()
+                .len()
+        };
+        self.map.nodes.keys().map(partners).max().unwrap()
+    }
+
+    /// Applies one plan, checks what must hold after any, and says whether it changed anything.
+    fn plan(&mut self) -> bool {
+        let (changes, inbound) = (plan(&self.map, &self.up), self.inbound());
+        for change in &changes {
+            let Change::Target(shard, target) = change else { panic!("{change:?}") };
+            let old = self.map.placement(*shard).unwrap();
+            assert_eq!(BTreeSet::from_iter(target).len(), target.len());
+            assert!(target.len() == old.target.len() || *shard == ShardId::CATALOG && target.len() == 3);
+            for node in target.iter().filter(|node| !old.target.contains(node)) {
+                assert!(self.is_usable(node) || voters(old).contains(node));
+            }
+            self.map.edit(change);
+        }
+        assert!(
+            self.inbound().iter().zip(inbound).all(|(now, before)| *now <= before.max(MAX_INBOUND_COPIES))
+        );
+        for (_, Placement { target, .. }) in self.map.placements() {
+            let is_active = |node| self.map.nodes[node].state == NodeState::Active;
+            assert!(is_active(&target[0]) || !target.iter().any(is_active));
+        }
+        !changes.is_empty()
+    }
+
+    /// Completes the moves that can be completed, and says whether there were any.
+    fn finish_moves(&mut self) -> bool {
+        let mut changes = Vec::new();
+        for (shard, placement) in self.map.placements().filter(|(_, placement)| self.has_majority(placement))
+        {
+            let new: Vec<_> =
+                placement.target.iter().filter(|node| !voters(placement).contains(node)).collect();
+            if !new.is_empty() && new.iter().all(|node| self.up.contains(*node)) {
+                let members =
+                    Membership { index: placement.members.index + 1, ..membership(&placement.target) };
+                changes.push((shard, members, if shard == ShardId::CATALOG { 0 } else { new.len() }));
+            }
+        }
+        for (shard, members, copies) in &changes {
+            self.map.edit(&Change::Members(*shard, members.clone()));
+            self.copies += copies;
+        }
+        !changes.is_empty()
+    }
+
+    fn settle(&mut self) {
+        assert!((0..200).any(|_| !(self.plan() | self.finish_moves())), "the plan never comes to rest");
+    }
+
+    /// No usable node outside a target would have fewer neighbours in it than a member has.
+    fn assert_spread(&self) {
+        for (shard, Placement { target, .. }) in self.map.placements() {
+            let zone = |node| &self.map.nodes[node].zone;
+            for member in target {
+                let others = || target.iter().filter(|other| *other != member);
+                let neighbours = |node| {
+                    others().filter(|other| zone(*other) == zone(node) && !zone(node).is_empty()).count()
+                };
+                let mut outside =
+                    self.map.nodes.keys().filter(|node| self.is_usable(node) && !target.contains(node));
+                assert!(
+                    outside.all(|node| neighbours(node) >= neighbours(member)),
+                    "shard {shard}: {target:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn large_clusters_start_even_and_with_few_partners() {
+    for (nodes, shards, zones) in [(4, 8, 1), (128, 512, 1), (600, 600, 1), (600, 600, 3), (128, 512, 4)] {
+        let names = if zones == 1 { &[""][..] } else { &["a", "b", "c", "d"][..zones] };
+        let mut cluster = Cluster::new(&names.repeat(nodes / zones), shards as u32, 3);
+        assert_eq!(cluster.replicas(), vec![shards * 3 / nodes; nodes]);
+        assert_eq!(cluster.leads(), vec![shards / nodes; nodes]);
+        assert!(cluster.most_partners() <= 4);
+        assert!(!cluster.plan());
+    }
+}
+
+#[test]
+fn a_new_node_takes_its_share_and_nothing_else_moves() {
+    let mut cluster = Cluster::new(&[""; 4], 40, 3);
+    cluster.add("");
+    cluster.settle();
+    assert_eq!((cluster.replicas(), cluster.leads(), cluster.copies), (vec![24; 5], vec![8; 5], 24));
+}
+
+#[test]
+fn replica_sets_stay_few_as_nodes_come_and_go() {
+    let mut cluster = Cluster::new(&[""; 128], 512, 3);
+    for node in [5, 50, 100] {
+        cluster.set(node, NodeState::Dead, false);
+        cluster.settle();
+        cluster.add("");
+        cluster.settle();
+    }
+    assert!(cluster.most_partners() <= 20, "{}", cluster.most_partners());
+    assert!(gap(&cluster.replicas()) <= 1 && gap(&cluster.leads()) <= 1);
+}
+
+#[test]
+fn a_node_that_is_down_keeps_its_shards_still() {
+    let mut cluster = Cluster::new(&[""; 3], 12, 3);
+    cluster.set(0, NodeState::Active, false);
+    cluster.add("");
+    assert!(!cluster.plan());
+}
+
+#[test]
+fn the_dead_are_replaced_before_the_draining() {
+    let mut cluster = Cluster::new(&[""; 3], 6, 3);
+    cluster.set(0, NodeState::Draining, true);
+    cluster.set(1, NodeState::Dead, false);
+    cluster.add("");
+    cluster.settle();
+    assert!(cluster.map.placements().all(|(_, placement)| !placement.target.contains(&address(1))));
+    assert_eq!((cluster.leads(), cluster.copies), (vec![3, 3], 6));
+}
+
+#[test]
+fn a_node_that_returns_in_time_gets_its_places_back() {
+    let mut cluster = Cluster::new(&[""; 5], 20, 3);
+    let catalog = cluster.map.catalog.members.clone();
+    cluster.set(0, NodeState::Dead, false);
+    assert!(cluster.plan());
+    cluster.set(0, NodeState::Active, true);
+    cluster.settle();
+    assert_eq!((cluster.copies, cluster.leads(), cluster.map.catalog.members), (0, vec![4; 5], catalog));
+}
+
+#[test]
+fn a_move_to_a_node_that_dies_is_called_off() {
+    for state in [NodeState::Active, NodeState::Draining] {
+        let mut cluster = Cluster::new(&[""; 3], 8, 3);
+        cluster.set(0, state, true);
+        cluster.add("");
+        assert!(cluster.plan());
+        cluster.set(3, NodeState::Dead, false);
+        cluster.plan();
+        assert!(
+            cluster
+                .map
+                .placements()
+                .all(|(_, placement)| voters(placement) == placement.target.iter().collect())
+        );
+    }
+}
+
+#[test]
+fn groups_without_a_majority_do_not_hold_up_the_others() {
+    let mut cluster = Cluster::new(&[""; 2], 8, 1);
+    cluster.set(0, NodeState::Draining, true);
+    cluster.set(1, NodeState::Draining, true);
+    cluster.add("");
+    cluster.plan();
+    assert_eq!(
+        cluster.count(|shard, node| shard.target[0] == *node && voters(shard).contains(&address(0))),
+        [2]
+    );
+    cluster.set(0, NodeState::Dead, false);
+    cluster.settle();
+    assert_eq!(cluster.copies, 4);
+}
+
+#[test]
+fn the_catalog_grows_once_there_are_three_nodes() {
+    let mut cluster = Cluster::new(&[""], 2, 1);
+    for replicas in [1, 3, 3] {
+        cluster.add("");
+        cluster.settle();
+        assert_eq!(cluster.map.catalog.members.voters.len(), replicas);
+    }
+}
+
+fn shapes() -> impl Strategy<Value = (Vec<&'static str>, u32, u32)> {
+    (prop::sample::select(&[1, 3, 5][..]), 1..=6usize).prop_flat_map(|(replicas, zones)| {
+        let zone = prop::sample::select(&["", "a", "b", "c", "d", "e"][..zones]);
+        let named = prop::sample::select(&["a", "b", "c", "d", "e", "f"][..zones]);
+        (prop_oneof![vec(zone, replicas..14), vec(named, replicas..14)], 1..50u32, Just(replicas as u32))
+    })
+}
+
+proptest! {
+    #[test]
+    fn a_new_cluster_is_spread_even_and_at_rest((zones, shards, replicas) in shapes()) {
+        let mut cluster = Cluster::new(&zones, shards, replicas);
+        let distinct = |placement: &Placement| voters(placement).len();
+        prop_assert!(cluster.map.shards.iter().all(|shard| distinct(shard) == replicas as usize));
+        prop_assert_eq!(distinct(&cluster.map.catalog), catalog_replicas(zones.len(), replicas));
+        cluster.assert_spread();
+        if zones.iter().all(|zone| *zone == zones[0]) {
+            prop_assert!(gap(&cluster.replicas()) <= 1 && gap(&cluster.leads()) <= 1);
+        }
+        prop_assert!(!cluster.plan());
+    }
+
+    #[test]
+    fn any_history_ends_repaired_spread_and_even(
+        (mut zones, shards, replicas) in shapes(),
+        events in vec((0..9u8, any::<usize>()), 0..40),
+    ) {
+        let mut cluster = Cluster::new(&zones, shards, replicas);
+        for (event, pick) in events {
+            let node = pick % zones.len();
+            match event {
+                0 => cluster.set(node, NodeState::Dead, false),
+                1 => cluster.set(node, NodeState::Draining, true),
+                2 => cluster.set(node, NodeState::Active, false),
+                3 => cluster.set(node, NodeState::Active, true),
+                4 => {
+                    zones.push(zones[node]);
+                    cluster.add(zones[node]);
+                }
+                5 => cluster.settle(),
+                6 => prop_assert!((0..20).any(|_| !cluster.plan()), "the plan flaps while moves are under way"),
+                _ => drop(cluster.finish_moves()),
+            }
+            cluster.plan();
+        }
+        // Every group gets a majority back, and enough nodes come to take over from those that leave.
+        for node in 0..zones.len() {
+            let state = cluster.map.nodes[&address(node)].state;
+            cluster.set(node, if state == NodeState::Dead { NodeState::Draining } else { state }, true);
+        }
+        while cluster.replicas().len() < replicas.max(3) as usize {
+            cluster.add(zones[0]);
+        }
+        cluster.settle();
+        for (_, placement) in cluster.map.placements() {
+            prop_assert!(voters(placement).iter().all(|node| cluster.is_usable(node)));
+        }
+        cluster.assert_spread();
+        if zones.iter().all(|zone| *zone == zones[0]) {
+            prop_assert!(gap(&cluster.replicas()) <= 1);
+        }
+    }
+}

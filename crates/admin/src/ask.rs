@@ -1,0 +1,89 @@
+//! One request to one node, with a short timeout, over a connection that is kept for the next.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use embedps_net::{Connection, Error, Purpose, Secret};
+use embedps_protocol::{Address, Answer, ClusterId, Decline, Op, Request, Response};
+
+/// For what a node answers from memory.
+pub(crate) const QUICK: Duration = Duration::from_secs(2);
+/// For what goes through a log.
+pub(crate) const SLOW: Duration = Duration::from_secs(5);
+/// With those in use, this stays under the usual limit of 1,024 descriptors.
+const MAX_IDLE_CONNECTIONS: usize = 256;
+
+pub(crate) struct Links {
+    secret: Secret,
+    idle: Mutex<Vec<(Address, Connection)>>,
+}
+
+impl Links {
+    pub(crate) fn new(secret: Secret) -> Self {
+        Self { secret, idle: Mutex::default() }
+    }
+
+    /// A connection serves one request at a time, and is dropped with a request that gets no response.
+    pub(crate) async fn ask(
+        &self,
+        node: &Address,
+        cluster: Option<ClusterId>,
+        op: Op,
+        timeout: Duration,
+    ) -> Result<Response, Error> {
+        let request = Request { cluster, id: embedps_net::random(), op };
+        let asking = async {
+            // A kept connection may lead to a process that has since been restarted.
+            if let Some(connection) = self.take_idle(node)
+                && let Ok(response) = self.exchange(node, connection, request.clone()).await
+            {
+                return Ok(response);
+            }
+            let connection = embedps_net::connect(node, Purpose::Client, &self.secret).await?;
+            self.exchange(node, connection, request).await
+        };
+        tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    async fn exchange(
+        &self,
+        node: &Address,
+        mut link: Connection,
+        request: Request,
+    ) -> Result<Response, Error> {
+        let id = request.id;
+        link.writer.write(request).await?;
+        loop {
+            let response: Response = link.reader.read().await?;
+            if response.id == id {
+                let mut idle = self.idle.lock().expect("nothing panics under this lock");
+                if idle.len() == MAX_IDLE_CONNECTIONS {
+                    idle.remove(0);
+                }
+                idle.push((node.clone(), link));
+                return Ok(response);
+            }
+        }
+    }
+
+    fn take_idle(&self, node: &Address) -> Option<Connection> {
+        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        let at = idle.iter().rposition(|(address, _)| address == node)?;
+        Some(idle.remove(at).1)
+    }
+}
+
+/// The result alone, for those who need no hint.
+pub(crate) fn result(response: Result<Response, Error>) -> Result<Result<Answer, Decline>, Error> {
+    response.map(|response| response.result)
+}
+
+/// Says why a result is not the answer that was hoped for.
+pub(crate) fn excuse(node: &Address, result: Result<Result<Answer, Decline>, Error>) -> String {
+    match result {
+        Ok(Ok(Answer::Refused(refusal))) => format!("{node}: {refusal}"),
+        Ok(Ok(_)) => format!("{node}: its answer does not fit the question"),
+        Ok(Err(decline)) => format!("{node}: {decline}"),
+        Err(error) => format!("{node}: {error}"),
+    }
+}

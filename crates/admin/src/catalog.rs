@@ -1,0 +1,129 @@
+//! The operations that the catalog decides: draining a node, and dropping a table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op};
+use tokio::time::{Instant, sleep};
+
+use crate::ask::{SLOW, excuse, result};
+use crate::text::listed;
+use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
+
+/// Time enough for several elections.
+const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
+const DRAIN_POLL: Duration = Duration::from_millis(500);
+
+impl Admin {
+    /// Has every replica on the node rebuilt elsewhere, and waits for that however long it takes.
+    ///
+    /// The catalog goes on with it if the caller stops waiting.
+    pub async fn drain(&self, node: &Address, progress: impl FnMut(&str)) -> Result<(), Error> {
+        let mut progress = without_repeats(progress);
+        let survey = self.survey_from(self.latest_map().await?).await;
+        let mut map = survey.map;
+        check_known(&map, node)?;
+        let others =
+            map.nodes.iter().filter(|(other, info)| *other != node && info.state == NodeState::Active);
+        let left = others.filter(|(other, _)| survey.reports.contains_key(other)).count();
+        let needed = map.settings.replicas as usize;
+        if left < needed {
+            return Err(Error::Invalid(format!(
+                "each shard needs {needed} nodes, and without {node} only {left} would be active and up; \
+                 add a node first"
+            )));
+        }
+        self.set_node_state(map.clone(), node, NodeState::Draining).await?;
+
+        let mut confirmed = false;
+        loop {
+            let survey = self.survey_from(map).await;
+            map = survey.map;
+            let status = Status::assemble(&map, &survey.reports);
+            let held =
+                status.groups().filter(|group| group.members.iter().any(|member| member.node == *node));
+            let held = held.count().max(survey.reports.get(node).map_or(0, |report| report.replicas.len()));
+            if held == 0 {
+                return Ok(());
+            }
+            let state = map.nodes.get(node).map(|info| info.state);
+            if confirmed && state == Some(NodeState::Active) {
+                return Err(Error::Invalid(format!("somebody has called off the draining of {node}")));
+            }
+            confirmed |= state == Some(NodeState::Draining);
+            let stalled = status.groups().any(|group| !group.serving);
+            let remark = if stalled { "; some shards do not serve, see `embedps status`" } else { "" };
+            progress(&format!("replicas left on {node}: {held}{remark}"));
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// Lets a draining or drained node take its share again.
+    pub async fn undo_drain(&self, node: &Address) -> Result<(), Error> {
+        let map = self.latest_map().await?;
+        check_known(&map, node)?;
+        self.set_node_state(map, node, NodeState::Active).await
+    }
+
+    /// Deletes the table and all its rows.
+    pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
+        let map = self.latest_map().await?;
+        let Some(table) = map.tables.named(name) else {
+            return Err(Error::Invalid(format!("there is no table {name:?}; `embedps tables` lists them")));
+        };
+        let op = Op::DropTable { id: table.id };
+        self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
+    }
+
+    async fn set_node_state(
+        &self,
+        map: Arc<ClusterMap>,
+        node: &Address,
+        state: NodeState,
+    ) -> Result<(), Error> {
+        let op = Op::SetNodeState { node: node.clone(), state };
+        self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
+    }
+
+    async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let (map, op) = (self.any_map().await?, Op::LatestMap { have: 0 });
+        match self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await? {
+            Answer::Map(MapUpdate::Whole(map)) => Ok(map),
+            _ => Err(Error::Invalid("the catalog answered with something else than its map".into())),
+        }
+    }
+
+    /// Finds the leader by a survey, which works however old the map is, and through a `recover`.
+    pub(crate) async fn ask_catalog(
+        &self,
+        mut map: Arc<ClusterMap>,
+        op: Op,
+        deadline: Instant,
+    ) -> Result<Answer, Error> {
+        loop {
+            let survey = self.survey_from(map).await;
+            map = survey.map;
+            let status = Status::assemble(&map, &survey.reports);
+            let why = match &status.catalog.leader {
+                Some(node) => match result(self.links.ask(node, Some(map.cluster), op.clone(), SLOW).await) {
+                    Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
+                    Ok(Ok(answer)) => return Ok(answer),
+                    other => excuse(node, other),
+                },
+                None => "it has no leader; `embedps status` says what is missing".into(),
+            };
+            if Instant::now() >= deadline {
+                return Err(Error::TimedOut { what: "the catalog", why });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn check_known(map: &ClusterMap, node: &Address) -> Result<(), Error> {
+    if map.nodes.contains_key(node) {
+        return Ok(());
+    }
+    let nodes: Vec<_> = map.nodes.keys().collect();
+    Err(Error::Invalid(format!("the cluster has no node {node}; its nodes are {}", listed(&nodes))))
+}

@@ -1,0 +1,112 @@
+//! Sorts what the nodes report by group.
+//!
+//! The map may be old, so a group's members are the newest that anyone knows. A member is present only if
+//! its node reports that very replica: a node that came back empty is up, and its replica is still missing.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{
+    Address, ClusterMap, Member, Membership, NodeState, Phase, Relic, ReplicaReport, ShardId,
+};
+
+use crate::Reports;
+
+/// All that is known of one group.
+pub(crate) struct Group<'a> {
+    pub(crate) id: ShardId,
+    pub(crate) members: &'a Membership,
+    pub(crate) target: &'a [Address],
+    /// How many voters it should have.
+    pub(crate) wanted: usize,
+    /// Every replica of it that was reported, whether or not it is still a member.
+    pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
+    pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
+}
+
+pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<ShardId, Group<'a>> {
+    let replicas = map.settings.replicas as usize;
+    let active = map.nodes.values().filter(|node| node.state == NodeState::Active).count();
+    let mut groups = BTreeMap::new();
+    for (id, placement) in map.placements() {
+        let wanted = if id == ShardId::CATALOG { active.min(replicas.max(3)) } else { replicas };
+        let (members, target) = (&placement.members, &placement.target[..]);
+        groups.insert(id, Group { id, members, target, wanted, replicas: Vec::new(), relics: Vec::new() });
+    }
+    for (node, report) in reports {
+        for replica in &report.replicas {
+            if let Some(group) = groups.get_mut(&replica.shard) {
+                group.replicas.push((node, replica));
+                if replica.members.index > group.members.index {
+                    group.members = &replica.members;
+                }
+            }
+        }
+        for relic in &report.relics {
+            if let Some(group) = groups.get_mut(&relic.shard) {
+                group.relics.push((node, relic));
+            }
+        }
+    }
+    groups
+}
+
+impl<'a> Group<'a> {
+    pub(crate) fn report_of(&self, member: &Member) -> Option<&'a ReplicaReport> {
+        let found =
+            self.replicas.iter().find(|(node, replica)| **node == member.node && replica.id == member.id);
+        found.map(|&(_, replica)| replica)
+    }
+
+    /// The voters that are present.
+    pub(crate) fn voters(&self) -> impl Iterator<Item = (&'a Address, &'a ReplicaReport)> {
+        self.members.voters.iter().filter_map(|member| Some((&member.node, self.report_of(member)?)))
+    }
+
+    /// The nodes of the voters that are not.
+    pub(crate) fn missing(&self) -> Vec<&'a Address> {
+        let voters = self.members.voters.iter();
+        voters.filter(|member| self.report_of(member).is_none()).map(|member| &member.node).collect()
+    }
+
+    /// The nodes of the voters in this phase.
+    pub(crate) fn in_phase(&self, phase: Phase) -> Vec<&'a Address> {
+        self.voters().filter(|(_, replica)| replica.phase == phase).map(|(node, _)| node).collect()
+    }
+
+    /// A deposed leader may not know it yet, so the highest term decides.
+    pub(crate) fn leader(&self) -> Option<&'a Address> {
+        let leaders = self.voters().filter(|(_, replica)| replica.phase == Phase::Leading);
+        leaders.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
+    }
+
+    pub(crate) fn has_majority(&self) -> bool {
+        self.voters().count() >= self.members.majority()
+    }
+
+    /// Whether some voter answers pulls.
+    pub(crate) fn is_fresh(&self) -> bool {
+        self.voters().any(|(_, replica)| replica.fresh)
+    }
+
+    pub(crate) fn is_healthy(&self) -> bool {
+        let voters = self.members.voters.len();
+        // The catalog may keep a voter on a node that is no longer active, for want of another.
+        (voters == self.wanted || (self.id == ShardId::CATALOG && voters > self.wanted))
+            && self.leader().is_some()
+            && self.voters().filter(|(_, replica)| replica.fresh).count() == voters
+    }
+
+    /// Whether replicas are still to be added or removed.
+    pub(crate) fn is_moving(&self) -> bool {
+        let voters = &self.members.voters;
+        !self.members.learners.is_empty()
+            || voters.len() != self.target.len()
+            || voters.iter().any(|voter| !self.target.contains(&voter.node))
+    }
+
+    /// The whole voter that has applied the most, whose rows stand for the group's.
+    pub(crate) fn foremost(&self) -> Option<&'a ReplicaReport> {
+        let whole = self.voters().map(|(_, replica)| replica).filter(|replica| replica.whole);
+        whole.max_by_key(|replica| replica.applied)
+    }
+}

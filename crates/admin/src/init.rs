@@ -1,0 +1,111 @@
+//! Creates a cluster, once.
+//!
+//! The cluster's ID is drawn here and repeated in every retry, so a node can tell a retry from a second `init`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, MapUpdate, Op, Settings};
+use tokio::time::{Instant, sleep};
+
+use crate::ask::{SLOW, excuse, result};
+use crate::text::listed;
+use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
+
+impl Admin {
+    /// Waits for that many nodes, forms a cluster of them, and waits until it is healthy.
+    pub async fn init(
+        &self,
+        nodes: u32,
+        settings: Settings,
+        timeout: Duration,
+        progress: impl FnMut(&str),
+    ) -> Result<Status, Error> {
+        Self::check_settings(nodes, &settings)?;
+        let mut progress = without_repeats(progress);
+        let deadline = Instant::now() + timeout;
+        let map = self.found(nodes, settings, deadline, &mut progress).await?;
+        progress("waiting for the shards to elect their leaders");
+        self.healthy_by(map, deadline).await
+    }
+
+    /// Waits until every shard has a leader and all its replicas, caught up.
+    pub async fn wait_until_healthy(&self, timeout: Duration) -> Result<Status, Error> {
+        self.healthy_by(self.any_map().await?, Instant::now() + timeout).await
+    }
+
+    async fn healthy_by(&self, mut map: Arc<ClusterMap>, deadline: Instant) -> Result<Status, Error> {
+        loop {
+            let survey = self.survey_from(map).await;
+            let status = Status::assemble(&survey.map, &survey.reports);
+            if status.healthy {
+                return Ok(status);
+            }
+            if Instant::now() >= deadline {
+                let what = "the cluster, which exists, to become healthy";
+                return Err(Error::TimedOut { what, why: status.problems.join("; ") });
+            }
+            map = survey.map;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Whether a cluster can be formed like this. [`Admin::init`] checks it too.
+    pub fn check_settings(nodes: u32, settings: &Settings) -> Result<(), Error> {
+        let Settings { shards, replicas, .. } = *settings;
+        let why = if !(1..=Settings::MAX_SHARDS).contains(&shards) {
+            format!("--shards must be from 1 to {}, not {shards}", Settings::MAX_SHARDS)
+        } else if ![1, 3, 5].contains(&replicas) {
+            format!("--replicas must be 1, 3 or 5, not {replicas}")
+        } else if nodes < replicas {
+            format!("--replicas {replicas} needs as many nodes, but --nodes is {nodes}")
+        } else {
+            return Ok(());
+        };
+        Err(Error::Invalid(why))
+    }
+
+    async fn found(
+        &self,
+        nodes: u32,
+        settings: Settings,
+        deadline: Instant,
+        progress: &mut impl FnMut(&str),
+    ) -> Result<Arc<ClusterMap>, Error> {
+        let cluster = ClusterId(embedps_net::random());
+        let mut seeds = self.seeds.iter().cycle().cloned();
+        let mut node = seeds.next().ok_or_else(|| Error::Invalid("no address was given".into()))?;
+        loop {
+            let why = match result(
+                self.links.ask(&node, None, Op::Init { cluster, nodes, settings }, SLOW).await,
+            ) {
+                Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) if map.cluster == cluster => return Ok(map),
+                Ok(Ok(Answer::Map(_)) | Err(Decline::WrongCluster(_))) => {
+                    return Err(Error::AlreadyInitialized(node));
+                }
+                Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
+                Err(source) if source.is_permanent() => return Err(Error::Link { node, source }),
+                Ok(Err(Decline::Redirect(other))) => {
+                    let why = format!("{node} refers to {other}; give every node the same --join");
+                    node = other;
+                    why
+                }
+                Ok(Err(Decline::TooFewNodes { found })) => {
+                    let why = format!("{} of {nodes} nodes are there ({})", found.len(), listed(&found));
+                    progress(&why);
+                    why + "; check that the others run, with this one in their --join"
+                }
+                other => {
+                    let why = excuse(&node, other);
+                    progress(&format!("waiting for {why}"));
+                    node = seeds.next().expect("the cycle has yielded before");
+                    why
+                }
+            };
+            if Instant::now() >= deadline {
+                return Err(Error::TimedOut { what: "the nodes", why });
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! What an operator does to a cluster.
+//!
+//! `status`, `verify` and `recover` ask every node instead of the catalog, so they work when it is down.
+//! The judgements, [`Status::assemble`] and [`RecoveryPlan::draw`], are pure functions of what the nodes
+//! report, so the simulator tests the very code that an operator relies on.
+
+mod ask;
+mod catalog;
+mod group;
+mod init;
+mod plan;
+mod problems;
+mod recover;
+mod status;
+mod survey;
+mod text;
+mod verify;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_net::Secret;
+use embedps_protocol::{Address, NodeReport, Refusal};
+
+pub use plan::{RecoveryPlan, Restart, Source};
+pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
+pub use survey::Survey;
+pub use text::{Size, tables_text};
+pub use verify::{Verdict, Verification};
+
+/// What each node that answered said about itself, at about one moment.
+pub type Reports = BTreeMap<Address, NodeReport>;
+
+/// The wait before something is tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// An operator's handle to a cluster. It connects when it has something to ask.
+pub struct Admin {
+    seeds: Vec<Address>,
+    links: ask::Links,
+}
+
+impl Admin {
+    /// `addresses` are any of the cluster's nodes.
+    pub fn new(addresses: Vec<Address>, secret: Secret) -> Self {
+        Self { seeds: addresses, links: ask::Links::new(secret) }
+    }
+}
+
+/// Why an operation was not carried out, or not to its end.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error("cannot talk to {node}: {source}")]
+    Link { node: Address, source: embedps_net::Error },
+    #[error("no node answers ({0}); check the address, and that `embedps serve` runs there")]
+    Unreachable(String),
+    #[error("{0} belongs to no cluster yet; run `embedps init`, or name another node if it is only new")]
+    Uninitialized(Address),
+    #[error("{0} already belongs to a cluster, so nothing was changed; `embedps status` shows it")]
+    AlreadyInitialized(Address),
+    #[error("{0}")]
+    Refused(#[from] Refusal),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("gave up waiting for {what}: {why}")]
+    TimedOut { what: &'static str, why: String },
+}
+
+/// Passes on each line of progress that differs from the one before.
+fn without_repeats(mut progress: impl FnMut(&str)) -> impl FnMut(&str) {
+    let mut last = String::new();
+    move |line| {
+        if line != last {
+            progress(line);
+            line.clone_into(&mut last);
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The state of a cluster, judged from its map and its nodes' reports. Serialized, it is `status --json`.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{
+    Address, ClusterMap, Counters, Durability, Member, NodeReport, NodeState, Phase, ShardId,
+};
+use embedps_table::{TableId, TableSpec};
+use serde::{Serialize, Serializer};
+
+use crate::group::{Group, groups};
+use crate::{Reports, problems};
+
+/// The whole cluster.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct Status {
+    /// Every shard, and the catalog, has a leader and all its replicas, caught up.
+    pub healthy: bool,
+    /// Some replica is still to be built or removed.
+    pub moving: bool,
+    /// What is wrong, and what to do about it.
+    pub problems: Vec<String>,
+    pub cluster: String,
+    pub map_version: u64,
+    /// Of each shard.
+    pub replicas: u32,
+    pub durability: Durability,
+    pub grace_s: f64,
+    pub nodes: Vec<NodeStatus>,
+    pub shards: Vec<GroupStatus>,
+    pub catalog: GroupStatus,
+    pub tables: Vec<TableStatus>,
+}
+
+/// One node of the map. What only the node itself knows is zero while it is down.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct NodeStatus {
+    pub address: Address,
+    /// Whether it answered.
+    pub up: bool,
+    pub zone: String,
+    pub state: NodeState,
+    /// The shards that count it among their members.
+    pub replicas: usize,
+    /// The shards that it leads.
+    pub leads: usize,
+    pub uptime_s: f64,
+    pub row_bytes: u64,
+    pub memory_limit_bytes: u64,
+    pub out_of_memory: bool,
+    pub log_bytes: u64,
+    pub disk_trouble: bool,
+    pub counters: Counters,
+}
+
+/// A shard, or the catalog.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct GroupStatus {
+    #[serde(serialize_with = "number_or_name")]
+    pub id: ShardId,
+    pub healthy: bool,
+    /// Whether some replica answers pulls.
+    pub serving: bool,
+    pub leader: Option<Address>,
+    /// The nodes of its voters, present or not.
+    pub replicas: Vec<Address>,
+    /// Those of them that are down or have lost their replica.
+    pub missing: Vec<Address>,
+    /// Where the catalog wants it.
+    pub target: Vec<Address>,
+    /// Over all tables.
+    pub rows: u64,
+    /// Its voters, and then its learners.
+    pub members: Vec<ReplicaStatus>,
+}
+
+/// One member of a group.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct ReplicaStatus {
+    pub node: Address,
+    pub voter: bool,
+    /// `None` if it is missing.
+    pub phase: Option<Phase>,
+    /// Whether it has caught up.
+    pub fresh: bool,
+    pub term: u64,
+    pub applied: u64,
+    pub rows: u64,
+    pub sessions: u64,
+    /// Completed since its node started.
+    pub checkpoints: u64,
+}
+
+/// One table.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct TableStatus {
+    pub name: String,
+    #[serde(flatten)]
+    pub spec: TableSpec,
+    /// That have been pushed to, in the shards that could be asked.
+    pub rows: u64,
+}
+
+impl Status {
+    /// Judges the cluster. A node without a report is down.
+    pub fn assemble(map: &ClusterMap, reports: &Reports) -> Self {
+        let groups = groups(map, reports);
+        let mut shards: Vec<_> = groups.values().map(GroupStatus::of).collect();
+        let healthy = shards.iter().all(|group| group.healthy);
+        let catalog = shards.pop().expect("the catalog has the highest number");
+
+        let mut nodes = BTreeMap::new();
+        for (address, info) in &map.nodes {
+            nodes.insert(address, NodeStatus::of(address, &info.zone, info.state, reports.get(address)));
+        }
+        for shard in &shards {
+            for member in &shard.members {
+                if let Some(node) = nodes.get_mut(&member.node) {
+                    node.replicas += 1;
+                    node.leads += usize::from(shard.leader.as_ref() == Some(&member.node));
+                }
+            }
+        }
+        let nodes: Vec<_> = nodes.into_values().collect();
+
+        let mut rows = BTreeMap::<TableId, u64>::new();
+        for (table, count) in groups.values().filter_map(Group::foremost).flat_map(|replica| &replica.rows) {
+            *rows.entry(*table).or_default() += count;
+        }
+        let tables = map.tables.tables.iter().map(|table| TableStatus {
+            name: table.name.clone(),
+            spec: table.spec,
+            rows: rows.get(&table.id).copied().unwrap_or(0),
+        });
+
+        Self {
+            healthy,
+            moving: groups.values().any(Group::is_moving),
+            problems: problems::list(&map.settings, &nodes, &groups),
+            cluster: map.cluster.to_string(),
+            map_version: map.version,
+            replicas: map.settings.replicas,
+            durability: map.settings.durability,
+            grace_s: map.settings.grace.as_secs_f64(),
+            nodes,
+            shards,
+            catalog,
+            tables: tables.collect(),
+        }
+    }
+
+    /// Every shard, and then the catalog.
+    pub fn groups(&self) -> impl Iterator<Item = &GroupStatus> {
+        self.shards.iter().chain([&self.catalog])
+    }
+}
+
+impl NodeStatus {
+    fn of(address: &Address, zone: &str, state: NodeState, report: Option<&NodeReport>) -> Self {
+        Self {
+            address: address.clone(),
+            up: report.is_some(),
+            zone: zone.to_owned(),
+            state,
+            replicas: 0,
+            leads: 0,
+            uptime_s: report.map_or(0.0, |report| report.uptime.as_secs_f64()),
+            row_bytes: report.map_or(0, |report| report.row_bytes),
+            memory_limit_bytes: report.map_or(0, |report| report.memory_limit_bytes),
+            out_of_memory: report.is_some_and(|report| report.out_of_memory),
+            log_bytes: report.map_or(0, |report| report.log_bytes),
+            disk_trouble: report.is_some_and(|report| report.disk_trouble),
+            counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
+        }
+    }
+}
+
+impl GroupStatus {
+    fn of(group: &Group) -> Self {
+        Self {
+            id: group.id,
+            healthy: group.is_healthy(),
+            serving: group.is_fresh(),
+            leader: group.leader().cloned(),
+            replicas: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
+            missing: group.missing().into_iter().cloned().collect(),
+            target: group.target.to_vec(),
+            rows: group.foremost().map_or(0, |replica| total(&replica.rows)),
+            members: group.members.members().map(|member| ReplicaStatus::of(group, member)).collect(),
+        }
+    }
+}
+
+impl ReplicaStatus {
+    fn of(group: &Group, member: &Member) -> Self {
+        let report = group.report_of(member);
+        Self {
+            node: member.node.clone(),
+            voter: group.members.is_voter(member.id),
+            phase: report.map(|report| report.phase),
+            fresh: report.is_some_and(|report| report.fresh),
+            term: report.map_or(0, |report| report.term),
+            applied: report.map_or(0, |report| report.applied),
+            rows: report.map_or(0, |report| total(&report.rows)),
+            sessions: report.map_or(0, |report| report.sessions),
+            checkpoints: report.map_or(0, |report| report.checkpoints),
+        }
+    }
+}
+
+fn total(rows: &[(TableId, u64)]) -> u64 {
+    rows.iter().map(|(_, count)| count).sum()
+}
+
+fn number_or_name<S: Serializer>(id: &ShardId, serializer: S) -> Result<S::Ok, S::Error> {
+    if *id == ShardId::CATALOG { serializer.collect_str(id) } else { serializer.serialize_u32(id.0) }
+}

@@ -1,0 +1,94 @@
+//! Finds the newest map that any node holds, and has every node in it report on itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
+use futures_util::stream::{self, StreamExt};
+
+use crate::ask::{QUICK, excuse, result};
+use crate::{Admin, Error, Reports, Status};
+
+/// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
+const PARALLEL_NODES: usize = 256;
+
+/// The cluster as its nodes see it.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub struct Survey {
+    pub map: Arc<ClusterMap>,
+    pub reports: Reports,
+}
+
+impl Admin {
+    /// Asks every node, and judges what they say.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let survey = self.survey().await?;
+        Ok(Status::assemble(&survey.map, &survey.reports))
+    }
+
+    /// Asks every node. It fails only if none of the given addresses yields a map.
+    pub async fn survey(&self) -> Result<Survey, Error> {
+        Ok(self.survey_from(self.any_map().await?).await)
+    }
+
+    /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
+    pub(crate) async fn survey_from(&self, mut map: Arc<ClusterMap>) -> Survey {
+        let mut reports = Reports::new();
+        let mut asked = BTreeSet::new();
+        loop {
+            // A group may have members that the catalog has not heard of.
+            let reported =
+                reports.values().flat_map(|report| &report.replicas).map(|replica| &replica.members);
+            let groups = map.placements().map(|(_, placement)| &placement.members).chain(reported);
+            let nodes =
+                groups.flat_map(|group| group.members()).map(|member| &member.node).chain(map.nodes.keys());
+            let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
+            if new.is_empty() {
+                return Survey { map, reports };
+            }
+            let answers = stream::iter(new).map(|node| self.inspect(node, map.cluster));
+            let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
+            reports.extend(answers.into_iter().flatten());
+
+            if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| report.map_version)
+                && report.map_version > map.version
+                && let Ok(newer) = self.map_of(node, Some(map.cluster)).await
+            {
+                map = newer;
+            }
+        }
+    }
+
+    /// The map of whichever given node answers first.
+    pub(crate) async fn any_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let asking = self.seeds.iter().map(|node| self.map_of(node, None)).collect::<Vec<_>>();
+        let mut answers = stream::iter(asking).buffer_unordered(PARALLEL_NODES);
+        let (mut telling, mut excuses) = (None, Vec::new());
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(map) => return Ok(map),
+                Err(Error::Unreachable(excuse)) => excuses.push(excuse),
+                Err(error) => telling = Some(error),
+            }
+        }
+        excuses.truncate(3);
+        Err(telling.unwrap_or_else(|| Error::Unreachable(excuses.join("; "))))
+    }
+
+    async fn map_of(&self, node: &Address, cluster: Option<ClusterId>) -> Result<Arc<ClusterMap>, Error> {
+        match result(self.links.ask(node, cluster, Op::Map { have: 0 }, QUICK).await) {
+            Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
+            Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
+            Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
+            other => Err(Error::Unreachable(excuse(node, other))),
+        }
+    }
+
+    async fn inspect(&self, node: Address, cluster: ClusterId) -> Option<(Address, NodeReport)> {
+        match result(self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await) {
+            Ok(Ok(Answer::Report(report))) if report.address == node => Some((node, *report)),
+            _ => None,
+        }
+    }
+}

@@ -36,3 +36,15 @@ impl Order {
         (self.hash(id) >> 32) as u32
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_order_of_saved_rows_never_changes() {
+        // The first two outputs of SplitMix64 from the seed 0.
+        assert_eq!([mix(STEP), mix(STEP.wrapping_mul(2))], [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4]);
+        assert_eq!(Order::new(0).hash(0xe220_a839_7b1d_cdaf ^ STEP), 0xe220_a839_7b1d_cdaf);
+    }
+}

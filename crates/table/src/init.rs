@@ -92,3 +92,58 @@ fn sin_cos(x: f32) -> (f32, f32) {
 fn polynomial<const N: usize>(x: f32, coefficients: [f32; N]) -> f32 {
     coefficients[1..].iter().fold(coefficients[0], |sum, coefficient| sum * x + coefficient)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Optimizer;
+
+    const UNIFORM: Init = Init::Uniform { low: -1.0, high: 3.0 };
+    const NORMAL: Init = Init::Normal { mean: 1.0, std: 2.0 };
+
+    fn rows(init: Init, dim: u32, count: u64, write: fn(&TableSpec, u64, &mut [f32])) -> Vec<f32> {
+        let spec = TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init, seed: 42 };
+        let mut values = vec![f32::NAN; dim as usize * count as usize];
+        values.chunks_mut(dim as usize).zip(0..).for_each(|(row, id)| write(&spec, id, row));
+        values
+    }
+
+    #[test]
+    fn the_bits_never_change_with_or_without_wide_vectors() {
+        for write in [initial_row, fill] {
+            let hash =
+                |init| rows(init, 37, 1000, write).iter().fold(0, |sum, v| mix(sum ^ u64::from(v.to_bits())));
+            assert_eq!(
+                [Init::Zeros, UNIFORM, NORMAL].map(hash),
+                [0, 0x67f5_9f31_e779_d85d, 0xe222_41b3_3c82_df98]
+            );
+        }
+    }
+
+    #[test]
+    fn values_have_the_moments_of_their_distribution_and_are_uncorrelated() {
+        for (init, variance, kurtosis) in [(UNIFORM, 4.0 / 3.0, 1.8), (NORMAL, 4.0, 3.0)] {
+            let values = rows(init, 20, 50_000, initial_row);
+            let z: Vec<f64> =
+                values.iter().map(|value| (f64::from(*value) - 1.0) / f64::sqrt(variance)).collect();
+            for (power, expected) in [(1, 0.0), (2, 1.0), (3, 0.0), (4, kurtosis)] {
+                let moment = z.iter().map(|z| z.powi(power)).sum::<f64>() / z.len() as f64;
+                assert!((moment - expected).abs() < 0.008 * f64::from(power), "{init:?}: {power}: {moment}");
+            }
+            for lag in [1, DRAWS, 2 * DRAWS, 20] {
+                let correlation = z.iter().zip(&z[lag..]).map(|(a, b)| a * b).sum::<f64>() / z.len() as f64;
+                assert!(correlation.abs() < 0.005, "{init:?}: {lag}: {correlation}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_series_are_accurate() {
+        for bits in (0..=u32::MAX).step_by(65_537) {
+            let (x, angle) = (1.0 - unit(bits), (unit(bits) - 0.5) * PI);
+            assert!(ln(x) <= 0.0 && (ln(x) - x.ln()).abs() < 2e-6, "{x}");
+            let (sin, cos) = sin_cos(angle);
+            assert!((sin - angle.sin()).abs() < 1e-6 && (cos - angle.cos()).abs() < 1e-6, "{angle}");
+        }
+    }
+}

@@ -224,3 +224,36 @@ fn decode<'a>(spec: &TableSpec, rows: &'a [u8]) -> impl Iterator<Item = (u64, f3
         Some((u64::from_le_bytes(*id), state.first_chunk().map_or(0.0, |s| f32::from_le_bytes(*s)), weights))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Init, Optimizer};
+
+    /// The ID that has this hash.
+    fn unhash(order: Order, hash: u64) -> u64 {
+        let unmix = |mut x: u64| {
+            x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+            x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+            x ^ x >> 30 ^ x >> 60
+        };
+        unmix(hash) ^ unmix(order.hash(0))
+    }
+
+    #[test]
+    fn ids_chosen_to_collide_cost_little_memory_and_stay_in_one_range() {
+        let order = Order::new(1);
+        let spec = TableSpec { dim: 1, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+        let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
+        let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
+        let mut store = Store::new(spec, order);
+        store.update(&ids, &vec![(-1f32).to_le_bytes(); ids.len()]);
+
+        let mut weights = Vec::new();
+        store.gather(&ids, &mut weights);
+        assert_eq!(weights, 1f32.to_le_bytes().repeat(ids.len()));
+        assert!(store.memory_bytes() < 2 << 20);
+        let ranges = [0, 5, u32::MAX].map(|from| store.range(from, 1)).map(|(slots, to)| (slots.len(), to));
+        assert_eq!(ranges, [(1, Some(5)), (3000, Some(u32::MAX)), (1, None)]);
+    }
+}

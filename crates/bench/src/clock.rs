@@ -1,0 +1,57 @@
+//! The time of a run, counted from the start of its warm-up.
+//!
+//! The wall clock is read once, to agree on that start with other machines. From then on only the monotonic
+//! clock is, so a jump of the wall clock changes nothing.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    zero: Instant,
+}
+
+impl Clock {
+    pub(crate) fn starting_in(delay: Duration) -> Clock {
+        Clock { zero: Instant::now() + delay }
+    }
+
+    pub(crate) fn starting_at(unix_s: u64) -> Result<Clock> {
+        let delay = (UNIX_EPOCH + Duration::from_secs(unix_s)).duration_since(SystemTime::now());
+        delay
+            .map(Clock::starting_in)
+            .context("--start-at passed before the workers were connected; allow more time")
+    }
+
+    pub(crate) fn at(&self, instant: Instant) -> Duration {
+        instant.saturating_duration_since(self.zero)
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.at(Instant::now())
+    }
+
+    pub(crate) fn sleep_until(&self, time: Duration) {
+        std::thread::sleep((self.zero + time).saturating_duration_since(Instant::now()));
+    }
+}
+
+pub(crate) fn nanos(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}
+
+/// What all threads of this process have used.
+pub(crate) fn process_cpu() -> Duration {
+    cpu(ClockId::ProcessCPUTime)
+}
+
+pub(crate) fn thread_cpu() -> Duration {
+    cpu(ClockId::ThreadCPUTime)
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    let reading = clock_gettime(clock);
+    Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32)
+}

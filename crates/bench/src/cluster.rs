@@ -1,0 +1,191 @@
+//! The cluster under test: a given one, or one started here with each node on cores of its own.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use embedps_admin::Admin;
+use embedps_client::{Client, Config};
+use embedps_local::{Launch, LocalCluster};
+use embedps_net::Secret;
+use embedps_protocol::{Address, Durability, Settings};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::options::{self, ClusterOptions, Workload};
+use crate::record::Comparison;
+
+const INIT_TIMEOUT: Duration = Duration::from_secs(120);
+const HEALTH_POLL: Duration = Duration::from_millis(50);
+const QUOTED_LOG_LINES: usize = 12;
+
+/// Nodes get cores of their own only if that leaves this many for the workers.
+const MIN_WORKER_CORES: usize = 2;
+
+/// The shape of the cluster, for the report.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub(crate) nodes: usize,
+    pub(crate) shards: u32,
+    pub(crate) replicas: u32,
+    pub(crate) durability: Durability,
+    /// Only where the benchmark pinned the nodes.
+    pub(crate) cores_per_node: Option<usize>,
+}
+
+/// The way to the cluster, for any thread.
+pub(crate) struct Cluster {
+    /// Runs the sockets of all clients.
+    pub(crate) runtime: Runtime,
+    pub(crate) admin: Admin,
+    addresses: Vec<Address>,
+    cores_per_node: Option<usize>,
+}
+
+/// The processes of a cluster started here. Dropping it ends them and removes their files.
+pub(crate) struct Processes {
+    pub(crate) nodes: LocalCluster,
+    /// Declared last, so that it is dropped after the nodes.
+    _folder: TempDir,
+}
+
+impl Cluster {
+    pub(crate) fn given(addresses: &[String]) -> Result<Cluster> {
+        Cluster::at(addresses.iter().map(|address| address.as_str().into()).collect(), None)
+    }
+
+    fn at(addresses: Vec<Address>, cores_per_node: Option<usize>) -> Result<Cluster> {
+        // Every worker has a connection to every node.
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+        let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+        Ok(Cluster {
+            runtime,
+            admin: Admin::new(addresses.clone(), Secret::from_env()),
+            addresses,
+            cores_per_node,
+        })
+    }
+
+    /// Starts nodes with the command `this`, and confines the calling thread, and all it starts, to other cores.
+    pub(crate) fn start(
+        this: &[OsString],
+        options: &ClusterOptions,
+        workload: Workload,
+    ) -> Result<(Cluster, Processes)> {
+        let (nodes, shards) = if workload == Workload::HotShard { (12, 96) } else { (4, 8) };
+        let (nodes, threads) = (options.nodes.unwrap_or(nodes), options.threads.unwrap_or(1) as usize);
+        let settings = Settings {
+            shards: options.shards.unwrap_or(shards),
+            replicas: options.replicas.unwrap_or(3),
+            durability: match (options.durability, workload) {
+                (Some(options::Durability::Memory), _) | (None, Workload::FullStep) => Durability::Memory,
+                _ => Durability::Disk,
+            },
+            grace: Settings::DEFAULT_GRACE,
+        };
+        let root = options.data.clone().unwrap_or_else(std::env::temp_dir);
+        let folder =
+            std::fs::create_dir_all(&root).and_then(|()| TempDir::with_prefix_in("embedps-bench-", &root));
+        let folder = folder.with_context(|| format!("cannot create a folder in {}", root.display()))?;
+        let mut launch = Launch::new(this.to_vec(), nodes as usize);
+        launch.data = Some(folder.path().to_owned());
+        launch.threads = Some(threads);
+        launch.log_to_files = true;
+        if !options.no_pin {
+            launch.cpus = reserve_cores(nodes as usize, threads)?;
+        }
+        let cores_per_node = (!launch.cpus.is_empty()).then_some(threads);
+
+        eprintln!("starting {nodes} nodes with {} shards of {} replicas", settings.shards, settings.replicas);
+        let local = LocalCluster::start(launch).context("cannot start the nodes")?;
+        let cluster = Cluster::at(local.addresses().to_vec(), cores_per_node)?;
+        cluster.runtime.spawn(remove_when_interrupted(folder.path().to_owned()));
+        let processes = Processes { nodes: local, _folder: folder };
+        cluster.runtime.block_on(cluster.admin.init(nodes, settings, INIT_TIMEOUT, |_| ()))?;
+        Ok((cluster, processes))
+    }
+
+    /// New clients, each with connections of its own.
+    pub(crate) fn connect(&self, count: usize, timeout: Duration) -> Result<Vec<Client>> {
+        let connect = |_| self.runtime.spawn(Client::connect(Config::new(self.addresses.clone()), timeout));
+        let connecting: Vec<_> = (0..count).map(connect).collect();
+        connecting.into_iter().map(|client| Ok(self.runtime.block_on(client)??)).collect()
+    }
+
+    pub(crate) fn layout(&self, client: &Client) -> Layout {
+        let map = client.map();
+        let Settings { shards, replicas, durability, .. } = map.settings;
+        Layout { nodes: map.nodes.len(), shards, replicas, durability, cores_per_node: self.cores_per_node }
+    }
+
+    /// Waits until every shard has a leader and all its replicas, caught up.
+    pub(crate) fn await_health(&self, timeout: Duration) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let problem = match self.runtime.block_on(self.admin.status()) {
+                Ok(status) if status.healthy => return Ok(()),
+                Ok(status) => status.problems.join("; "),
+                Err(error) => error.to_string(),
+            };
+            ensure!(Instant::now() < deadline, "the cluster was not healthy within {timeout:?}: {problem}");
+            std::thread::sleep(HEALTH_POLL);
+        }
+    }
+
+    pub(crate) fn compare_replicas(&self, timeout: Duration) -> Comparison {
+        let verified = self
+            .await_health(timeout)
+            .and_then(|()| Ok(self.runtime.block_on(self.admin.verify(timeout))?));
+        match verified {
+            Ok(found) => Comparison { identical: found.is_identical(), detail: found.to_string() },
+            Err(error) => Comparison { identical: false, detail: format!("not compared: {error:#}") },
+        }
+    }
+}
+
+impl Processes {
+    /// A node that ended by itself has a bug, even if the others hid it from the workers.
+    pub(crate) fn check_alive(&mut self) -> Result<()> {
+        let Some((node, status)) = self.nodes.exited().pop() else { return Ok(()) };
+        let log = std::fs::read_to_string(self.nodes.log_file(node)).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        let last_words = lines[lines.len().saturating_sub(QUOTED_LOG_LINES)..].join("\n");
+        bail!("node {} ended by itself ({status}). Its log ends:\n{last_words}", self.nodes.addresses()[node])
+    }
+}
+
+/// The nodes end with this process by themselves, but would leave gigabytes behind.
+async fn remove_when_interrupted(folder: PathBuf) -> std::io::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let status = tokio::select! { _ = interrupt.recv() => 130, _ = terminate.recv() => 143 };
+    // A node may make a file while its folder is being emptied.
+    if !(0..3).any(|_| std::fs::remove_dir_all(&folder).is_ok()) {
+        eprintln!("{} is left behind", folder.display());
+    }
+    std::process::exit(status)
+}
+
+/// Takes cores for the nodes away from the calling thread. Takes none if there are too few.
+fn reserve_cores(nodes: usize, cores_per_node: usize) -> Result<Vec<Vec<usize>>> {
+    let mut ours = sched_getaffinity(None)?;
+    let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|core| ours.is_set(*core)).collect();
+    if cores.len() < nodes * cores_per_node + MIN_WORKER_CORES {
+        eprintln!(
+            "{} cores are too few to give each node its own; nodes and workers share them",
+            cores.len()
+        );
+        return Ok(vec![]);
+    }
+    // The first cores tend to handle the interrupts, so the nodes get the last.
+    let reserved: Vec<Vec<usize>> =
+        cores.rchunks(cores_per_node).take(nodes).map(<[usize]>::to_vec).collect();
+    reserved.iter().flatten().for_each(|core| ours.unset(*core));
+    sched_setaffinity(None, &ours)?;
+    Ok(reserved)
+}

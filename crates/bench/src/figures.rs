@@ -1,0 +1,182 @@
+//! Turns steps into figures. An endless wait is infinity here, and `null` in JSON.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::fault::FaultTimes;
+use crate::job::Job;
+use crate::options::FaultKind;
+use crate::record::Step;
+
+/// How long after a fault, and after its end, steps are reported apart from the rest.
+const AFTERMATH: Duration = Duration::from_secs(10);
+
+pub(crate) const TIMELINE_SLOT: Duration = Duration::from_millis(100);
+
+/// A backlog grows if the median step takes this much longer, from due to acknowledged, in the last quarter of
+/// the window than in the first. Both must hold, so that neither noise nor a slow but steady cluster counts.
+const BACKLOG_GROWTH_MS: f64 = 20.0;
+const BACKLOG_GROWTH_FACTOR: f64 = 1.25;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub(crate) struct Spread {
+    pub(crate) p50: f64,
+    pub(crate) p99: f64,
+    pub(crate) p999: f64,
+    pub(crate) max: f64,
+}
+
+/// Of the steps due in some span of time.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Latency {
+    pub(crate) steps: usize,
+    pub(crate) step_wait_ms: Spread,
+    pub(crate) ack_ms: Spread,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct FaultFigures {
+    pub(crate) kind: FaultKind,
+    pub(crate) node: String,
+    pub(crate) shards_led: usize,
+    /// This and the next count from the opening of the timed window.
+    pub(crate) began_s: f64,
+    pub(crate) ended_s: f64,
+    pub(crate) after_fault: Latency,
+    pub(crate) after_return: Latency,
+    /// From the fault's end until every shard had all its replicas.
+    pub(crate) replicated_after_s: f64,
+}
+
+fn ms(micros: Option<u32>) -> f64 {
+    micros.map_or(f64::INFINITY, |micros| f64::from(micros) / 1e3)
+}
+
+impl Spread {
+    fn of(values: impl Iterator<Item = f64>) -> Spread {
+        let mut values: Vec<f64> = values.collect();
+        values.sort_by(f64::total_cmp);
+        let at = |permille: usize| {
+            let rank = (values.len() * permille).div_ceil(1000);
+            rank.checked_sub(1).map_or(f64::NAN, |index| values[index])
+        };
+        Spread { p50: at(500), p99: at(990), p999: at(999), max: at(1000) }
+    }
+}
+
+impl Latency {
+    pub(crate) fn of(steps: &[Step], due: impl Fn(Duration) -> bool) -> Latency {
+        let steps = || steps.iter().filter(|step| due(step.due()));
+        Latency {
+            steps: steps().count(),
+            step_wait_ms: Spread::of(steps().map(|step| ms(step.wait_us))),
+            ack_ms: Spread::of(steps().map(|step| ms(step.ack_us))),
+        }
+    }
+}
+
+/// The steps that an event may have touched: those under way when it came, and those in its aftermath.
+fn around(event: Duration, job: &Job) -> Range<Duration> {
+    event.saturating_sub(job.period().max(TIMELINE_SLOT))..event + AFTERMATH
+}
+
+/// Whether a step due at this time belongs to the fault's figures, and so not to the run's.
+pub(crate) fn is_disturbed(due: Duration, fault: &FaultTimes, job: &Job) -> bool {
+    (around(fault.began, job).start..around(fault.ended, job).end).contains(&due)
+}
+
+impl FaultFigures {
+    pub(crate) fn of(steps: &[Step], fault: &FaultTimes, job: &Job) -> FaultFigures {
+        let after = |event| Latency::of(steps, |due| around(event, job).contains(&due));
+        FaultFigures {
+            kind: fault.kind,
+            node: fault.node.clone(),
+            shards_led: fault.shards_led,
+            began_s: (fault.began - job.opens()).as_secs_f64(),
+            ended_s: (fault.ended - job.opens()).as_secs_f64(),
+            after_fault: after(fault.began),
+            after_return: after(fault.ended),
+            replicated_after_s: fault.healed.map_or(f64::INFINITY, |at| (at - fault.ended).as_secs_f64()),
+        }
+    }
+}
+
+/// The steps whose acknowledgement fell inside the window, and their distinct IDs. Counting by due time would
+/// credit an overloaded cluster with work that it finished later.
+pub(crate) fn completed(steps: &[Step], job: &Job) -> (u64, u64) {
+    let in_window = |step: &&Step| {
+        let done = step.done_us.map(|micros| step.due() + Duration::from_micros(micros.into()));
+        done.is_some_and(|done| (job.opens()..job.closes()).contains(&done))
+    };
+    steps
+        .iter()
+        .filter(in_window)
+        .fold((0, 0), |(steps, rows), step| (steps + 1, rows + u64::from(step.distinct_ids)))
+}
+
+pub(crate) fn backlog_grows(steps: &[Step], job: &Job) -> bool {
+    let quarter = (job.closes() - job.opens()) / 4;
+    let median_from = |from: Duration| {
+        let steps = steps.iter().filter(|step| (from..from + quarter).contains(&step.due()));
+        Spread::of(steps.map(|step| ms(step.done_us))).p50
+    };
+    let (first, last) = (median_from(job.opens()), median_from(job.closes() - quarter));
+    last == f64::INFINITY || (last > first + BACKLOG_GROWTH_MS && last > first * BACKLOG_GROWTH_FACTOR)
+}
+
+/// The longest wait of the steps due in each slot of the window; zero where none was due.
+pub(crate) fn timeline(steps: &[Step], job: &Job) -> Vec<f64> {
+    let slot = |time: Duration| (time.as_micros() / TIMELINE_SLOT.as_micros()) as usize;
+    let mut worst = vec![0.0_f64; slot(job.closes() - job.opens())];
+    for step in steps {
+        if let Some(worst) = step.due().checked_sub(job.opens()).and_then(|time| worst.get_mut(slot(time))) {
+            *worst = worst.max(ms(step.wait_us));
+        }
+    }
+    worst
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn job() -> Job {
+        Job { warmup_s: 0.0, seconds: 10, ..crate::demo::job() }
+    }
+
+    /// 100 steps of 1,000 rows. Step n waits as long as `wait_ms` says, and is done 60 ms after that.
+    fn steps(wait_ms: impl Fn(u32) -> Option<u32>) -> Vec<Step> {
+        let step = |n: u32| Step {
+            wait_us: wait_ms(n).map(|ms| ms * 1000),
+            ack_us: wait_ms(n).map(|_| 10_000),
+            done_us: wait_ms(n).map(|ms| (ms + 60) * 1000),
+            distinct_ids: 1000,
+            ..Step::due_at(job().period() * n)
+        };
+        (0..100).map(step).collect()
+    }
+
+    #[test]
+    fn a_failed_step_is_an_endless_wait_and_moves_no_rows() {
+        let one_failed = steps(|n| (n != 7).then_some(5));
+        let wait = Latency::of(&one_failed, |_| true).step_wait_ms;
+        assert_eq!((wait.p99, wait.max), (5.0, f64::INFINITY));
+        assert_eq!(completed(&one_failed, &job()), (99, 99_000));
+        assert_eq!(timeline(&one_failed, &job())[6..9], [5.0, f64::INFINITY, 5.0]);
+        assert_eq!(Latency::of(&steps(|n| (n > 1).then_some(5)), |_| true).step_wait_ms.p99, f64::INFINITY);
+    }
+
+    #[test]
+    fn work_finished_after_the_window_does_not_count() {
+        assert_eq!(completed(&steps(|n| Some(n * 100)), &job()).0, 50);
+    }
+
+    #[test]
+    fn a_steady_climb_is_a_backlog_and_a_spike_is_not() {
+        assert!(backlog_grows(&steps(|n| Some(n / 2)), &job()));
+        assert!(!backlog_grows(&steps(|n| Some(if n > 95 { 900 } else { 5 })), &job()));
+        assert!(!backlog_grows(&steps(|_| Some(400)), &job()));
+    }
+}

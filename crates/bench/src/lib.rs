@@ -1,0 +1,146 @@
+//! The benchmark: workers that pull, compute and push on a schedule, while the promises are checked.
+//!
+//! docs/benchmarks.md defines the job and its terms. A run goes from `job` through `run` and `worker` to a
+//! `record` of every step, which `report` judges and sums up, alone or merged with those of other machines.
+
+mod batches;
+mod capacity;
+mod check;
+mod clock;
+mod cluster;
+mod demo;
+mod fault;
+mod figures;
+mod floor;
+mod job;
+mod meter;
+mod options;
+mod oracle;
+mod preload;
+mod record;
+mod report;
+mod run;
+mod table;
+mod worker;
+mod zipf;
+
+use std::ffi::OsString;
+use std::fmt::Display;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use embedps_protocol::Durability;
+use serde::Serialize;
+
+pub use check::{CheckOptions, check};
+pub use demo::demo;
+pub use options::Options;
+
+use crate::cluster::Cluster;
+use crate::fault::Fault;
+use crate::floor::Floor;
+use crate::job::Job;
+use crate::options::{Action, Part, RunOptions};
+use crate::preload::preload;
+use crate::report::Report;
+use crate::run::Rig;
+
+/// The share of capacity at which a fault is measured.
+const FAULT_LOAD: f64 = 0.7;
+
+/// Runs `embedps bench`, with any nodes started by the command `this`. Says whether all answers were right.
+pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
+    match &options.action {
+        None => measure(&options.run, this),
+        Some(Action::Merge { files, histories, json }) => merge(files, histories.as_deref(), *json),
+        Some(Action::Preload { address, rows, part }) => {
+            preload(&Cluster::given(address)?, *rows, *part).map(|()| true)
+        }
+        Some(Action::Floor { data, json }) => print(&Floor::measure(data.as_deref())?, *json).map(|()| true),
+    }
+}
+
+fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
+    let (job, fault) = (Job::new(options)?, Fault::new(options));
+    let fits = |fault: Fault| job.opens() + fault.after + fault.lasts < job.closes();
+    ensure!(
+        fault.is_none_or(fits),
+        "the fault would outlast the run; raise --seconds, or lower --fault-after or --fault-for"
+    );
+    // Made first, so that a wrong path cannot cost a whole run.
+    let create =
+        |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
+    let out = options.out.as_ref().map(create).transpose()?;
+    let floor = options.floor.then(|| Floor::measure(options.cluster.data.as_deref())).transpose()?;
+    let mut rig = prepare(options, &job, this)?;
+
+    let mut report = if options.capacity {
+        capacity::find(&mut rig, &job, options.probe_seconds)?
+    } else {
+        let record = rig.run(&job, fault)?;
+        out.map(|file| record.write(file)).transpose().context("cannot write the file of --out")?;
+        if options.part.is_some() {
+            eprintln!("this part is done; `embedps bench merge` judges it together with the others");
+            return Ok(true);
+        }
+        Report::new(vec![record])
+    };
+    let layout = report.cluster;
+    let survives_restart = layout.replicas > 1 || layout.durability == Durability::Disk;
+    if let Some(processes) = &mut rig.processes
+        && (options.restart || options.capacity)
+        && survives_restart
+        && report.correct
+    {
+        report.restart_s =
+            Some(fault::time_restart(&rig.cluster, &mut processes.nodes, job.patience())?.as_secs_f64());
+    }
+    if options.capacity && fault.is_some() && report.meets_targets() {
+        let workers = (f64::from(report.job.workers) * FAULT_LOAD).round() as u32;
+        let job = Job { workers, seed: report.job.seed.wrapping_add(1), ..job };
+        report.fault_run = Some(Box::new(Report::new(vec![rig.run(&job, fault)?])));
+    }
+    report.floor = floor;
+    report.limit = floor.map(|floor| floor.limit(layout.replicas, layout.durability));
+    print(&report, options.json)?;
+    Ok(report.all_correct())
+}
+
+fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
+    let (cluster, processes) = match &options.cluster.address[..] {
+        [] => Cluster::start(this, &options.cluster, job.workload)
+            .map(|(cluster, local)| (cluster, Some(local)))?,
+        addresses => (Cluster::given(addresses)?, None),
+    };
+    if let Some(part) = options.part {
+        return Ok(Rig { cluster, processes, part, clock_error: options.clock_error });
+    }
+    preload(&cluster, job.rows, Part::WHOLE)?;
+    Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO })
+}
+
+fn merge(files: &[PathBuf], histories: Option<&Path>, json: bool) -> Result<bool> {
+    let records = record::read_parts(files)?;
+    if let Some(folder) = histories {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        for record in &records {
+            let path = folder.join(format!("part-{}.jsonl", record.part.index));
+            check::write(&record.trace.history, &path)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    let report = Report::new(records);
+    print(&report, json)?;
+    Ok(report.correct)
+}
+
+fn print(result: &(impl Display + Serialize), json: bool) -> Result<()> {
+    if json {
+        println!("{}", serde_json::to_string(result)?)
+    } else {
+        print!("{result}")
+    }
+    Ok(())
+}

@@ -1,0 +1,70 @@
+//! Which oracle rows each step carries along with its load.
+//!
+//! Workers form teams of eight. A team has two rows on every shard, so that a torn push shows, and its members
+//! read each other's columns. A step takes the team's rows on a window of the shards. The window slides slowly,
+//! so that a shard's rows are pushed and read many times in a row, which is when staleness shows.
+
+use embedps_protocol::ClusterMap;
+use embedps_table::{Init, Optimizer, TableSpec};
+
+use crate::job::Job;
+
+const TEAM_SIZE: u32 = 8;
+const ROWS_PER_SHARD: usize = 2;
+const STEPS_PER_SLIDE: usize = 4;
+
+/// The window narrows in long or wide runs, to keep the history at about this many pushes.
+const HISTORY_PUSHES: f64 = 600_000.0;
+const MIN_WINDOW: usize = 2;
+const MAX_WINDOW: usize = 8;
+
+/// Floats in an oracle row: a count and a checksum for each member of the team.
+pub(crate) const DIM: usize = 2 * TEAM_SIZE as usize;
+
+pub(crate) const TABLE_SPEC: TableSpec =
+    TableSpec { dim: DIM as u32, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+
+/// Oracle rows must start at zero, so every run has a table of its own.
+pub(crate) fn table_name(job: &Job) -> String {
+    format!("bench-oracle-{}", job.start_at.map_or_else(embedps_net::random, |at| at ^ job.seed << 32))
+}
+
+/// The rows of one worker's team.
+pub(crate) struct OracleRows {
+    by_shard: Vec<Vec<u64>>,
+    first_shard: usize,
+    window: usize,
+}
+
+impl OracleRows {
+    pub(crate) fn new(job: &Job, worker: u32, map: &ClusterMap) -> OracleRows {
+        let (team, shards) = (worker / TEAM_SIZE, map.shards.len());
+        let mut by_shard = vec![vec![]; shards];
+        let (mut id, mut wanted) = (u64::from(team) << 32, shards * ROWS_PER_SHARD);
+        while wanted > 0 {
+            let rows = &mut by_shard[map.shard_of(id).0 as usize];
+            if rows.len() < ROWS_PER_SHARD {
+                rows.push(id);
+                wanted -= 1;
+            }
+            id += 1;
+        }
+        // With no pause, a step still takes some 10 ms.
+        let steps = f64::from(job.workers) * job.closes().as_secs_f64() * 1e3 / job.period_ms.max(10.0);
+        let window = ((HISTORY_PUSHES / steps) as usize).clamp(MIN_WINDOW, MAX_WINDOW).min(shards);
+        let first_shard = team as usize * shards / job.workers.div_ceil(TEAM_SIZE) as usize;
+        OracleRows { by_shard, first_shard, window }
+    }
+
+    /// The shards of a step, each with its rows.
+    pub(crate) fn of_step(&self, step: u32) -> impl Iterator<Item = (u32, &[u64])> {
+        let shards = self.by_shard.len();
+        let slid = if self.window == shards { 0 } else { step as usize / STEPS_PER_SLIDE };
+        let shard = move |at| (self.first_shard + slid + at) % shards;
+        (0..self.window).map(shard).map(|shard| (shard as u32, &self.by_shard[shard][..]))
+    }
+
+    pub(crate) fn ids_of_step(&self, step: u32) -> Vec<u64> {
+        self.of_step(step).flat_map(|(_, rows)| rows).copied().collect()
+    }
+}

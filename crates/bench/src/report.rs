@@ -1,0 +1,179 @@
+//! The result of a run, as `--json` prints it. Fields may be added, but never renamed.
+//!
+//! A run that did not prove its answers right has no speed: its `speed` is `null`.
+
+use embedps_checker::Verdict;
+use serde::Serialize;
+
+use crate::capacity::Trial;
+use crate::cluster::Layout;
+use crate::figures::{self, FaultFigures, Latency};
+use crate::floor::{Floor, Limit};
+use crate::job::Job;
+use crate::meter::ServerUse;
+use crate::record::{Comparison, Record, Trace};
+
+/// The targets, for the 99th percentile.
+const MAX_STEP_WAIT_MS: f64 = 50.0;
+const MAX_ACK_MS: f64 = 200.0;
+
+#[derive(Serialize)]
+pub(crate) struct Report {
+    pub(crate) job: Job,
+    pub(crate) exponent: f64,
+    pub(crate) parts: usize,
+    pub(crate) cluster: Layout,
+    /// The promises held, every saved push was read back, and the replicas were identical.
+    pub(crate) correct: bool,
+    pub(crate) promises: Verdict,
+    pub(crate) oldest_data_ms: f64,
+    pub(crate) replicas: Comparison,
+    /// Steps of the timed window that met an error.
+    pub(crate) errors: usize,
+    pub(crate) skipped_steps: usize,
+    /// The first few, from any time in the run.
+    pub(crate) error_messages: Vec<String>,
+    pub(crate) speed: Option<Speed>,
+    pub(crate) servers: ServerUse,
+    pub(crate) restart_s: Option<f64>,
+    pub(crate) floor: Option<Floor>,
+    /// What the floor allows a cluster of this shape.
+    pub(crate) limit: Option<Limit>,
+    /// Every run of the search, if this report is of a capacity.
+    pub(crate) capacity_trials: Option<Vec<Trial>>,
+    /// The further run at 70% of that capacity.
+    pub(crate) fault_run: Option<Box<Report>>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Speed {
+    pub(crate) rows_per_s: f64,
+    pub(crate) ids_per_s: f64,
+    pub(crate) rows_per_step: f64,
+    /// Leaves out the steps that a fault may have touched.
+    #[serde(flatten)]
+    pub(crate) latency: Latency,
+    pub(crate) backlog_grows: bool,
+    /// Empty if this load is within capacity.
+    pub(crate) missed_targets: Vec<&'static str>,
+    pub(crate) per_row: PerRow,
+    /// Copies of late pulls, over all pulls.
+    pub(crate) hedged_share: f64,
+    pub(crate) push_resends: u64,
+    /// Over the mean of the nodes.
+    pub(crate) busiest_node_cpu: f64,
+    pub(crate) busiest_node_rows: f64,
+    pub(crate) fault: Option<FaultFigures>,
+    pub(crate) worst_wait_ms_per_100_ms: Vec<f64>,
+}
+
+/// For each row pulled and acknowledged, but memory: that is for each row stored, and each replica of it.
+#[derive(Serialize)]
+pub(crate) struct PerRow {
+    pub(crate) server_cpu_ns: f64,
+    pub(crate) client_cpu_ns: f64,
+    pub(crate) server_sent_bytes: f64,
+    pub(crate) server_received_bytes: f64,
+    pub(crate) client_wire_bytes: f64,
+    pub(crate) disk_bytes: f64,
+    pub(crate) table_memory_bytes: f64,
+    pub(crate) resident_memory_bytes: f64,
+}
+
+impl Report {
+    /// Judges all parts of a run, given in order.
+    pub(crate) fn new(records: Vec<Record>) -> Report {
+        let parts = records.len();
+        let mut records = records.into_iter();
+        let mut run = records.next().expect("a run has a part");
+        let mut histories = vec![std::mem::take(&mut run.trace.history)];
+        for mut other in records {
+            histories.push(std::mem::take(&mut other.trace.history));
+            run.trace.absorb(other.trace);
+            run.client_cpu += other.client_cpu;
+            run.client_wire_bytes += other.client_wire_bytes;
+        }
+        let promises = embedps_checker::check(&histories);
+        let replicas = run.replicas.take().expect("part 0 compares the replicas");
+        let servers = run.servers.take().expect("part 0 meters the servers");
+        let correct = promises.passed() && promises.unread_pushes == 0 && replicas.identical;
+
+        let timed = || run.trace.steps.iter().filter(|step| step.due() >= run.job.opens());
+        let skipped_steps = timed().filter(|step| step.skipped).count();
+        let failed_steps = timed().filter(|step| step.done_us.is_none()).count();
+        Report {
+            exponent: crate::batches::exponent(&run.job),
+            parts,
+            cluster: run.layout,
+            correct,
+            oldest_data_ms: promises.oldest_data_ns as f64 / 1e6,
+            promises,
+            replicas,
+            errors: failed_steps - skipped_steps,
+            skipped_steps,
+            speed: correct.then(|| Speed::new(&run, &servers, failed_steps)),
+            error_messages: run.trace.errors,
+            job: run.job,
+            servers,
+            restart_s: None,
+            floor: None,
+            limit: None,
+            capacity_trials: None,
+            fault_run: None,
+        }
+    }
+
+    pub(crate) fn all_correct(&self) -> bool {
+        self.correct && self.fault_run.as_ref().is_none_or(|run| run.correct)
+    }
+
+    pub(crate) fn meets_targets(&self) -> bool {
+        self.speed.as_ref().is_some_and(|speed| speed.missed_targets.is_empty())
+    }
+}
+
+impl Speed {
+    fn new(run: &Record, servers: &ServerUse, failed_steps: usize) -> Speed {
+        let Record { job, fault, trace: Trace { steps, pulls, hedges, push_resends, .. }, .. } = run;
+        let disturbed = |due| fault.as_ref().is_some_and(|fault| figures::is_disturbed(due, fault, job));
+        let latency = Latency::of(steps, |due| due >= job.opens() && !disturbed(due));
+        let backlog_grows = figures::backlog_grows(steps, job);
+        let targets = [
+            (latency.step_wait_ms.p99 <= MAX_STEP_WAIT_MS, "p99 step wait within 50 ms"),
+            (latency.ack_ms.p99 <= MAX_ACK_MS, "p99 acknowledgement within 200 ms"),
+            (failed_steps == 0, "no error or skipped step"),
+            (!backlog_grows, "no growing backlog"),
+        ];
+        let (completed, rows) = figures::completed(steps, job);
+        let per_row = |total: u64| total as f64 / rows as f64;
+        let per_stored_row = |total: u64| total as f64 / servers.stored_rows as f64;
+        let busiest = |loads: &[u64]| {
+            loads.iter().max().map_or(0.0, |most| *most as f64) * loads.len() as f64
+                / loads.iter().sum::<u64>() as f64
+        };
+        Speed {
+            rows_per_s: rows as f64 / f64::from(job.seconds),
+            ids_per_s: completed as f64 * f64::from(job.ids_per_step) / f64::from(job.seconds),
+            rows_per_step: rows as f64 / completed as f64,
+            latency,
+            backlog_grows,
+            missed_targets: targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect(),
+            per_row: PerRow {
+                server_cpu_ns: per_row(servers.cpu_ns.iter().sum()),
+                client_cpu_ns: per_row(run.client_cpu.as_nanos() as u64),
+                server_sent_bytes: per_row(servers.sent_bytes),
+                server_received_bytes: per_row(servers.received_bytes),
+                client_wire_bytes: per_row(run.client_wire_bytes),
+                disk_bytes: per_row(servers.disk_written_bytes),
+                table_memory_bytes: per_stored_row(servers.row_bytes),
+                resident_memory_bytes: per_stored_row(servers.resident_bytes),
+            },
+            hedged_share: *hedges as f64 / *pulls as f64,
+            push_resends: *push_resends,
+            busiest_node_cpu: busiest(&servers.cpu_ns),
+            busiest_node_rows: busiest(&servers.rows),
+            fault: fault.as_ref().map(|fault| FaultFigures::of(steps, fault, job)),
+            worst_wait_ms_per_100_ms: figures::timeline(steps, job),
+        }
+    }
+}

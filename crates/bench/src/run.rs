@@ -1,0 +1,156 @@
+//! One timed run, or one machine's part of it: the workers, the meters, the fault, and the final checks.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use embedps_client::{Client, Keys};
+use embedps_protocol::MAX_STALENESS;
+
+use crate::batches::Batches;
+use crate::clock::{Clock, nanos, process_cpu};
+use crate::cluster::{Cluster, Processes};
+use crate::fault::Fault;
+use crate::job::{Job, table_name};
+use crate::options::Part;
+use crate::record::{Record, Trace};
+use crate::worker::{Progress, Shared, Worker, recorded_pull};
+use crate::{meter, oracle, preload};
+
+/// The time that threads get to start, before the first step is due.
+const HEAD_START: Duration = Duration::from_millis(100);
+const HEAD_START_PER_WORKER: Duration = Duration::from_micros(500);
+
+/// The worker number of the final read. It pushes nothing, so only the 200 ms bound makes its read exact.
+const AUDITOR: u32 = u32::MAX;
+
+/// A cluster with its table loaded, ready for any number of runs.
+pub(crate) struct Rig {
+    pub(crate) cluster: Cluster,
+    pub(crate) processes: Option<Processes>,
+    pub(crate) part: Part,
+    pub(crate) clock_error: Duration,
+}
+
+impl Rig {
+    pub(crate) fn run(&mut self, job: &Job, fault: Option<Fault>) -> Result<Record> {
+        let Rig { cluster, processes, part, clock_error } = self;
+        let (cluster, runtime, patience) = (&*cluster, &cluster.runtime, job.patience());
+        let auditor = cluster.connect(1, patience)?.remove(0);
+        let table = runtime.block_on(auditor.open_table(&table_name(job.rows), patience));
+        let table = table.context("run `embedps bench preload` with the same --rows first")?;
+        if part.index == 0 && part.count > 1 && !job.soak {
+            let held = preload::rows_held(cluster, &table)?;
+            ensure!(held >= job.rows, "the table has only {held} rows; finish `embedps bench preload` first");
+        }
+        let oracle_name = oracle::table_name(job);
+        let oracle_table =
+            runtime.block_on(auditor.create_table(&oracle_name, oracle::TABLE_SPEC, patience))?;
+        let (map, layout) = (auditor.map(), cluster.layout(&auditor));
+        let batches = Batches::new(job, layout.shards, |id| map.shard_of(id).0)?;
+
+        // Dealt out in turn, so that each team of workers spans machines and checks them against each other.
+        let numbers: Vec<u32> = (part.index..job.workers).step_by(part.count as usize).collect();
+        let clients = cluster.connect(numbers.len(), patience)?;
+        for client in &clients {
+            runtime.block_on(client.open_table(&oracle_name, patience))?;
+        }
+        let clock = match job.start_at {
+            Some(unix_s) => Clock::starting_at(unix_s)?,
+            None => Clock::starting_in(HEAD_START + HEAD_START_PER_WORKER * job.workers),
+        };
+        let (runtime, progress) = (runtime.handle().clone(), Progress::default());
+        let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };
+
+        eprintln!("running {} workers for {} s", numbers.len(), job.seconds);
+        let mut record = thread::scope(|scope| {
+            let work = |(number, client)| scope.spawn(move || Worker::new(shared, number, client).run());
+            let workers: Vec<_> = numbers.into_iter().zip(clients).map(work).collect();
+            let servers = (part.index == 0).then(|| scope.spawn(|| meter::measure(cluster, job, clock)));
+            let own_use = scope.spawn(|| watch(shared));
+            let harm = fault.zip(processes.as_mut());
+            let fault = harm
+                .map(|(fault, local)| fault.inflict(cluster, &mut local.nodes, job, clock))
+                .transpose()?;
+
+            let mut trace = Trace::default();
+            workers.into_iter().for_each(|worker| trace.absorb(worker.join().expect("a worker panicked")));
+            let (client_cpu, client_wire_bytes) = own_use.join().expect("the progress thread panicked");
+            let servers = servers.map(|meter| meter.join().expect("the meter panicked"));
+            let (job, part) = (job.clone(), *part);
+            anyhow::Ok(Record {
+                job,
+                part,
+                layout,
+                trace,
+                client_cpu,
+                client_wire_bytes,
+                servers,
+                replicas: None,
+                fault,
+            })
+        })?;
+
+        eprintln!(
+            "reading the oracle rows back{}",
+            if part.index == 0 { " and comparing the replicas" } else { "" }
+        );
+        read_back(shared, &auditor, &mut record.trace);
+        record.trace.history.clock_error_ns = nanos(*clock_error);
+        // Pulls that are near in time hold nearly the same values, which makes the file much smaller.
+        record.trace.history.pulls.sort_by_key(|pull| pull.begin_ns);
+        if let Some(processes) = processes {
+            processes.check_alive()?;
+        }
+        record.replicas = (part.index == 0).then(|| cluster.compare_replicas(patience));
+        // Of several parts none knows when the others are done with the table, so it stays.
+        if part.count == 1
+            && let Err(error) = cluster.runtime.block_on(auditor.drop_table(&oracle_name, job.call_timeout()))
+        {
+            eprintln!("the table {oracle_name} is left behind: {error}");
+        }
+        Ok(record)
+    }
+}
+
+/// Prints progress until the window closes. Returns the CPU and the wire bytes that this process used in it.
+fn watch(Shared { job, clock, progress, .. }: &Shared) -> (Duration, u64) {
+    let used = || {
+        let traffic = embedps_net::traffic();
+        (process_cpu(), traffic.sent_bytes + traffic.received_bytes)
+    };
+    let take = || {
+        let Progress { acknowledged_rows, longest_wait_ns, failed_steps } = progress;
+        [acknowledged_rows, longest_wait_ns, failed_steps].map(|counter| counter.swap(0, Relaxed))
+    };
+    clock.sleep_until(job.opens());
+    let before = used();
+    take();
+    let (mut printed_s, period_s) = (0, (job.seconds / 30).clamp(2, 10));
+    while printed_s < job.seconds {
+        let span_s = period_s.min(job.seconds - printed_s);
+        printed_s += span_s;
+        clock.sleep_until(job.opens() + Duration::from_secs(printed_s.into()));
+        let [rows, longest_wait_ns, failed] = take();
+        let failed = if failed == 0 { String::new() } else { format!(", {failed} steps failed or skipped") };
+        let (rate, wait_ms) = (rows / u64::from(span_s), longest_wait_ns as f64 / 1e6);
+        eprintln!("{printed_s:>6} s {rate:>10} rows/s, longest step wait {wait_ms:.1} ms{failed}");
+    }
+    let after = used();
+    (after.0 - before.0, after.1 - before.1)
+}
+
+/// Reads every oracle row that this part pushed to, late enough that the values must be exact. If that fails,
+/// the verdict counts the pushes that were never read back.
+fn read_back(Shared { job, oracle_table, clock, runtime, .. }: &Shared, auditor: &Client, trace: &mut Trace) {
+    let ids: BTreeSet<u64> = trace.history.pushes.iter().flat_map(|push| &push.rows).copied().collect();
+    let ids = Vec::from_iter(ids);
+    thread::sleep(MAX_STALENESS + Duration::from_millis(1));
+    let begin = clock.now();
+    match runtime.block_on(auditor.pull_many(&[Keys { table: oracle_table, ids: &ids }], job.patience())) {
+        Ok(rows) => trace.history.pulls.push(recorded_pull(AUDITOR, (begin, clock.now()), &ids, &rows, 0)),
+        Err(error) => trace.errors.push(format!("the final read failed: {error}")),
+    }
+}

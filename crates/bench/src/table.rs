@@ -1,0 +1,196 @@
+//! A report as people read it. The last line has the headline figures, for scripts to match.
+
+use std::fmt::{self, Display, Formatter};
+
+use embedps_protocol::Durability;
+
+use crate::figures::{FaultFigures, Latency, Spread};
+use crate::options::name;
+use crate::report::{Report, Speed};
+
+/// Writes a label and its text as one line of the table.
+macro_rules! row {
+    ($f:expr, $label:expr, $($text:tt)*) => {
+        writeln!($f, "{:<17} {}", $label, format_args!($($text)*))
+    };
+}
+pub(crate) use row;
+
+/// Milliseconds that may be endless, or of no step at all.
+pub(crate) struct Ms(pub(crate) f64);
+
+impl Display for Ms {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            ms if ms.is_nan() => write!(f, "unknown"),
+            ms if ms.is_infinite() => write!(f, "endless"),
+            ms => write!(f, "{ms:.1} ms"),
+        }
+    }
+}
+
+impl Display for Spread {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "median {}, p99 {}, p99.9 {}, longest {}",
+            Ms(self.p50),
+            Ms(self.p99),
+            Ms(self.p999),
+            Ms(self.max)
+        )
+    }
+}
+
+impl Display for FaultFigures {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let FaultFigures { node, shards_led, began_s, ended_s, .. } = self;
+        let kind = name(self.kind);
+        row!(
+            f,
+            "fault",
+            "{kind} {node}, leader of {shards_led} shards, from {began_s:.1} s to {ended_s:.1} s"
+        )?;
+        for (label, latency) in [("  after it", self.after_fault), ("  after its end", self.after_return)] {
+            let Latency { step_wait_ms: wait, ack_ms: ack, .. } = latency;
+            let (longest, p99, ack) = (Ms(wait.max), Ms(wait.p99), Ms(ack.max));
+            row!(f, label, "step wait: longest {longest}, p99 {p99}; longest acknowledgement {ack}")?;
+        }
+        row!(f, "  all replicas", "back {:.1} s after its end", self.replicated_after_s)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if let Some(run) = &self.fault_run {
+            writeln!(f, "At 70% of capacity:\n{run}\nAt capacity:")?;
+        }
+        self.write_setting(f)?;
+        if let Some(speed) = &self.speed {
+            self.write_speed(f, speed)?;
+            self.write_costs(f, speed)?;
+        }
+        self.write_verdict(f)?;
+        let Some(speed) = self.speed.as_ref().filter(|_| self.all_correct()) else {
+            return row!(f, "result", "NO SPEED: the answers were not shown to be right");
+        };
+        let Speed { rows_per_s, latency, per_row, .. } = speed;
+        let is_capacity = self.capacity_trials.is_some() && self.meets_targets();
+        row!(
+            f,
+            if is_capacity { "capacity" } else { "result" },
+            "{rows_per_s:.0} rows/s, p99 step wait {}, p99 acknowledgement {}, {:.0} server ns/row, {} workers",
+            Ms(latency.step_wait_ms.p99),
+            Ms(latency.ack_ms.p99),
+            per_row.server_cpu_ns,
+            self.job.workers,
+        )
+    }
+}
+
+impl Report {
+    fn write_setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Report { job, cluster, exponent, parts, .. } = self;
+        let (workload, rows, ids) = (name(job.workload), job.rows, job.ids_per_step);
+        row!(
+            f,
+            "workload",
+            "{workload}: {rows} rows, {ids} IDs a step, exponent {exponent:.3}, seed {}",
+            job.seed
+        )?;
+        let pace = if job.period_ms == 0.0 {
+            "no pause".into()
+        } else {
+            format!("a step every {} ms", job.period_ms)
+        };
+        let parts = if *parts == 1 { String::new() } else { format!(" in {parts} parts") };
+        row!(f, "workers", "{}{parts}, {pace}, timed for {} s", job.workers, job.seconds)?;
+        let cores = cluster.cores_per_node.map_or(String::new(), |cores| format!(" (cores each: {cores})"));
+        let place = if cluster.durability == Durability::Disk { "on disk" } else { "in memory" };
+        row!(
+            f,
+            "cluster",
+            "{} nodes{cores}, {} shards x {} {place}",
+            cluster.nodes,
+            cluster.shards,
+            cluster.replicas
+        )?;
+        self.capacity_trials.iter().flatten().try_for_each(|trial| row!(f, "trial", "{trial}"))
+    }
+
+    fn write_speed(&self, f: &mut Formatter<'_>, speed: &Speed) -> fmt::Result {
+        let Speed { rows_per_s, ids_per_s, rows_per_step, latency, .. } = speed;
+        let per_shard = rows_per_step / f64::from(self.cluster.shards);
+        row!(f, "rows a second", "{rows_per_s:.0} distinct, of {ids_per_s:.0} IDs")?;
+        row!(f, "rows a step", "{rows_per_step:.0}, or {per_shard:.0} for each shard")?;
+        let apart = if speed.fault.is_some() { " (away from the fault)" } else { "" };
+        row!(f, "step wait", "{}{apart}", latency.step_wait_ms)?;
+        row!(f, "acknowledgement", "{}{apart}", latency.ack_ms)?;
+        if let Some(fault) = &speed.fault {
+            write!(f, "{fault}")?;
+        }
+        match &speed.missed_targets[..] {
+            _ if self.job.period_ms == 0.0 => Ok(()),
+            [] => row!(f, "targets", "met"),
+            missed => row!(f, "targets", "missed: {}", missed.join("; ")),
+        }
+    }
+
+    fn write_costs(&self, f: &mut Formatter<'_>, speed: &Speed) -> fmt::Result {
+        let (cost, servers) = (&speed.per_row, &self.servers);
+        row!(f, "CPU a row", "servers {:.0} ns, client {:.0} ns", cost.server_cpu_ns, cost.client_cpu_ns)?;
+        if let Some(limit) = &self.limit {
+            let times = cost.server_cpu_ns / limit.server_cpu_ns;
+            row!(f, "floor", "{:.0} ns a row; the servers used {times:.2} times that", limit.server_cpu_ns)?;
+            if let Some(most) = limit.disk_rows_per_s {
+                row!(
+                    f,
+                    "",
+                    "the disk allows {most:.0} rows a second; {:.0}% used",
+                    speed.rows_per_s / most * 100.0
+                )?;
+            }
+        }
+        let (sent, received, client) =
+            (cost.server_sent_bytes, cost.server_received_bytes, cost.client_wire_bytes);
+        row!(
+            f,
+            "wire a row",
+            "servers sent {sent:.0} and received {received:.0} bytes; clients moved {client:.0}"
+        )?;
+        row!(f, "disk a row", "{:.0} bytes written", cost.disk_bytes)?;
+        let (table, resident) = (cost.table_memory_bytes, cost.resident_memory_bytes);
+        row!(
+            f,
+            "memory a row",
+            "{table:.0} bytes in each replica, {resident:.0} counting all that is resident"
+        )?;
+        let (cpu, rows) = (speed.busiest_node_cpu, speed.busiest_node_rows);
+        row!(f, "busiest node", "{cpu:.2} times the mean in CPU, {rows:.2} in rows")?;
+        let (hedged, resends) = (speed.hedged_share * 100.0, speed.push_resends);
+        row!(f, "second tries", "{hedged:.2}% of pulls hedged, {resends} pushes resent")?;
+        row!(
+            f,
+            "cluster events",
+            "{} elections, {} restarts, {} full recoveries, {} copies",
+            servers.elections,
+            servers.restarts,
+            servers.full_recoveries,
+            servers.copies,
+        )?;
+        let (done, all) = (servers.checkpointed_replicas, servers.replicas);
+        row!(f, "checkpoints", "{done} of {all} replicas completed one in the window")?;
+        let (end_mb, peak_mb) = (servers.log_bytes / 1_000_000, servers.peak_log_bytes / 1_000_000);
+        row!(f, "log", "{end_mb} MB on all nodes at the end, {peak_mb} MB at most")?;
+        self.restart_s
+            .map_or(Ok(()), |seconds| row!(f, "restart", "{seconds:.1} s until all replicas served again"))
+    }
+
+    pub(crate) fn write_verdict(&self, f: &mut impl fmt::Write) -> fmt::Result {
+        row!(f, "errors", "{} steps failed, {} were skipped", self.errors, self.skipped_steps)?;
+        self.error_messages.iter().try_for_each(|message| row!(f, "", "{message}"))?;
+        let replicas = if self.replicas.identical { "identical" } else { &self.replicas.detail };
+        row!(f, "replicas", "{replicas}")?;
+        self.promises.to_string().lines().try_for_each(|line| row!(f, "verdict", "{line}"))
+    }
+}

@@ -1,0 +1,283 @@
+//! One training worker: a thread and a client of its own, as in a real job.
+//!
+//! Steps are due on a fixed schedule, and a step's wait counts from when it was due. So a stall is charged to
+//! every step that it delays, not only to the one that met it. An error ends a step, never the worker.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use embedps_checker::{Outcome, Pull, Push, oracle as columns};
+use embedps_client::{Ack, Client, Error, Gradients, Keys, Prefetch, Rows, Skip};
+use embedps_table::{Table, mix};
+use rand::SeedableRng;
+use tokio::runtime::Handle;
+
+use crate::batches::{Batches, Random};
+use crate::clock::{Clock, nanos};
+use crate::job::{DIM, Job};
+use crate::options::Workload;
+use crate::oracle::{self, OracleRows};
+use crate::record::{Step, Trace};
+
+/// A step that has not begun this long after the window closed is skipped.
+const OVERTIME: Duration = Duration::from_secs(2);
+
+/// What all workers of a run share.
+pub(crate) struct Shared<'a> {
+    pub(crate) job: &'a Job,
+    pub(crate) batches: Batches,
+    pub(crate) table: Table,
+    pub(crate) oracle_table: Table,
+    pub(crate) clock: Clock,
+    pub(crate) runtime: Handle,
+    pub(crate) progress: Progress,
+}
+
+/// Since it was last printed.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub(crate) acknowledged_rows: AtomicU64,
+    pub(crate) longest_wait_ns: AtomicU64,
+    pub(crate) failed_steps: AtomicU64,
+}
+
+pub(crate) struct Worker<'a> {
+    shared: &'a Shared<'a>,
+    number: u32,
+    client: Client,
+    oracle_rows: OracleRows,
+    random: Random,
+    /// Where pulled rows land, as they would in a tensor.
+    rows: Vec<f32>,
+    /// Bounded by the client's windows.
+    unanswered: VecDeque<SentPush>,
+    trace: Trace,
+}
+
+/// The IDs of a step, and its pull once that has begun.
+struct Batch {
+    ids: Vec<u64>,
+    oracle_ids: Vec<u64>,
+    pull: Option<(Duration, Result<Prefetch, Error>)>,
+}
+
+struct SentPush {
+    step: u32,
+    sent: Duration,
+    ack: Ack,
+    /// Of the step, if it pulled all of them and pushed all of them.
+    distinct_ids: Option<u32>,
+}
+
+impl<'a> Worker<'a> {
+    pub(crate) fn new(shared: &'a Shared<'a>, number: u32, client: Client) -> Worker<'a> {
+        Worker {
+            shared,
+            number,
+            oracle_rows: OracleRows::new(shared.job, number, &client.map()),
+            client,
+            random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
+            rows: vec![0.0; shared.job.ids_per_step as usize * DIM],
+            unanswered: VecDeque::new(),
+            trace: Trace::default(),
+        }
+    }
+
+    pub(crate) fn run(mut self) -> Trace {
+        let Shared { job, clock, runtime, .. } = self.shared;
+        let _inside = runtime.enter();
+        let mut batch = self.draw(0);
+        clock.sleep_until(Duration::ZERO);
+        for step in 0.. {
+            let due = job.due(self.number, step).unwrap_or_else(|| clock.now());
+            if due >= job.closes() {
+                break;
+            }
+            self.trace.steps.push(Step::due_at(due));
+            clock.sleep_until(due);
+            let now = clock.now();
+            if now > job.closes() + OVERTIME || (job.drop_overdue && now > due + job.period()) {
+                self.trace.steps[step as usize].skipped = true;
+                self.shared.progress.failed_steps.fetch_add(1, Relaxed);
+            } else {
+                batch = self.step(step, due, batch);
+            }
+            self.collect_answers();
+        }
+        self.finish()
+    }
+
+    /// Returns the next step's batch, which it draws while it computes.
+    fn step(&mut self, step: u32, due: Duration, mut batch: Batch) -> Batch {
+        let Shared { job, clock, progress, .. } = self.shared;
+        let distinct_ids = self.pull(&mut batch);
+        let in_hand = clock.now();
+
+        let mut next = self.draw(step + 1);
+        if job.workload == Workload::FullStep {
+            next.pull = Some(self.begin_pull(&next));
+        }
+        clock.sleep_until(in_hand + job.period() / 2);
+
+        let sent = clock.now();
+        let pushed_all = self.push(step, sent, &batch, distinct_ids);
+        if pushed_all && distinct_ids.is_some() {
+            let wait = in_hand.saturating_sub(due) + (clock.now() - sent);
+            self.trace.steps[step as usize].wait_us = Some(wait.as_micros() as u32);
+            progress.longest_wait_ns.fetch_max(nanos(wait), Relaxed);
+        } else {
+            progress.failed_steps.fetch_add(1, Relaxed);
+        }
+        next
+    }
+
+    fn draw(&mut self, step: u32) -> Batch {
+        let mut ids = vec![];
+        self.shared.batches.draw_ids(&mut self.random, &mut ids);
+        Batch { ids, oracle_ids: self.oracle_rows.ids_of_step(step), pull: None }
+    }
+
+    fn begin_pull(&self, batch: &Batch) -> (Duration, Result<Prefetch, Error>) {
+        let Shared { job, table, oracle_table, clock, .. } = self.shared;
+        let keys = [Keys { table, ids: &batch.ids }, Keys { table: oracle_table, ids: &batch.oracle_ids }];
+        let skip = if job.soak { Skip::Unavailable } else { Skip::Nothing };
+        (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()))
+    }
+
+    /// Returns the number of distinct IDs in the load, if all rows arrived.
+    fn pull(&mut self, batch: &mut Batch) -> Option<u32> {
+        let (begin, pull) = batch.pull.take().unwrap_or_else(|| self.begin_pull(batch));
+        let rows = pull.and_then(|pull| self.shared.runtime.block_on(pull));
+        let rows = rows.map_err(|error| self.trace.note_error(&error)).ok()?;
+        let times = (begin, self.shared.clock.now());
+        self.trace.history.pulls.push(recorded_pull(self.number, times, &batch.oracle_ids, &rows, 1));
+        rows.write(0, &mut self.rows);
+        if !rows.outages().is_empty() {
+            self.trace.note_error(&Error::Unavailable(rows.outages().to_vec()));
+            return None;
+        }
+        Some((rows.distinct_ids() - batch.oracle_ids.len()) as u32)
+    }
+
+    /// Says whether every shard's part was sent.
+    fn push(&mut self, step: u32, sent: Duration, batch: &Batch, distinct_ids: Option<u32>) -> bool {
+        let Shared { job, batches, table, oracle_table, runtime, .. } = self.shared;
+        let mut row = [0.0; oracle::DIM];
+        columns::gradient(self.number, columns::weight(self.number, step.into()), &mut row);
+        let oracle_ids = self.oracle_rows.ids_of_step(step);
+        let gradients = [
+            Gradients { table, ids: &batch.ids, values: batches.draw_gradients(&mut self.random) },
+            Gradients { table: oracle_table, ids: &oracle_ids, values: &row.repeat(oracle_ids.len()) },
+        ];
+        let pushed = if job.soak {
+            runtime.block_on(self.client.push_available(&gradients, job.call_timeout()))
+        } else {
+            runtime.block_on(self.client.push_many(&gradients, job.call_timeout())).map(|ack| (ack, vec![]))
+        };
+        match pushed {
+            Ok((ack, left_out)) => {
+                let whole = left_out.is_empty();
+                if !whole {
+                    self.trace.note_error(&Error::Unavailable(left_out));
+                }
+                let distinct_ids = distinct_ids.filter(|_| whole);
+                self.unanswered.push_back(SentPush { step, sent, ack, distinct_ids });
+                whole
+            }
+            Err(error) => {
+                self.trace.note_error(&error);
+                self.record_push(step, sent, |_| (Outcome::Refused, None));
+                false
+            }
+        }
+    }
+
+    fn collect_answers(&mut self) {
+        while self.unanswered.front().is_some_and(|push| push.ack.report().is_some()) {
+            let push = self.unanswered.pop_front().expect("it was just seen");
+            self.record_answer(push);
+        }
+    }
+
+    fn record_answer(&mut self, SentPush { step, sent, ack, distinct_ids }: SentPush) {
+        let Shared { clock, progress, .. } = self.shared;
+        let report = ack.report();
+        match (report.zip(ack.finished_at()), distinct_ids) {
+            (None, _) => self.trace.note_error(&"a push was still unanswered when the run ended"),
+            (Some((report, _)), _) if !report.is_saved() => {
+                self.trace.note_error(&Error::Push(vec![report.clone()]))
+            }
+            (Some((_, finished)), Some(distinct_ids)) => {
+                self.trace.steps[step as usize].acknowledge(sent, clock.at(finished), distinct_ids);
+                progress.acknowledged_rows.fetch_add(distinct_ids.into(), Relaxed);
+            }
+            (Some(_), None) => {}
+        }
+        let saved = ack.saved();
+        self.record_push(step, sent, |shard| {
+            let acked = saved.iter().find(|(id, _)| id.0 == shard).map(|(_, at)| clock.at(*at));
+            let Some(report) = report else {
+                return (if acked.is_some() { Outcome::Saved } else { Outcome::Pending }, acked);
+            };
+            match report.shards.iter().find(|(id, _)| id.0 == shard).map(|(_, outcome)| outcome) {
+                Some(embedps_client::Outcome::Saved { .. }) => (Outcome::Saved, acked),
+                Some(embedps_client::Outcome::InDoubt) => (Outcome::InDoubt, None),
+                Some(embedps_client::Outcome::Refused(_)) | None => (Outcome::Refused, None),
+            }
+        });
+    }
+
+    /// `fate` gives the outcome on a shard, and when the push was acknowledged there.
+    fn record_push(&mut self, step: u32, sent: Duration, fate: impl Fn(u32) -> (Outcome, Option<Duration>)) {
+        let (worker, weight) = (self.number, columns::weight(self.number, step.into()));
+        self.trace.history.pushes.extend(self.oracle_rows.of_step(step).map(|(shard, rows)| {
+            let (outcome, acked) = fate(shard);
+            Push {
+                worker,
+                shard,
+                rows: rows.to_vec(),
+                weight,
+                sent_ns: nanos(sent),
+                acked_ns: acked.map(nanos),
+                outcome,
+            }
+        }));
+    }
+
+    fn finish(mut self) -> Trace {
+        let Shared { job, runtime, .. } = self.shared;
+        let deadline = Instant::now() + job.patience();
+        while let Some(push) = self.unanswered.pop_front() {
+            // Whether it was answered in time is read from the push itself.
+            let _ = runtime.block_on(tokio::time::timeout_at(deadline.into(), push.ack.wait()));
+            self.record_answer(push);
+        }
+        self.trace.count_calls(&self.client.stats());
+        // What closing could report, the pushes have reported already.
+        let _ = runtime.block_on(self.client.close(job.call_timeout()));
+        self.trace
+    }
+}
+
+/// The oracle rows that arrived, which were the `nth` keys of the pull.
+pub(crate) fn recorded_pull(
+    worker: u32,
+    times: (Duration, Duration),
+    ids: &[u64],
+    rows: &Rows,
+    nth: usize,
+) -> Pull {
+    let (begin_ns, end_ns) = (nanos(times.0), nanos(times.1));
+    let (arrived, values) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len() * oracle::DIM));
+    let mut pull = Pull { worker, rows: arrived, begin_ns, end_ns, values };
+    for ((id, values), available) in
+        ids.iter().zip(rows.to_vec(nth).chunks(oracle::DIM)).zip(rows.available(nth))
+    {
+        if available {
+            pull.rows.push(*id);
+            pull.values.extend(values);
+        }
+    }
+    pull
+}

@@ -147,9 +147,12 @@ impl Store {
     }
 }
 
-/// The room left on the filesystem that holds this folder, which must exist.
+/// The room left on the filesystem that holds this folder. `u64::MAX` if it states no size.
 pub fn available_bytes(folder: &Path) -> io::Result<u64> {
     let filesystem = rustix::fs::statvfs(folder)?;
+    if filesystem.f_blocks == 0 {
+        return Ok(u64::MAX);
+    }
     Ok(filesystem.f_bavail.saturating_mul(filesystem.f_frsize))
 }
 

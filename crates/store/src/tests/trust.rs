@@ -70,6 +70,21 @@ fn another_history_is_rolled_back_however_long_it_is() {
 }
 
 #[test]
+fn two_lives_that_write_the_same_are_still_two_histories() {
+    let machine = Machine::new();
+    machine.open();
+    let first = image(&machine.data());
+    let (running, _) = machine.open();
+    let second = image(&machine.data());
+    running.write([map(1)]);
+    drop(running);
+    for disk in [first, second] {
+        restore(&machine.data(), &disk);
+        assert_eq!(machine.open().1.trust, Trust::RolledBack);
+    }
+}
+
+#[test]
 fn a_mark_of_another_disk_or_one_left_behind_proves_nothing() {
     let machine = Machine::new();
     let first_disk = write_term(&machine, 1);

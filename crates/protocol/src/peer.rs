@@ -80,8 +80,7 @@ pub enum Body {
     },
     /// From the leader: your log is committed up to here.
     Commit {
-        term: u64,
-        index: u64,
+        position: Position,
     },
     /// Answers `Commit`: this much is committed, and synced here.
     Knows {
@@ -166,7 +165,7 @@ pub enum RaftKind {
 /// What a voter tells one that may have forgotten its promises.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Testimony {
-    /// The voter's term when it first heard the question.
+    /// The voter's term. If it led or stood for election when it first heard the question, a later one than that.
     pub term: u64,
     /// The end of its log.
     pub last: Position,

@@ -13,7 +13,7 @@ use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
 
 /// Ties a completion to its request. A node never uses one twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(pub u64);
 
 /// Whether a disk holds all that was ever synced to it.
@@ -47,6 +47,8 @@ pub struct Meta {
     pub members: Membership,
     /// Its log has no gap from here on. An older checkpoint is only a relic.
     pub origin: u64,
+    /// Whether it has been in its group since `origin`, and so must have a checkpoint from there or later.
+    pub secured: bool,
 }
 
 /// One record of the log.

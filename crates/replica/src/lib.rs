@@ -1,12 +1,20 @@
-//! Everything a node decides, with no IO and no clock.
+//! Everything that a server decides, with no IO and no clock.
+//!
+//! A [`Node`] takes requests, frames and completions, each with the time, and returns [`Output`]s. Real
+//! sockets and files drive it in `embedps-node`, and a seeded model of them in `embedps-sim`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod config;
+mod context;
 pub mod disk;
 mod io;
-#[allow(dead_code, unused_imports)]
+mod node;
 mod placement;
+mod replica;
+mod worker;
 
 pub use config::{Config, Limits};
 pub use io::{ConnectionId, Output, RowJob, RowResult};
+pub use node::Node;
+pub use worker::RowWorker;

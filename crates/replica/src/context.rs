@@ -1,0 +1,162 @@
+//! What the replicas of a node share: the time, the map, the log on disk, and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::peer::Note;
+use embedps_protocol::{
+    Address, Answer, ClusterMap, Counters, Decline, LeaderHint, MapDelta, Response, ShardId, Time,
+};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
+use crate::{Config, ConnectionId, Limits, Output, RowJob};
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub(crate) connection: ConnectionId,
+    pub(crate) id: u64,
+}
+
+pub(crate) struct Context {
+    pub(crate) now: Time,
+    pub(crate) address: Address,
+    pub(crate) limits: Limits,
+    pub(crate) rng: Xoshiro256PlusPlus,
+    pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) stopping: bool,
+    pub(crate) out_of_memory: bool,
+    /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
+    pub(crate) log_full: bool,
+    /// When the node may next ask for a piece of a copy.
+    pub(crate) next_piece_at: Time,
+    pub(crate) counters: Counters,
+    pub(crate) coverage: BTreeMap<&'static str, u64>,
+
+    pub(crate) outputs: Vec<Output>,
+    pub(crate) notes: Vec<(Address, Note)>,
+    /// Applied by the node's replica of the catalog, and not yet by the node.
+    pub(crate) deltas: Vec<MapDelta>,
+
+    last_ticket: u64,
+    /// Records that will go to the disk in one write at the end of this poll.
+    batch: Option<(Ticket, Vec<Record>)>,
+    unsynced: VecDeque<(Ticket, Time)>,
+    synced: Ticket,
+    /// All that was ever written to the log, which gives each record an offset.
+    pub(crate) log_offset: u64,
+}
+
+impl Context {
+    pub(crate) fn new(config: &Config, seed: u64, log_bytes: u64, now: Time) -> Self {
+        Self {
+            now,
+            address: config.address.clone(),
+            limits: config.limits.clone(),
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            map: None,
+            stopping: false,
+            out_of_memory: false,
+            log_full: false,
+            next_piece_at: now,
+            counters: Counters::default(),
+            coverage: BTreeMap::new(),
+            outputs: Vec::new(),
+            notes: Vec::new(),
+            deltas: Vec::new(),
+            last_ticket: 0,
+            batch: None,
+            unsynced: VecDeque::new(),
+            synced: Ticket(0),
+            log_offset: log_bytes,
+        }
+    }
+
+    pub(crate) fn ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        Ticket(self.last_ticket)
+    }
+
+    /// A number that no other draw gives, in this life of the node or another. Never 0 or `u64::MAX`.
+    pub(crate) fn nonce(&mut self) -> u64 {
+        self.rng.random_range(1..u64::MAX)
+    }
+
+    /// Counts a rare path, so that the simulator can tell whether it ever gets there.
+    pub(crate) fn cover(&mut self, path: &'static str) {
+        *self.coverage.entry(path).or_default() += 1;
+    }
+
+    pub(crate) fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    /// Silence for this long means that a replica is not there.
+    pub(crate) fn election_timeout(&self) -> Duration {
+        self.limits.tick * self.limits.election_ticks as u32
+    }
+
+    pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
+        let response = Response { id: to.id, leader, map_version: self.map_version(), result };
+        self.outputs.push(Output::Response(to.connection, response));
+    }
+
+    pub(crate) fn send(&mut self, to: &Address, note: Note) {
+        self.notes.push((to.clone(), note));
+    }
+
+    pub(crate) fn rows(&mut self, shard: ShardId, job: RowJob) {
+        self.outputs.push(Output::Rows(shard, job));
+    }
+
+    pub(crate) fn checkpoint(&mut self, shard: ShardId, op: CheckpointOp) {
+        self.outputs.push(Output::Checkpoint(shard, op));
+    }
+
+    /// Trims or reads the log, after the writes asked for so far.
+    pub(crate) fn log(&mut self, op: LogOp) {
+        self.flush_writes();
+        self.outputs.push(Output::Log(op));
+    }
+
+    /// Adds a record to the log. It is durable once [`Self::is_synced`] says so of the ticket.
+    pub(crate) fn write(&mut self, record: Record) -> Ticket {
+        let bytes = match &record {
+            Record::Entry(_, entry) => entry.cost_bytes(),
+            Record::Map(map) => size_of_val(map.shards.as_slice()),
+            Record::Meta(..) | Record::Clear(_) => size_of::<Record>(),
+        };
+        self.log_offset += bytes as u64;
+        self.counters.disk_written_bytes += bytes as u64;
+        let (ticket, mut records) = self.batch.take().unwrap_or_else(|| (self.ticket(), Vec::new()));
+        records.push(record);
+        self.batch = Some((ticket, records));
+        ticket
+    }
+
+    pub(crate) fn flush_writes(&mut self) {
+        if let Some((ticket, records)) = self.batch.take() {
+            self.unsynced.push_back((ticket, self.now));
+            self.outputs.push(Output::Log(LogOp::Write { ticket, records }));
+        }
+    }
+
+    pub(crate) fn handle_synced(&mut self, ticket: Ticket) {
+        self.synced = self.synced.max(ticket);
+        while self.unsynced.front().is_some_and(|(waiting, _)| *waiting <= ticket) {
+            self.unsynced.pop_front();
+        }
+    }
+
+    pub(crate) fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.synced
+    }
+
+    /// Whether the disk is full, hung, or too slow to lead from.
+    pub(crate) fn disk_trouble(&self) -> bool {
+        self.unsynced.front().is_some_and(|(_, since)| self.now - *since > self.limits.disk_patience)
+    }
+}

@@ -1,0 +1,351 @@
+//! How a node finds its cluster, and keeps its copy of the map current.
+//!
+//! Every frame carries its sender's version of the map, and whoever sees a newer one asks for it. So the
+//! map reaches a node from any peer, also while the catalog is down.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use embedps_protocol::peer::{Frame, Note};
+use embedps_protocol::{
+    Address, Answer, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership, NodeInfo,
+    NodeState, Placement, Refusal, ReplicaId, Settings, ShardId, Time,
+};
+
+use super::Node;
+use crate::context::Context;
+use crate::disk::Record;
+use crate::replica::{FIRST_POSITION, Replica};
+use crate::{Output, placement};
+
+/// Whoever is more versions behind than this gets the whole map.
+const MAX_DELTAS: usize = 256;
+/// After this many announcements without a word, a node counts as down.
+pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
+/// For this many announcements after its start, a node checks that its seeds are of its own cluster.
+const PROBATION_ANNOUNCEMENTS: u32 = 20;
+const MAX_LOBBY: usize = 65_536;
+
+pub(super) struct Discovery {
+    seeds: Vec<Address>,
+    /// Tells this run of the node from every other.
+    process: u64,
+    next_announcement: Time,
+    next_map_request: Time,
+    catalog_leader: Option<(Address, Time)>,
+    /// For each seed that has answered, whether it is of this node's cluster.
+    seed_agrees: BTreeMap<Address, bool>,
+    /// Before `init`: the nodes heard from, and when.
+    lobby: BTreeMap<Address, (NodeInfo, Time)>,
+    deltas: VecDeque<MapDelta>,
+}
+
+impl Discovery {
+    pub(super) fn new(cx: &mut Context, seeds: Vec<Address>) -> Self {
+        Self {
+            seeds,
+            process: cx.nonce(),
+            next_announcement: cx.now,
+            next_map_request: cx.now,
+            catalog_leader: None,
+            seed_agrees: BTreeMap::new(),
+            lobby: BTreeMap::new(),
+            deltas: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
+        if self.seeds.contains(by) {
+            self.seed_agrees.insert(by.clone(), true);
+        }
+        if leads {
+            self.catalog_leader = Some((by.clone(), now));
+        } else {
+            self.catalog_leader.take_if(|(leader, _)| leader == by);
+        }
+    }
+}
+
+impl Node {
+    /// Whether the frame is of this node's cluster. Asks for the sender's map if that is newer.
+    pub(super) fn screen(&mut self, frame: &Frame) -> bool {
+        if let Some((ours, theirs)) = self.cx.map.as_ref().map(|map| map.cluster).zip(frame.cluster)
+            && ours != theirs
+        {
+            if frame.notes.contains(&Note::WrongCluster) {
+                self.handle_wrong_cluster(&frame.from, ours, theirs);
+            } else {
+                self.cx.send(&frame.from, Note::WrongCluster);
+            }
+            return false;
+        }
+        let brings_map = frame.notes.iter().any(|note| matches!(note, Note::Map(_)));
+        if frame.map_version > self.cx.map_version()
+            && self.cx.now >= self.discovery.next_map_request
+            && !brings_map
+        {
+            self.discovery.next_map_request = self.cx.now + self.cx.limits.tick;
+            self.cx.send(&frame.from, Note::WantMap);
+        }
+        true
+    }
+
+    fn handle_wrong_cluster(&mut self, node: &Address, ours: ClusterId, theirs: ClusterId) {
+        let discovery = &mut self.discovery;
+        if !discovery.seeds.contains(node) || discovery.seed_agrees.insert(node.clone(), false) == Some(false)
+        {
+            return;
+        }
+        let problem = format!(
+            "this data folder belongs to cluster {ours}, but {node} in --join to another cluster, {theirs}"
+        );
+        let others = discovery.seeds.iter().filter(|seed| **seed != self.cx.address).count();
+        let foreign = discovery.seed_agrees.values().filter(|agrees| !**agrees).count();
+        if 2 * foreign > others && self.is_on_probation() {
+            self.cx.outputs.push(Output::Fatal(format!("{problem}; check --data and --join")));
+        } else {
+            tracing::error!("{problem}; it is ignored");
+        }
+    }
+
+    fn is_on_probation(&self) -> bool {
+        self.cx.now - self.started < self.cx.limits.announce * PROBATION_ANNOUNCEMENTS
+    }
+
+    /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.
+    pub(super) fn announce(&mut self) {
+        let on_probation = self.is_on_probation();
+        let (cx, discovery) = (&mut self.cx, &mut self.discovery);
+        if cx.now < discovery.next_announcement {
+            return;
+        }
+        discovery.next_announcement = cx.now + cx.limits.announce / if cx.map.is_some() { 1 } else { 4 };
+        discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > cx.limits.announce * 2);
+
+        let mut recipients = BTreeSet::new();
+        let mut groups = Vec::new();
+        match (&cx.map, &discovery.catalog_leader) {
+            (Some(_), Some((leader, _))) => {
+                let unchecked =
+                    discovery.seeds.iter().filter(|seed| !discovery.seed_agrees.contains_key(seed));
+                recipients.extend(unchecked.filter(|_| on_probation).chain([leader]).cloned());
+            }
+            (Some(map), None) => {
+                let catalog =
+                    map.catalog.members.members().map(|member| &member.node).chain(&map.catalog.target);
+                recipients.extend(catalog.chain(&discovery.seeds).cloned());
+            }
+            (None, _) => recipients.extend(discovery.seeds.iter().chain([&cx.address]).cloned()),
+        }
+        for (shard, replica) in &self.replicas {
+            let listed =
+                cx.map.as_ref().and_then(|map| map.placement(*shard)).map_or(0, |known| known.members.index);
+            let newer = replica.members_to_announce(cx).filter(|members| members.index > listed);
+            groups.extend(newer.map(|members| (*shard, members.clone())));
+        }
+        let note = Note::Announce { zone: self.zone.clone(), process: discovery.process, groups };
+        recipients.iter().for_each(|node| cx.send(node, note.clone()));
+    }
+
+    pub(super) fn handle_announce(
+        &mut self,
+        node: &Address,
+        zone: String,
+        process: u64,
+        groups: Vec<(ShardId, Membership)>,
+    ) {
+        if self.cx.map.is_some() {
+            self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
+            if let Some(steward) = &mut self.steward {
+                steward.hear(self.cx.now, node, zone, groups);
+            }
+        } else if self.discovery.lobby.len() < MAX_LOBBY {
+            let info = NodeInfo { zone, state: NodeState::Active, founder: Some(process) };
+            self.discovery.lobby.insert(node.clone(), (info, self.cx.now));
+        }
+    }
+
+    /// What one who has version `have` lacks.
+    pub(super) fn map_update(&self, map: &Arc<ClusterMap>, have: u64) -> MapUpdate {
+        let deltas = &self.discovery.deltas;
+        match deltas.iter().position(|delta| delta.from == have) {
+            _ if have >= map.version => MapUpdate::Deltas(Vec::new()),
+            Some(first) => MapUpdate::Deltas(deltas.range(first..).cloned().collect()),
+            None => MapUpdate::Whole(map.clone()),
+        }
+    }
+
+    pub(super) fn send_map(&mut self, to: &Address, have: u64) {
+        if let Some(update) = self.cx.map.as_ref().map(|map| self.map_update(map, have)) {
+            self.cx.send(to, Note::Map(update));
+        }
+    }
+
+    pub(super) fn handle_map(&mut self, from: &Address, update: MapUpdate) {
+        match update {
+            MapUpdate::Deltas(deltas) => self.apply_deltas(deltas),
+            // A node with no cluster joins the one that it was sent to, or one that it has been part of.
+            MapUpdate::Whole(map) => {
+                if self.cx.map.is_some()
+                    || self.discovery.seeds.contains(from)
+                    || map.nodes.contains_key(&self.cx.address)
+                {
+                    self.adopt_map(map);
+                }
+            }
+        }
+    }
+
+    /// Takes over what this node's replica of the catalog has applied.
+    pub(super) fn follow_catalog(&mut self) {
+        let tables_version = self.cx.map.as_ref().map(|map| map.tables.version);
+        let deltas = std::mem::take(&mut self.cx.deltas);
+        let Some(newest) = self.replicas.get(&ShardId::CATALOG).and_then(Replica::map).cloned() else {
+            return;
+        };
+        self.apply_deltas(deltas);
+        self.adopt_map(newest.clone());
+        // A client waits for a new table, so the nodes hear of it now and not at their next announcement.
+        if self.steward.is_some() && tables_version < Some(newest.tables.version) {
+            newest.nodes.keys().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
+        }
+    }
+
+    fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
+        let before = self.cx.map_version();
+        for delta in deltas {
+            if let Some(map) = self.cx.map.as_mut().filter(|map| map.version == delta.from)
+                && Arc::make_mut(map).apply(&delta)
+            {
+                self.discovery.deltas.push_back(delta);
+            }
+        }
+        let excess = self.discovery.deltas.len().saturating_sub(MAX_DELTAS);
+        self.discovery.deltas.drain(..excess);
+        if self.cx.map_version() > before {
+            self.map_changed();
+        }
+    }
+
+    pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
+        let is_first = self.cx.map.is_none();
+        let same_cluster =
+            self.cx.map.as_ref().is_none_or(|ours| (ours.cluster, ours.seed) == (map.cluster, map.seed));
+        if map.version <= self.cx.map_version() || !same_cluster || map.shards.is_empty() {
+            return;
+        }
+        self.cx.map = Some(map.clone());
+        self.discovery.deltas.clear();
+        self.map_changed();
+        if is_first {
+            tracing::info!(cluster = %map.cluster, "joined the cluster");
+            self.discovery.lobby.clear();
+            self.discovery.next_announcement = self.cx.now;
+            self.create_first_replicas(&map);
+        }
+    }
+
+    /// Only the very process that `init` found may do this. A later one could have lost what they promised.
+    fn create_first_replicas(&mut self, map: &ClusterMap) {
+        if map.nodes.get(&self.cx.address).and_then(|info| info.founder) != Some(self.discovery.process) {
+            return;
+        }
+        for (shard, placement) in map.placements() {
+            if let Some(me) = placement.members.voters.iter().find(|voter| voter.node == self.cx.address) {
+                self.replicas
+                    .insert(shard, Replica::founder(&mut self.cx, shard, me.id, placement.members.clone()));
+                self.touched.insert(shard);
+            }
+        }
+    }
+
+    fn map_changed(&mut self) {
+        let Some(map) = self.cx.map.clone() else { return };
+        self.cx.write(Record::Map(map.clone()));
+        for (shard, replica) in &mut self.replicas {
+            if let Some(placement) = map.placement(*shard) {
+                replica.hear_members(&mut self.cx, placement.members.clone());
+                self.touched.insert(*shard);
+            }
+        }
+        let moved_away = |shard: &ShardId, index| {
+            map.placement(*shard).is_some_and(|Placement { members, target }| {
+                let mut nodes = members.members().map(|member| &member.node).chain(target);
+                members.index > index && nodes.all(|node| *node != self.cx.address)
+            })
+        };
+        let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
+        let useless: Vec<_> =
+            relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
+        useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
+    }
+
+    /// Creates the cluster from the nodes that have announced themselves here.
+    pub(super) fn init(
+        &mut self,
+        cluster: ClusterId,
+        nodes: u32,
+        settings: Settings,
+    ) -> Result<Answer, Decline> {
+        let refuse = |why: String| Ok(Answer::Refused(Refusal::Invalid(why)));
+        match &self.cx.map {
+            Some(map) if map.cluster == cluster => return Ok(Answer::Map(MapUpdate::Whole(map.clone()))),
+            Some(map) => return refuse(format!("the cluster is already initialized, as {}", map.cluster)),
+            None => {}
+        }
+        if ![1, 3, 5].contains(&settings.replicas) || nodes < settings.replicas {
+            return refuse("--replicas must be 1, 3 or 5, and no more than --nodes".into());
+        }
+        if !(1..=Settings::MAX_SHARDS).contains(&settings.shards) {
+            return refuse(format!("--shards must be from 1 to {}", Settings::MAX_SHARDS));
+        }
+        let (cx, Discovery { lobby, seeds, .. }) = (&mut self.cx, &mut self.discovery);
+        lobby.retain(|_, (_, heard)| cx.now - *heard <= cx.limits.announce * SILENT_ANNOUNCEMENTS);
+        // Seeds hear every node. All send `init` on to the same one, so that two at once cannot both succeed.
+        let host = if seeds.contains(&cx.address) {
+            seeds.iter().filter(|seed| lobby.contains_key(seed)).min()
+        } else {
+            seeds.get((cx.nonce() % seeds.len().max(1) as u64) as usize)
+        };
+        if let Some(host) = host.filter(|host| **host != cx.address) {
+            return Err(Decline::Redirect(host.clone()));
+        }
+        if lobby.len() < nodes as usize {
+            return Err(Decline::TooFewNodes { found: lobby.keys().cloned().collect() });
+        }
+        let nodes = lobby.iter().map(|(node, (info, _))| (node.clone(), info.clone())).collect();
+        let map = Arc::new(first_map(cx, cluster, nodes, settings));
+        self.adopt_map(map.clone());
+        map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
+        Ok(Answer::Map(MapUpdate::Whole(map)))
+    }
+}
+
+fn first_map(
+    cx: &mut Context,
+    cluster: ClusterId,
+    nodes: BTreeMap<Address, NodeInfo>,
+    settings: Settings,
+) -> ClusterMap {
+    let (shards, catalog) = placement::initial(&nodes, settings.shards, settings.replicas);
+    let seed = cx.nonce();
+    let mut place = |target: Vec<Address>| {
+        let voters =
+            target.iter().map(|node| Member { id: ReplicaId(cx.nonce()), node: node.clone() }).collect();
+        Placement {
+            members: Membership { index: FIRST_POSITION.index, voters, learners: Vec::new() },
+            target,
+        }
+    };
+    let (shards, catalog) = (shards.into_iter().map(&mut place).collect(), place(catalog));
+    ClusterMap {
+        cluster,
+        version: FIRST_POSITION.index,
+        seed,
+        settings,
+        nodes,
+        shards,
+        catalog,
+        tables: Default::default(),
+    }
+}

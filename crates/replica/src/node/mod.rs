@@ -1,0 +1,304 @@
+//! One node: its replicas, its copy of the map, and the traffic to and from them.
+
+mod discovery;
+mod requests;
+mod steward;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use embedps_protocol::codec::Message;
+use embedps_protocol::peer::{Body, Frame, Lane, Note};
+use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
+
+use self::discovery::Discovery;
+use self::steward::Steward;
+use crate::context::Context;
+use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
+use crate::replica::{Fate, Replica, Sender};
+use crate::{Config, Output, RowResult};
+
+/// A frame takes no more notes once it holds this much, so that one shard's entry, kept in memory, does
+/// not keep a large buffer of other shards' with it.
+const FRAME_BYTES: usize = 1 << 20;
+/// What a note is reckoned to take besides its payloads.
+const NOTE_BYTES: usize = 256;
+
+/// All the logic of a server. Feed it inputs through the `handle_` methods, then carry out what
+/// [`Node::poll`] returns.
+///
+/// Each `now` must be read after the input arrived: the freshness of pulls rests on it.
+pub struct Node {
+    cx: Context,
+    zone: String,
+    started: Time,
+    next_tick: Time,
+    replicas: BTreeMap<ShardId, Replica>,
+    /// The replicas that have had an input since the last poll.
+    touched: BTreeSet<ShardId>,
+    /// The finished checkpoints on the disk, whether or not a replica still goes with them.
+    checkpoints: BTreeMap<ShardId, CheckpointHead>,
+    discovery: Discovery,
+    /// While this node leads the catalog.
+    steward: Option<Steward>,
+}
+
+impl Node {
+    /// Starts from what is on the disk. `seed` must be new at each start.
+    pub fn new(config: Config, found: Found, seed: u64, now: Time) -> Self {
+        let mut cx = Context::new(&config, seed, found.log_bytes, now);
+        cx.map = found.map;
+        let mut replicas = BTreeMap::new();
+        for (shard, (meta, outlines)) in found.replicas {
+            replicas.insert(
+                shard,
+                Replica::reopen(&mut cx, shard, meta, &outlines, found.checkpoints.get(&shard)),
+            );
+        }
+        Self {
+            discovery: Discovery::new(&mut cx, config.join),
+            cx,
+            zone: config.zone,
+            started: now,
+            next_tick: now,
+            touched: replicas.keys().copied().collect(),
+            replicas,
+            checkpoints: found.checkpoints,
+            steward: None,
+        }
+    }
+
+    /// A frame from another node has arrived.
+    pub fn handle_frame(&mut self, now: Time, frame: Frame) {
+        self.set_time(now);
+        if self.screen(&frame) {
+            let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory };
+            for note in frame.notes {
+                self.handle_note(&sender, frame.map_version, note);
+            }
+        }
+    }
+
+    fn handle_note(&mut self, sender: &Sender, map_version: u64, note: Note) {
+        match note {
+            Note::Replica { shard, from, to, body } => self.deliver(sender, shard, from, to, body),
+            Note::Invite { shard, leader, members } => {
+                self.handle_invite(sender.node, shard, leader, members)
+            }
+            Note::Announce { zone, process, groups } => {
+                self.handle_announce(sender.node, zone, process, groups)
+            }
+            Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
+            Note::WantMap => self.send_map(sender.node, map_version),
+            Note::Map(update) => self.handle_map(sender.node, update),
+            Note::WrongCluster => {}
+        }
+    }
+
+    fn deliver(&mut self, sender: &Sender, shard: ShardId, from: ReplicaId, to: ReplicaId, body: Body) {
+        if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
+            replica.handle_note(cx, sender, from, body);
+        } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
+            self.cx.send(sender.node, Note::Replica { shard, from: to, to: from, body: Body::Absent });
+        }
+    }
+
+    fn handle_invite(&mut self, node: &Address, shard: ShardId, leader: ReplicaId, members: Membership) {
+        if self.cx.map.as_ref().and_then(|map| map.placement(shard)).is_none() || self.cx.stopping {
+            return;
+        }
+        if let Some((replica, cx)) = self.touch(shard) {
+            replica.hear_members(cx, members.clone());
+        }
+        self.bury(shard);
+        if !self.cx.out_of_memory {
+            let replica =
+                self.replicas.entry(shard).or_insert_with(|| Replica::invited(&mut self.cx, shard, members));
+            replica.handle_invite(&mut self.cx, node, leader);
+        }
+    }
+
+    /// The disk has done something that [`Output::Log`] or [`Output::Checkpoint`] asked for.
+    pub fn handle_disk(&mut self, now: Time, event: DiskEvent) {
+        self.set_time(now);
+        match event {
+            DiskEvent::Synced(ticket) => {
+                self.cx.handle_synced(ticket);
+                let waiting = self.replicas.iter().filter(|(_, replica)| replica.awaits_sync());
+                self.touched.extend(waiting.map(|(shard, _)| *shard));
+            }
+            DiskEvent::Entries { shard, ticket, entries } => {
+                self.with(shard, |replica, cx| replica.handle_entries(cx, ticket, entries));
+            }
+            DiskEvent::Written { shard, ticket, ok } => {
+                self.with(shard, |replica, cx| replica.handle_written(cx, ticket, ok));
+            }
+            DiskEvent::Piece { shard, ticket, piece } => {
+                self.with(shard, |replica, cx| replica.handle_piece(cx, ticket, piece));
+            }
+        }
+    }
+
+    /// A shard's [`crate::RowWorker`] has finished a job.
+    pub fn handle_rows(&mut self, now: Time, shard: ShardId, ticket: Ticket, result: RowResult) {
+        self.set_time(now);
+        self.with(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
+    }
+
+    /// From now on the node declines requests, and hands over the groups that it leads.
+    pub fn begin_stop(&mut self, now: Time) {
+        self.set_time(now);
+        self.cx.stopping = true;
+        self.next_tick = now;
+    }
+
+    /// Whether a stop would now cost no group its leader, as far as that can be helped.
+    pub fn is_stopped(&self) -> bool {
+        self.cx.stopping && !self.replicas.values().any(|replica| replica.is_needed(&self.cx))
+    }
+
+    /// When [`Node::poll`] must be called, if no input comes first.
+    pub fn next_tick(&self) -> Time {
+        self.next_tick
+    }
+
+    /// Acts on the inputs so far and on the time, and returns what the driver must do.
+    pub fn poll(&mut self, now: Time) -> impl Iterator<Item = Output> + '_ {
+        self.set_time(now);
+        if now >= self.next_tick {
+            // Ticks missed in a pause are not made up for: the others' messages are still in the sockets.
+            let late = now - self.next_tick >= self.cx.limits.tick;
+            self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
+            self.tick();
+        }
+        loop {
+            while let Some(shard) = self.touched.pop_first() {
+                self.advance(shard);
+            }
+            let own: Vec<_> = self.cx.notes.extract_if(.., |(to, _)| *to == self.cx.address).collect();
+            if own.is_empty() {
+                break;
+            }
+            for (node, note) in own {
+                self.handle_note(&Sender { node: &node, out_of_memory: false }, self.cx.map_version(), note);
+            }
+        }
+        self.cx.flush_writes();
+        self.pack_frames();
+        self.cx.outputs.drain(..)
+    }
+
+    fn tick(&mut self) {
+        for (shard, replica) in &mut self.replicas {
+            replica.tick(&mut self.cx);
+            self.touched.insert(*shard);
+        }
+        self.keep_within_bounds();
+        self.tend_cluster();
+        self.announce();
+    }
+
+    fn advance(&mut self, shard: ShardId) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.advance(&mut self.cx);
+        if let Some(head) = replica.take_finished_checkpoint() {
+            self.checkpoints.insert(shard, head);
+        }
+        if shard == ShardId::CATALOG {
+            self.follow_catalog();
+        }
+        self.bury(shard);
+    }
+
+    /// Forgets the shard's replica if it has ended.
+    fn bury(&mut self, shard: ShardId) {
+        let Some(fate) = self.replicas.get(&shard).and_then(Replica::fate) else { return };
+        self.replicas.remove(&shard);
+        if fate == Fate::Removed {
+            self.delete_checkpoint(shard);
+        }
+    }
+
+    fn delete_checkpoint(&mut self, shard: ShardId) {
+        self.checkpoints.remove(&shard);
+        self.cx.checkpoint(shard, CheckpointOp::Delete);
+    }
+
+    /// Packs the notes for each node and lane into as few frames as their size allows.
+    fn pack_frames(&mut self) {
+        let mut open: BTreeMap<(Address, Lane), (usize, Vec<Note>)> = BTreeMap::new();
+        for (to, mut note) in std::mem::take(&mut self.cx.notes) {
+            let mut note_bytes = NOTE_BYTES;
+            note.payloads(&mut |payload| note_bytes += payload.len() + NOTE_BYTES);
+            let key = (to, note.lane());
+            if open.get(&key).is_some_and(|(bytes, _)| bytes + note_bytes > FRAME_BYTES) {
+                let (_, notes) = open.remove(&key).expect("just seen");
+                self.emit_frame(key.clone(), notes);
+            }
+            let (bytes, notes) = open.entry(key).or_default();
+            *bytes += note_bytes;
+            notes.push(note);
+        }
+        open.into_iter().for_each(|(key, (_, notes))| self.emit_frame(key, notes));
+    }
+
+    fn emit_frame(&mut self, (to, lane): (Address, Lane), notes: Vec<Note>) {
+        let cx = &mut self.cx;
+        let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
+        let frame =
+            Frame { from, cluster, map_version: cx.map_version(), out_of_memory: cx.out_of_memory, notes };
+        cx.outputs.push(Output::Frame(to, lane, frame));
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.cx.now = self.cx.now.max(now);
+    }
+
+    /// The shard's replica, which will be advanced at the next poll.
+    fn touch(&mut self, shard: ShardId) -> Option<(&mut Replica, &mut Context)> {
+        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.fate().is_none())?;
+        self.touched.insert(shard);
+        Some((replica, &mut self.cx))
+    }
+
+    fn with(&mut self, shard: ShardId, act: impl FnOnce(&mut Replica, &mut Context)) {
+        if let Some((replica, cx)) = self.touch(shard) {
+            act(replica, cx);
+        }
+    }
+
+    /// The node's copy of the map, once it belongs to a cluster.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.cx.map.as_ref()
+    }
+
+    /// How often each rare path has been taken.
+    pub fn coverage(&self) -> &BTreeMap<&'static str, u64> {
+        &self.cx.coverage
+    }
+
+    /// The node as of its last input.
+    pub fn report(&self, now: Time) -> NodeReport {
+        let cx = &self.cx;
+        let replicas = self.replicas.values().filter(|replica| replica.fate().is_none());
+        NodeReport {
+            address: cx.address.clone(),
+            zone: self.zone.clone(),
+            uptime: now - self.started,
+            map_version: cx.map_version(),
+            row_bytes: self.row_bytes(),
+            memory_limit_bytes: cx.limits.row_bytes,
+            out_of_memory: cx.out_of_memory,
+            log_bytes: self.log_bytes(),
+            disk_trouble: cx.disk_trouble(),
+            counters: cx.counters.clone(),
+            replicas: replicas.map(|replica| replica.report(cx)).collect(),
+            relics: self
+                .checkpoints
+                .iter()
+                .map(|(shard, head)| Relic { shard: *shard, position: head.position })
+                .collect(),
+        }
+    }
+}

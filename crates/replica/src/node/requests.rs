@@ -1,0 +1,160 @@
+//! Clients' requests: checked, and handed to the replica that they are for.
+
+use std::sync::Arc;
+
+use embedps_protocol::{
+    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Refusal, ReplicaId,
+    Request, ShardId, Time,
+};
+use embedps_table::TableSpec;
+
+use super::Node;
+use crate::ConnectionId;
+use crate::context::Asker;
+use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover};
+
+const MAX_TABLE_NAME_BYTES: usize = 255;
+/// Every map and every copy carries them all.
+const MAX_TABLES: usize = 4096;
+/// A recovered group's log starts at a multiple of this: further on than the old group can have got.
+const RECOVERY_STRIDE: u64 = 1 << 40;
+
+impl Node {
+    /// A client's request has arrived.
+    pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
+        self.set_time(now);
+        let asker = Asker { connection: from, id: request.id };
+        let result = match (self.cx.map.clone(), request.op) {
+            (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
+                Some(Err(Decline::WrongCluster(map.cluster)))
+            }
+            (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
+            (_, Op::Init { cluster, nodes, settings }) => Some(self.init(cluster, nodes, settings)),
+            (None, _) => Some(Err(Decline::Uninitialized)),
+            (Some(map), op) => self.route(&map, asker, op),
+        };
+        if let Some(result) = result {
+            self.cx.respond(asker, None, result);
+        }
+    }
+
+    /// `None` if a replica will respond.
+    fn route(&mut self, map: &Arc<ClusterMap>, asker: Asker, op: Op) -> Option<Result<Answer, Decline>> {
+        let refuse = |why: String| Some(Ok(Answer::Refused(Refusal::Invalid(why))));
+        let command = |shard, command| (shard, Proposal::Command(command));
+        let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
+        let (shard, proposal) = match op {
+            Op::Pull { shard, min_index, tables_version, keys } => {
+                let pull = Pull { asker, arrived: self.cx.now, min_index, tables_version, keys };
+                return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
+            }
+            Op::FindLeader { shard } => {
+                return self.hand_to(shard, |replica, cx| replica.respond(cx, asker, Ok(Answer::Done)));
+            }
+            Op::ReadDigest { shard, index } => {
+                return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
+            }
+            Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
+            Op::Recover { shard, replica, above, map } => {
+                return Some(self.recover(shard, replica, above, map));
+            }
+            Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
+
+            Op::Push { shard, tag, tables_version, batch } => {
+                (shard, Proposal::Push { tag, tables_version, batch })
+            }
+            Op::OpenSession { shard, key } => {
+                command(shard, Command::OpenSession { key, max_sessions: self.cx.limits.sessions })
+            }
+            Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
+            Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
+            Op::LatestMap { .. } => edit(Vec::new()),
+            Op::CreateTable { name, spec } => match check_table(map, &name, &spec) {
+                Ok(()) => edit(vec![Change::CreateTable(name, spec)]),
+                Err(why) => return refuse(why),
+            },
+            Op::DropTable { id } => edit(vec![Change::DropTable(id)]),
+            Op::SetNodeState { node, state } => match set_state(map, node, state) {
+                Ok(change) => edit(vec![change]),
+                Err(why) => return refuse(why),
+            },
+        };
+        self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
+    }
+
+    fn hand_to(
+        &mut self,
+        shard: ShardId,
+        act: impl FnOnce(&mut Replica, &mut crate::context::Context),
+    ) -> Option<Result<Answer, Decline>> {
+        let Some((replica, cx)) = self.touch(shard) else { return Some(Err(Decline::NotHere)) };
+        act(replica, cx);
+        None
+    }
+
+    /// Declines with `Behind` until the group has been started anew.
+    fn recover(
+        &mut self,
+        shard: ShardId,
+        id: ReplicaId,
+        above: u64,
+        map: Arc<ClusterMap>,
+    ) -> Result<Answer, Decline> {
+        let refuse =
+            |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
+        self.adopt_map(map);
+        let listed = self
+            .cx
+            .map
+            .as_ref()
+            .and_then(|map| map.placement(shard))
+            .map(|placement| placement.members.index);
+        let Some(listed) = listed.filter(|_| above < MAX_INDEX / 2 && id.0 != 0) else {
+            return refuse("there is no such shard or position");
+        };
+        let takeover = Takeover { id, index: (above / RECOVERY_STRIDE + 1) * RECOVERY_STRIDE };
+        self.bury(shard);
+        let report =
+            self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
+        match report {
+            Some((intended, report)) if intended == id => {
+                return if report.fresh { Ok(Answer::Done) } else { Err(Decline::Behind) };
+            }
+            // A late copy of an order that has been carried out must not be carried out again.
+            _ if listed >= takeover.index => return Ok(Answer::Done),
+            Some((_, report)) if report.members.index.max(report.last.index) >= takeover.index => {
+                return refuse("it has been recovered since this plan was made; run `embedps recover` again");
+            }
+            Some((_, report)) if report.fresh => return refuse("it has a majority again"),
+            Some((_, report)) if report.whole => {
+                self.with(shard, |replica, cx| replica.take_over(cx, takeover))
+            }
+            _ => {
+                let relic = self.checkpoints.get(&shard).filter(|head| head.position.index < takeover.index);
+                self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, takeover));
+                self.touched.insert(shard);
+            }
+        }
+        Err(Decline::Behind)
+    }
+}
+
+fn check_table(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
+    if name.is_empty() || name.len() > MAX_TABLE_NAME_BYTES || name.chars().any(char::is_control) {
+        return Err(format!(
+            "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
+        ));
+    }
+    if map.tables.tables.len() >= MAX_TABLES && map.tables.named(name).is_none() {
+        return Err(format!("the cluster already has {MAX_TABLES} tables; drop one first"));
+    }
+    spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
+}
+
+fn set_state(map: &ClusterMap, node: Address, state: NodeState) -> Result<Change, String> {
+    let info = map
+        .nodes
+        .get(&node)
+        .ok_or_else(|| format!("{node} is not a node of this cluster; see `embedps status`"))?;
+    Ok(Change::Node(node, Some(NodeInfo { state, ..info.clone() })))
+}

@@ -1,0 +1,120 @@
+//! The catalog's leader at work: it notes who is alive, and repairs and balances placement.
+//!
+//! It only sets targets. Each group's own leader gets there one safe step at a time, so a mistake here can
+//! cost time, but no data.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Address, Change, ClusterMap, Membership, NodeInfo, NodeState, ShardId, Time};
+
+use super::Node;
+use super::discovery::SILENT_ANNOUNCEMENTS;
+use crate::context::Context;
+use crate::placement;
+
+pub(super) struct Steward {
+    /// Silence counts only from here, when this node began to listen without a break.
+    since: Time,
+    last_round: Time,
+    /// The zone of each node that has announced itself, and when it last did.
+    heard: BTreeMap<Address, (String, Time)>,
+    groups: BTreeMap<ShardId, Membership>,
+}
+
+impl Steward {
+    pub(super) fn hear(
+        &mut self,
+        now: Time,
+        node: &Address,
+        zone: String,
+        groups: Vec<(ShardId, Membership)>,
+    ) {
+        self.heard.insert(node.clone(), (zone, now));
+        self.groups.extend(groups);
+    }
+
+    fn decide(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
+        let down_after = cx.limits.announce * SILENT_ANNOUNCEMENTS;
+        let grace = map.settings.grace.max(down_after);
+        self.heard.retain(|_, (_, heard)| cx.now - *heard <= grace);
+        let up: BTreeSet<Address> = self
+            .heard
+            .iter()
+            .filter(|(_, (_, heard))| cx.now - *heard <= down_after)
+            .map(|(node, _)| node.clone())
+            .collect();
+
+        let mut changes = Vec::new();
+        for (shard, members) in std::mem::take(&mut self.groups) {
+            if map.placement(shard).is_some_and(|placement| members.index > placement.members.index) {
+                changes.push(Change::Members(shard, members));
+            }
+        }
+        for node in &up {
+            let (zone, known) = (&self.heard[node].0, map.nodes.get(node));
+            if known.is_none_or(|info| info.state == NodeState::Dead || info.zone != *zone) {
+                let state = known.map(|info| info.state).filter(|state| *state == NodeState::Draining);
+                tracing::info!(%node, "a node has joined or returned");
+                let info =
+                    NodeInfo { zone: zone.clone(), state: state.unwrap_or(NodeState::Active), founder: None };
+                changes.push(Change::Node(node.clone(), Some(info)));
+            }
+        }
+        if cx.now - self.since > grace {
+            for (node, info) in map.nodes.iter().filter(|(node, _)| !self.heard.contains_key(node)) {
+                if info.state == NodeState::Active {
+                    tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
+                    changes.push(Change::Node(
+                        node.clone(),
+                        Some(NodeInfo { state: NodeState::Dead, ..info.clone() }),
+                    ));
+                } else if is_empty(map, node) {
+                    changes.push(Change::Node(node.clone(), None));
+                }
+            }
+        }
+        // Until every node has had time to find this leader, the ones that are up are not known.
+        if cx.now - self.since >= down_after {
+            let mut next = map.clone();
+            changes.iter().for_each(|change| next.edit(change));
+            changes.extend(placement::plan(&next, &up));
+        }
+        changes
+    }
+}
+
+fn is_empty(map: &ClusterMap, node: &Address) -> bool {
+    map.placements().all(|(_, placement)| {
+        !placement.target.contains(node) && placement.members.members().all(|member| member.node != *node)
+    })
+}
+
+impl Node {
+    pub(super) fn tend_cluster(&mut self) {
+        let cx = &mut self.cx;
+        let Some(catalog) = self.replicas.get_mut(&ShardId::CATALOG).filter(|catalog| catalog.is_leader())
+        else {
+            self.steward = None;
+            return;
+        };
+        let steward = self.steward.get_or_insert_with(|| Steward {
+            since: cx.now,
+            last_round: cx.now,
+            heard: BTreeMap::new(),
+            groups: BTreeMap::new(),
+        });
+        if cx.now - steward.last_round < cx.limits.announce {
+            return;
+        }
+        // After a pause of this node, the others' silence is its own fault.
+        if cx.now - std::mem::replace(&mut steward.last_round, cx.now) > cx.limits.announce * 2 {
+            steward.since = cx.now;
+        }
+        if let Some(map) = catalog.settled_map() {
+            let changes = steward.decide(cx, map);
+            if !changes.is_empty() {
+                catalog.change_map(cx, changes);
+            }
+        }
+    }
+}

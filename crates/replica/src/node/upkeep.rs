@@ -1,0 +1,70 @@
+//! Keeps the node's memory and its log on disk within their bounds, however long training runs.
+
+use super::Node;
+use crate::replica::Replica;
+
+/// A checkpoint is due when the log has grown to this many times the rows. Checkpoints then add a quarter
+/// to what the disk writes, and a restart replays at most about this much.
+const LOG_PER_ROW_BYTE: u64 = 4;
+
+impl Node {
+    pub(super) fn row_bytes(&self) -> u64 {
+        self.replicas.values().map(Replica::row_bytes).sum()
+    }
+
+    pub(super) fn log_bytes(&self) -> u64 {
+        self.replicas.values().map(|replica| replica.pinned_log_bytes(&self.cx)).max().unwrap_or(0)
+    }
+
+    pub(super) fn keep_within_bounds(&mut self) {
+        let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
+        let out_of_memory = row_bytes >= limits.row_bytes;
+        if out_of_memory != self.cx.out_of_memory {
+            if out_of_memory {
+                tracing::error!(
+                    row_bytes,
+                    "at the memory limit, and refusing pushes; add nodes or drop a table"
+                );
+            } else {
+                tracing::info!(row_bytes, "below the memory limit again");
+            }
+        }
+        let due_log_bytes =
+            (row_bytes * LOG_PER_ROW_BYTE).max(limits.min_checkpoint_log_bytes).min(limits.log_bytes / 2);
+        let cache_bytes: usize = self.replicas.values().map(Replica::cache_bytes).sum();
+        let cache_share = limits.log_cache_bytes as f64 / cache_bytes.max(1) as f64;
+
+        for replica in self.replicas.values_mut() {
+            let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
+            replica.trim(&mut self.cx, keep_cache_bytes, due_log_bytes * 3 / 2);
+        }
+        self.cx.out_of_memory = out_of_memory;
+        self.cx.log_full = self.log_bytes() >= self.cx.limits.log_bytes;
+        if self.cx.log_full {
+            self.cx.cover("log at its bound");
+        }
+        self.start_checkpoints(due_log_bytes);
+    }
+
+    /// Checkpoints go one after the other, the most useful first, unless their shards are so small that
+    /// one a tick would not keep up with the log.
+    fn start_checkpoints(&mut self, due_log_bytes: u64) {
+        let cost_bytes = |replica: &Replica| replica.row_bytes().max(self.cx.limits.piece_bytes as u64);
+        let mut room_bytes = 8 * self.cx.limits.piece_bytes as u64;
+        let mut due = Vec::new();
+        for (shard, replica) in &self.replicas {
+            if replica.is_checkpointing() {
+                room_bytes = room_bytes.saturating_sub(cost_bytes(replica));
+            } else if let Some(urgency) = replica.checkpoint_due(&self.cx, due_log_bytes) {
+                due.push((urgency, *shard, cost_bytes(replica)));
+            }
+        }
+        due.sort_unstable();
+        while room_bytes > 0
+            && let Some((_, shard, cost_bytes)) = due.pop()
+        {
+            room_bytes = room_bytes.saturating_sub(cost_bytes);
+            self.with(shard, Replica::release_log);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Writing the shard to disk while pushes keep arriving: no pause, and no second copy of the rows.
+//!
+//! A checkpoint is the state as of the index at which it began, and then the rows piece by piece, each
+//! stamped with the index at which it was cut. Replay starts at the first index, and the rows skip every
+//! entry that their stamp already covers. So a checkpoint counts only once the log is synced up to its
+//! newest stamp.
+
+use embedps_protocol::Time;
+use embedps_table::{Cursor, Piece};
+
+use super::{Replica, Stage};
+use crate::RowJob;
+use crate::context::Context;
+use crate::disk::{CheckpointHead, CheckpointOp, Ticket};
+
+/// Pieces that may wait for the disk at once.
+const MAX_PIECES_IN_FLIGHT: usize = 2;
+
+pub(super) struct Checkpoints {
+    draft: Option<Draft>,
+    /// The index at which this replica's finished checkpoint began, or 0.
+    covered: u64,
+    last_begun: Time,
+    retry_at: Time,
+    pub(super) count: u64,
+    /// For the node to collect.
+    finished: Option<CheckpointHead>,
+}
+
+struct Draft {
+    head: CheckpointHead,
+    next: Cursor,
+    newest_stamp: u64,
+    cutting: Option<Ticket>,
+    writing: Vec<Ticket>,
+    finishing: bool,
+}
+
+impl Checkpoints {
+    pub(super) fn new(covered: u64, now: Time) -> Self {
+        Self { draft: None, covered, last_begun: now, retry_at: now, count: 0, finished: None }
+    }
+
+    pub(super) fn covered(&self) -> u64 {
+        self.covered
+    }
+}
+
+impl Replica {
+    pub(crate) fn is_checkpointing(&self) -> bool {
+        self.checkpoints.draft.is_some()
+    }
+
+    pub(crate) fn take_finished_checkpoint(&mut self) -> Option<CheckpointHead> {
+        self.checkpoints.finished.take()
+    }
+
+    /// If a checkpoint is due, the log it would free and how long ago the last was begun.
+    pub(crate) fn checkpoint_due(
+        &self,
+        cx: &Context,
+        due_log_bytes: u64,
+    ) -> Option<(u64, std::time::Duration)> {
+        let Checkpoints { covered, last_begun, retry_at, .. } = self.checkpoints;
+        let (log_bytes, age) = (self.log_bytes_after(cx, covered), cx.now - last_begun);
+        let due = log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period && self.applied > covered);
+        let able = matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none();
+        (due && able && cx.now >= retry_at).then_some((log_bytes, age))
+    }
+
+    /// Lets go of the start of the node's log: by a checkpoint, or if only uncommitted entries hold on to
+    /// it, by writing them again. Otherwise a shard without a majority would fill the log for all others.
+    pub(crate) fn release_log(&mut self, cx: &mut Context) {
+        if self.applied > self.checkpoints.covered {
+            return self.begin_checkpoint(cx);
+        }
+        self.trim(cx, usize::MAX, 0);
+        if self.log().base().index == self.applied && !self.journal.awaits_sync() {
+            cx.cover("uncommitted entries written again");
+            self.rewrite_entries(cx);
+        }
+        self.checkpoints.retry_at = cx.now + cx.limits.peer_patience;
+    }
+
+    /// Whether the replica would survive a restart. If not, it works towards that.
+    pub(super) fn secure(&mut self, cx: &mut Context) -> bool {
+        let secured = !self.durable || self.checkpoints.covered > 0;
+        if !secured && !self.is_checkpointing() && cx.now >= self.checkpoints.retry_at {
+            self.begin_checkpoint(cx);
+        }
+        secured
+    }
+
+    fn begin_checkpoint(&mut self, cx: &mut Context) {
+        let position = self.log().position(self.applied).expect("the log reaches back to the applied entry");
+        let head = CheckpointHead { replica: self.meta.id, position, state: self.state.encode() };
+        cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
+        self.checkpoints.last_begun = cx.now;
+        self.checkpoints.draft = Some(Draft {
+            head,
+            next: Cursor::START,
+            newest_stamp: self.applied,
+            cutting: None,
+            writing: Vec::new(),
+            finishing: false,
+        });
+        self.continue_checkpoint(cx);
+    }
+
+    pub(super) fn continue_checkpoint(&mut self, cx: &mut Context) {
+        let Some(draft) = self.checkpoints.draft.as_mut().filter(|draft| draft.cutting.is_none()) else {
+            return;
+        };
+        if draft.next != Cursor::END {
+            if draft.writing.len() < MAX_PIECES_IN_FLIGHT {
+                let ticket = cx.ticket();
+                draft.cutting = Some(ticket);
+                let max_bytes = cx.limits.piece_bytes;
+                cx.rows(self.shard, RowJob::Cut { ticket, from: draft.next, stamp: self.applied, max_bytes });
+            }
+        } else if draft.writing.is_empty() && self.engine.log().synced >= draft.newest_stamp {
+            let ticket = cx.ticket();
+            draft.writing.push(ticket);
+            draft.finishing = true;
+            cx.checkpoint(self.shard, CheckpointOp::Finish { ticket });
+        }
+    }
+
+    pub(super) fn is_checkpoint_cut(&self, ticket: Ticket) -> bool {
+        self.checkpoints.draft.as_ref().is_some_and(|draft| draft.cutting == Some(ticket))
+    }
+
+    pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, piece: Piece) {
+        let Some(draft) = &mut self.checkpoints.draft else { return };
+        if piece.stamp > draft.head.position.index {
+            cx.cover("checkpoint taken under writes");
+        }
+        let ticket = cx.ticket();
+        (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
+        draft.writing.push(ticket);
+        cx.counters.disk_written_bytes += piece.rows.len() as u64;
+        cx.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
+    }
+
+    pub(crate) fn handle_written(&mut self, cx: &mut Context, ticket: Ticket, ok: bool) {
+        let checkpoints = &mut self.checkpoints;
+        let Some(draft) = checkpoints.draft.as_mut().filter(|draft| draft.writing.contains(&ticket)) else {
+            return;
+        };
+        draft.writing.retain(|writing| *writing != ticket);
+        if !ok {
+            cx.cover("checkpoint failed");
+            checkpoints.draft = None;
+            checkpoints.retry_at = cx.now + cx.limits.peer_patience;
+        } else if let Some(Draft { head, .. }) = checkpoints.draft.take_if(|draft| draft.finishing) {
+            tracing::debug!(shard = %self.shard, index = head.position.index, "checkpoint finished");
+            cx.counters.checkpoints += 1;
+            checkpoints.count += 1;
+            checkpoints.covered = head.position.index;
+            checkpoints.finished = Some(head);
+        }
+    }
+
+    /// The rows or the log are about to be replaced, so no checkpoint so far belongs to them.
+    pub(super) fn disown_checkpoints(&mut self, cx: &mut Context) {
+        if self.checkpoints.draft.take().is_some() {
+            cx.checkpoint(self.shard, CheckpointOp::Abandon);
+        }
+        self.checkpoints.covered = 0;
+    }
+}

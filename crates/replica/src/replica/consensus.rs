@@ -1,0 +1,288 @@
+//! Drives Raft: its messages, its timers, and who may vote or stand.
+
+use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
+use embedps_protocol::{Command, Entry, LeaderHint, Position, ReplicaId};
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use rand::Rng;
+
+use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
+use super::leader::Leader;
+use super::log::outline;
+use super::{Replica, Stage};
+use crate::context::Context;
+
+impl Replica {
+    /// Enters the group. The rows are whole, and exact as of `self.applied`.
+    pub(super) fn join(&mut self, cx: &mut Context) {
+        let last = self.log().last();
+        if last.term > self.meta.term {
+            (self.meta.term, self.meta.vote) = (last.term, None);
+        }
+        let members = &self.state.members;
+        if !engine::is_sound(&members.voters, &members.learners)
+            || self.engine.enter(&self.meta, members, &cx.limits).is_err()
+        {
+            return self.give_up(cx, "its members make no sense");
+        }
+        self.stage = Stage::Joined { started_at: last.max(self.meta.floor) };
+        self.meta.secured = true;
+        self.save_meta(cx);
+        if self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1 {
+            self.stand(cx);
+        }
+    }
+
+    pub(super) fn leave_group(&mut self, cx: &mut Context) {
+        self.engine.leave();
+        self.end_leadership(cx);
+        self.proofs.clear();
+    }
+
+    pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, message: RaftMessage) {
+        let Some(raft) = self.engine.raft() else { return };
+        let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
+        match message.kind {
+            RaftKind::PreVote | RaftKind::Vote if message.position < self.meta.floor => {
+                return cx.cover("vote withheld below the floor");
+            }
+            RaftKind::TimeoutNow if !self.may_stand(cx) => return,
+            RaftKind::Append
+                if self.is_swamped(cx) && message.entries.iter().any(|e| !e.payload.is_empty()) =>
+            {
+                return cx.cover("append dropped by a swamped follower");
+            }
+            RaftKind::AppendResponse | RaftKind::HeartbeatResponse => {
+                self.peers.knows(from, message.commit.index)
+            }
+            _ => {}
+        }
+        self.step(cx, theirs, message.entries);
+    }
+
+    /// `entries` are those of which the message has the outlines.
+    pub(super) fn step(&mut self, cx: &mut Context, message: Message, entries: Vec<Entry>) {
+        if let Some(raft) = self.engine.raft_mut() {
+            // The only errors are about proposals, which do not come this way.
+            let _ = raft.step(message);
+            self.absorb(cx, entries);
+        }
+    }
+
+    /// Appends an entry as the leader, and returns its index.
+    pub(super) fn propose(&mut self, cx: &mut Context, command: Command, payload: bytes::Bytes) -> u64 {
+        let raft = self.engine.raft_mut().expect("a leader is in its group");
+        let position = Position { term: raft.term, index: raft.raft_log.last_index() + 1 };
+        assert!(raft.state == StateRole::Leader && raft.append_entry(&mut [outline(position)]));
+        self.absorb(cx, vec![Entry { position, command, payload }]);
+        position.index
+    }
+
+    /// Takes over all that Raft has decided. Follows every call into the library.
+    pub(super) fn absorb(&mut self, cx: &mut Context, entries: Vec<Entry>) {
+        let Some(raft) = self.engine.raft_mut() else { return };
+        let leads = (raft.state == StateRole::Leader).then_some(raft.term);
+        let messages = std::mem::take(&mut raft.msgs);
+        let ballot = (raft.term, (raft.vote != raft::INVALID_ID).then_some(ReplicaId(raft.vote)));
+        self.meta.commit = raft.raft_log.committed;
+        let unstable = raft.raft_log.unstable_entries();
+        let appended =
+            unstable.first().zip(unstable.last()).map(|(first, last)| (first.index, last.index, last.term));
+
+        if ballot != (self.meta.term, self.meta.vote) {
+            (self.meta.term, self.meta.vote) = ballot;
+            self.save_meta(cx);
+        }
+        if let Some((first, index, term)) = appended {
+            if first <= self.log().last().index {
+                cx.cover("uncommitted entries replaced");
+            }
+            entries
+                .into_iter()
+                .filter(|entry| entry.position.index >= first)
+                .for_each(|entry| self.append(cx, entry));
+            let position = Position { term, index };
+            if self.log().last() != position {
+                self.append(cx, Entry { position, command: Command::Noop, payload: Default::default() });
+            }
+            self.engine.raft_mut().expect("still in").raft_log.stable_entries(index, term);
+        }
+        if leads != self.leader.as_ref().map(|leader| leader.term) {
+            self.end_leadership(cx);
+            if let Some(term) = leads {
+                tracing::debug!(shard = %self.shard, term, "elected");
+                cx.counters.elections_won += 1;
+                self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
+            }
+        }
+        for message in messages {
+            if let Some(ours) = engine::to_wire(&message, self.log()) {
+                self.send_raft(cx, ReplicaId(message.to), ours);
+            }
+        }
+        for follower in self.log().left_behind.take() {
+            self.send(
+                cx,
+                ReplicaId(follower),
+                Body::Compacted { term: self.meta.term, position: self.log().base() },
+            );
+        }
+    }
+
+    /// Nothing is said about an entry, a term or a vote before it is synced. Heartbeats and appends of
+    /// synced entries need not wait for later entries, so a busy disk causes no election.
+    fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, mut message: RaftMessage) {
+        let about_synced_entries = match message.kind {
+            RaftKind::Heartbeat | RaftKind::TimeoutNow => true,
+            RaftKind::HeartbeatResponse => {
+                message.commit = self.log().position(self.known_commit()).unwrap_or_default();
+                true
+            }
+            RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
+            _ => false,
+        };
+        if about_synced_entries && self.is_meta_synced(cx) {
+            self.send(cx, to, Body::Raft(message));
+        } else {
+            self.send_after_sync(cx, to, Body::Raft(message));
+        }
+    }
+
+    /// The commit index as far as a restart cannot take the entries away.
+    pub(super) fn known_commit(&self) -> u64 {
+        self.meta.commit.min(self.log().synced)
+    }
+
+    /// Takes note that `position` is committed, if this log has it.
+    pub(super) fn learn_commit(&mut self, position: Position) {
+        let holds = self.log().holds(position);
+        if let Some(raft) = self.engine.raft_mut()
+            && holds
+            && raft.state != StateRole::Leader
+        {
+            raft.raft_log.commit_to(position.index);
+            self.meta.commit = raft.raft_log.committed;
+        }
+    }
+
+    /// The leader no longer has the entries up to `position`, which is committed.
+    pub(super) fn handle_compacted(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        term: u64,
+        position: Position,
+    ) {
+        if self.engine.raft().is_none() || self.leader.is_some() || position.index >= engine::MAX_INDEX {
+            return;
+        }
+        self.learn_commit(position);
+        if self.meta.commit < position.index {
+            cx.cover("voter copies in place");
+            return self.hollow_out(cx, position);
+        }
+        // Raft answers an append from before its commit index with that index, and the leader goes on from there.
+        let message = RaftMessage {
+            kind: RaftKind::Append,
+            term,
+            position: Position { term: 1, index: 0 },
+            commit: Position::default(),
+            reject: false,
+            reject_hint: 0,
+            handover: false,
+            entries: Vec::new(),
+        };
+        self.handle_raft(cx, from, message);
+    }
+
+    /// Tells Raft how far the log is synced and applied, and sends followers what they lack.
+    pub(super) fn replicate(&mut self, cx: &mut Context) {
+        let synced = self.log().position(self.log().synced).expect("the base is synced");
+        let newest_bytes = self.log().cached_after(synced.index - 1).next().map_or(1, Entry::cost_bytes);
+        let may_stand = self.may_stand(cx);
+        let Some(raft) = self.engine.raft_mut() else { return };
+        raft.on_persist_entries(synced.index, synced.term);
+        raft.raft_log.applied = self.applied;
+        if self.stand_in_term.take_if(|term| may_stand || *term != raft.term) == Some(raft.term)
+            && raft.state == StateRole::Follower
+        {
+            raft.campaign(raft::CAMPAIGN_TRANSFER);
+        }
+        if raft.state == StateRole::Leader {
+            // The library's window counts messages, and an entry is never split.
+            let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
+            for follower in
+                self.state.members.members().map(|member| member.id.0).filter(|id| *id != self.meta.id.0)
+            {
+                raft.adjust_max_inflight_msgs(follower, window);
+                let mut sent_from = 0;
+                while let Some(progress) = raft.prs().get(follower)
+                    && (sent_from + 1..=synced.index).contains(&progress.next_idx)
+                    && progress.next_idx > raft.store().base().index
+                {
+                    sent_from = progress.next_idx;
+                    raft.send_append(follower);
+                }
+            }
+        }
+        self.absorb(cx, Vec::new());
+    }
+
+    pub(super) fn tick_raft(&mut self, cx: &mut Context) {
+        let may_stand = self.may_stand(cx);
+        let Some(raft) = self.engine.raft_mut() else { return };
+        // The library would draw this from an unseeded generator. One tick more than the least lets the
+        // other followers' trust in the old leader run out first.
+        if raft.election_elapsed == 0 {
+            let least = cx.limits.election_ticks + 1;
+            self.election_ticks = cx.rng.random_range(least..=least + cx.limits.election_ticks / 2);
+        }
+        raft.set_randomized_election_timeout(self.election_ticks);
+        if may_stand || raft.state == StateRole::Leader {
+            raft.tick();
+        } else {
+            raft.election_elapsed = (raft.election_elapsed + 1).min(cx.limits.election_ticks);
+        }
+        self.absorb(cx, Vec::new());
+    }
+
+    fn stand(&mut self, cx: &mut Context) {
+        if self.may_stand(cx) {
+            self.step(cx, Message { msg_type: MessageType::MsgHup, ..Default::default() }, Vec::new());
+        }
+    }
+
+    /// A candidate must have reached its floor, and must count votes under the newest committed members.
+    pub(super) fn may_stand(&self, cx: &Context) -> bool {
+        let log = self.log();
+        self.state.members.is_voter(self.meta.id)
+            && log.last() >= self.meta.floor
+            && log.synced == log.last().index
+            && log.memberships.front().is_none_or(|members| members.index > self.meta.commit)
+            && self.is_able(cx)
+    }
+
+    /// Whether nothing about the node speaks against leading from it.
+    pub(super) fn is_able(&self, cx: &Context) -> bool {
+        !(cx.stopping || self.durable && cx.disk_trouble())
+    }
+
+    /// Whether more entries would take this follower past its bounds. The leader sends them again.
+    pub(super) fn is_swamped(&self, cx: &Context) -> bool {
+        let waiting = self.log().cached_after(self.applied.min(self.log().synced));
+        let waiting_bytes: usize = waiting.map(Entry::cost_bytes).sum();
+        let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
+        (stalled && waiting_bytes > 4 * cx.limits.replication_bytes)
+            || (self.journal.is_open() && cx.log_full)
+    }
+
+    pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {
+        let raft = self.engine.raft()?;
+        let node = if self.leader.is_some() {
+            &cx.address
+        } else {
+            &self.peers.get(ReplicaId(raft.leader_id))?.node
+        };
+        Some(LeaderHint { term: raft.term, node: node.clone() })
+    }
+}

@@ -1,0 +1,198 @@
+//! Copying the shard from another replica while pushes keep arriving.
+//!
+//! The copier asks any whole replica, again and again, for the committed entries after its own and for the
+//! next piece of rows. A piece is stamped with the source's applied index, which no entry sent so far is
+//! beyond. So the copier applies each entry at once, to the rows it has and whose stamp is older, and keeps
+//! no backlog: the rows it lacks will arrive with that entry in them. The source keeps nothing between
+//! requests, so when it fails another carries on from the same place.
+//!
+//! All this is outside Raft. A copier confirms no entry and casts no vote until it is whole and, on disk,
+//! has a checkpoint of its own.
+
+use std::time::Duration;
+
+use embedps_protocol::peer::{Body, Parcel};
+use embedps_protocol::{Position, ReplicaId, Time};
+use embedps_table::Cursor;
+
+use super::engine::{Engine, MAX_INDEX};
+use super::load::Intake;
+use super::log::Log;
+use super::peers::Standing;
+use super::state::State;
+use super::{Replica, Stage};
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) struct Copy {
+    /// From the first parcel on.
+    pub(super) intake: Option<Intake>,
+    source: Option<ReplicaId>,
+    /// The nonce of the request that is out, and when it was sent.
+    request: Option<(u64, Time)>,
+    next_request_at: Time,
+    /// The sources that have said no since the last parcel.
+    refusers: Vec<ReplicaId>,
+    /// Whether the last parcel brought all that its source had applied.
+    level: bool,
+    /// Whether the rows are exact, and entries go to the disk.
+    pub(super) whole: bool,
+}
+
+impl Replica {
+    /// Drops the log and the rows, to copy them anew from `committed` or later.
+    ///
+    /// A voter may do so because its log lacks that committed entry: a majority without it hold the entry,
+    /// and so everything before it.
+    pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position) {
+        tracing::info!(shard = %self.shard, "copying the shard from another replica");
+        self.leave_group(cx);
+        self.disown_checkpoints(cx);
+        self.meta.floor = self.meta.floor.max(committed);
+        self.meta.commit = self.meta.commit.max(committed.index);
+        self.meta.secured = false;
+        (self.engine, self.state, self.applied) = (Engine::out(Log::default()), State::default(), 0);
+        self.stage = Stage::Copying(Copy::default());
+        self.reset_rows(cx, false);
+        self.restart_journal(cx, false);
+    }
+
+    pub(super) fn continue_copy(&mut self, cx: &mut Context) {
+        let Stage::Copying(copy) = &mut self.stage else { return };
+        let exact = |intake: &Intake| intake.is_complete() && self.applied >= intake.newest_stamp;
+        if !copy.whole && copy.intake.as_ref().is_some_and(exact) {
+            copy.whole = true;
+            self.restart_journal(cx, true);
+        }
+        let Stage::Copying(Copy { whole, level, ref refusers, .. }) = self.stage else { return };
+        let stranded = !refusers.is_empty();
+        if whole && self.secure(cx) && (level || stranded) {
+            tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
+            cx.counters.copies += 1;
+            self.stage = Stage::Whole;
+        } else {
+            self.fetch(cx);
+        }
+    }
+
+    fn fetch(&mut self, cx: &mut Context) {
+        let swamped = self.is_swamped(cx);
+        let Stage::Copying(copy) = &mut self.stage else { return };
+        if let Some((_, sent)) = copy.request {
+            if cx.now - sent < cx.limits.peer_patience {
+                return;
+            }
+            cx.cover("copy changes its source");
+            copy.request = None;
+            copy.source = next_source(&self.meta, copy.source);
+        }
+        if swamped || cx.now < copy.next_request_at {
+            return;
+        }
+        // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
+        let may_grow = cx.now >= cx.next_piece_at && !cx.out_of_memory;
+        let (min_index, after, rows_from) = match &copy.intake {
+            None if !may_grow => return,
+            None => (self.meta.commit.max(self.meta.members.index), None, Cursor::START),
+            Some(intake) => {
+                let wants_piece = intake.wants_piece() && may_grow;
+                if !wants_piece && copy.level && cx.now < copy.next_request_at + cx.limits.tick {
+                    return;
+                }
+                let rows_from = if wants_piece { intake.next } else { Cursor::END };
+                (intake.newest_stamp, Some(self.engine.log().last().index), rows_from)
+            }
+        };
+        let lively = |id| self.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
+        let voters = self.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != self.meta.id);
+        // The leader has the most to do, so a follower is asked first.
+        let first_choice = || voters.clone().max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
+        copy.source = copy.source.filter(|id| self.meta.members.is_voter(*id)).or_else(first_choice);
+        if let Some(source) = copy.source {
+            let nonce = cx.nonce();
+            copy.request = Some((nonce, cx.now));
+            self.send(cx, source, Body::Fetch { nonce, min_index, after, rows_from });
+        }
+    }
+
+    pub(super) fn handle_parcel(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        nonce: u64,
+        parcel: Option<Box<Parcel>>,
+    ) {
+        let Stage::Copying(copy) = &mut self.stage else { return };
+        if copy.request.take_if(|(ours, _)| *ours == nonce).is_none() {
+            return;
+        }
+        copy.next_request_at = cx.now;
+        match parcel {
+            Some(parcel) => {
+                copy.refusers.clear();
+                if self.unpack(cx, *parcel).is_none() {
+                    self.restart_copy(cx);
+                }
+            }
+            None => {
+                // Asked a second time, it still cannot go on from here, and no other source has in between.
+                let exhausted = copy.refusers.contains(&from);
+                copy.refusers.push(from);
+                copy.source = next_source(&self.meta, Some(from));
+                copy.next_request_at = cx.now + cx.limits.tick;
+                if exhausted && copy.intake.is_none() {
+                    copy.refusers.clear();
+                } else if exhausted && !copy.whole {
+                    self.restart_copy(cx);
+                } else if exhausted {
+                    copy.refusers.truncate(1);
+                }
+            }
+        }
+    }
+
+    /// `None` if the parcel does not fit what has come before.
+    fn unpack(&mut self, cx: &mut Context, parcel: Parcel) -> Option<()> {
+        if let Some((position, state)) = parcel.start {
+            let Stage::Copying(copy @ Copy { intake: None, .. }) = &mut self.stage else { return None };
+            let plausible = (self.meta.commit.max(1)..MAX_INDEX).contains(&position.index);
+            self.state =
+                State::decode(&state).filter(|_| plausible && (1..MAX_INDEX).contains(&position.term))?;
+            copy.intake = Some(Intake::new(position.index));
+            (self.engine, self.applied) = (Engine::out(Log::after(position)), position.index);
+            self.peers.meet_all(&self.state.members);
+            self.adopt_members(cx, self.state.members.clone());
+            self.reset_rows(cx, false);
+        }
+        let Stage::Copying(Copy { intake: Some(intake), .. }) = &mut self.stage else { return None };
+        if let Some(piece) = parcel.piece {
+            (piece.stamp >= self.applied).then_some(())?;
+            let pace = Duration::from_secs_f64(piece.rows.len() as f64 / cx.limits.copy_bytes_per_s as f64);
+            // Time left unused carries over for one tick, since a throttled copier only wakes that often.
+            let slack = Time::default() + (cx.now - Time::default()).saturating_sub(cx.limits.tick);
+            cx.next_piece_at = cx.next_piece_at.max(slack) + pace;
+            intake.install(cx, self.shard, piece);
+            self.row_work.changed = true;
+        }
+        for entry in parcel.entries {
+            (self.log().is_next(entry.position) && entry.position.term < MAX_INDEX).then_some(())?;
+            cx.cover("copy taken under writes");
+            self.append(cx, entry);
+        }
+        self.meta.commit = self.log().last().index;
+        let Stage::Copying(copy) = &mut self.stage else { return None };
+        copy.level = self.meta.commit >= parcel.applied;
+        Some(())
+    }
+
+    pub(super) fn restart_copy(&mut self, cx: &mut Context) {
+        cx.cover("copy starts over");
+        self.hollow_out(cx, Position::default());
+    }
+}
+
+/// The voter after `current`, round and round.
+fn next_source(meta: &crate::disk::Meta, current: Option<ReplicaId>) -> Option<ReplicaId> {
+    let others = meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != meta.id);
+    others.clone().skip_while(|id| Some(*id) != current).nth(1).or_else(|| others.clone().next())
+}

@@ -1,0 +1,130 @@
+//! The only two ways in which a group begins: `embedps init`, and `embedps recover`.
+//!
+//! Both start from a state that no log led to, so the replica writes a checkpoint before anything else.
+
+use std::sync::Arc;
+
+use embedps_protocol::{ClusterMap, Member, Membership, Position, ReplicaId, ShardId};
+
+use super::copy::Copy;
+use super::engine::Engine;
+use super::journal::Journal;
+use super::log::Log;
+use super::sessions::Sessions;
+use super::{Replica, Stage};
+use crate::context::Context;
+use crate::disk::CheckpointHead;
+
+/// Where the log of every new cluster's groups starts.
+pub(crate) const FIRST_POSITION: Position = Position { term: 1, index: 1 };
+
+/// A recovered catalog skips this many table IDs, which its lost entries may have given out.
+const LOST_TABLE_IDS: u64 = 1 << 20;
+
+/// An operator's order to start the group anew from this replica alone.
+pub(crate) struct Takeover {
+    pub(crate) id: ReplicaId,
+    /// Far beyond the old group's indexes and terms, so that everything new outranks everything old.
+    pub(crate) index: u64,
+}
+
+impl Replica {
+    /// One of the replicas that `init` named.
+    pub(crate) fn founder(cx: &mut Context, shard: ShardId, id: ReplicaId, members: Membership) -> Self {
+        let mut replica = Self::new(cx, shard, Self::first_meta(id, members.clone()), Stage::Founding);
+        let is_catalog = shard == ShardId::CATALOG;
+        if members.index > FIRST_POSITION.index || (is_catalog && cx.map_version() > FIRST_POSITION.index) {
+            cx.cover("founder comes late");
+            replica.hollow_out(cx, FIRST_POSITION);
+        } else {
+            replica.state.map = cx.map.clone().filter(|_| is_catalog);
+            replica.reset_rows(cx, true);
+            replica.found(cx, id, members, FIRST_POSITION);
+        }
+        replica
+    }
+
+    /// A replica that starts from a checkpoint whose log is gone, or from nothing.
+    pub(crate) fn salvage(
+        cx: &mut Context,
+        shard: ShardId,
+        relic: Option<&CheckpointHead>,
+        takeover: Takeover,
+    ) -> Self {
+        let mut replica =
+            Self::new(cx, shard, Self::first_meta(takeover.id, Membership::default()), Stage::Whole);
+        replica.takeover = Some(takeover);
+        match relic {
+            Some(head) => replica.start_loading(cx, head, Log::after(head.position)),
+            None => replica.reset_rows(cx, true),
+        }
+        replica
+    }
+
+    /// Whether every row is here or on the way from this node's own disk.
+    pub(crate) fn is_whole(&self) -> bool {
+        match &self.stage {
+            Stage::Invited { .. } | Stage::Gone(_) => false,
+            Stage::Copying(Copy { whole, .. }) => *whole,
+            Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Whole | Stage::Joined { .. } => {
+                true
+            }
+        }
+    }
+
+    /// Starts the group anew from this replica, which is whole.
+    pub(crate) fn take_over(&mut self, cx: &mut Context, takeover: Takeover) {
+        self.leave_group(cx);
+        self.disown_checkpoints(cx);
+        if !matches!(self.stage, Stage::Loading(_) | Stage::Replaying) {
+            self.stage = Stage::Whole;
+        }
+        (self.takeover, self.recovery) = (Some(takeover), None);
+    }
+
+    /// The identity that this replica has or is about to take.
+    pub(crate) fn intended_id(&self) -> ReplicaId {
+        self.takeover.as_ref().map_or(self.meta.id, |takeover| takeover.id)
+    }
+
+    pub(super) fn continue_takeover(&mut self, cx: &mut Context) {
+        // The lost replicas may have committed and acknowledged any entry that is here.
+        self.meta.commit = self.log().last().index;
+        self.apply_committed(cx);
+        let Some(Takeover { id, index }) = self.takeover.take_if(|_| self.applied == self.meta.commit) else {
+            return;
+        };
+        tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
+        cx.cover("group recovered by the operator");
+        let members =
+            Membership { index, voters: vec![Member { id, node: cx.address.clone() }], learners: Vec::new() };
+        // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
+        self.state.sessions = Sessions::default();
+        if self.shard == ShardId::CATALOG {
+            let newest = self.state.map.iter().chain(&cx.map).max_by_key(|map| map.version);
+            self.state.map = newest.map(|map| {
+                let mut map = ClusterMap { version: index, ..ClusterMap::clone(map) };
+                map.catalog.members = members.clone();
+                map.tables.version = map.tables.version.saturating_add(LOST_TABLE_IDS);
+                Arc::new(map)
+            });
+        }
+        self.found(cx, id, members, Position { term: index, index });
+    }
+
+    fn found(&mut self, cx: &mut Context, id: ReplicaId, members: Membership, position: Position) {
+        self.disown_checkpoints(cx);
+        self.meta = Self::first_meta(id, members.clone());
+        (self.meta.term, self.meta.commit) = (position.term, position.index);
+        (self.engine, self.journal) = (Engine::out(Log::after(position)), Journal::default());
+        (self.state.members, self.applied, self.stage) = (members, position.index, Stage::Founding);
+    }
+
+    /// What the replica was made from stays on the disk until the new checkpoint has replaced it.
+    pub(super) fn continue_founding(&mut self, cx: &mut Context) {
+        if self.secure(cx) {
+            self.stage = Stage::Whole;
+            self.restart_journal(cx, true);
+        }
+    }
+}

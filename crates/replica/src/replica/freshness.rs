@@ -1,0 +1,128 @@
+//! Why a replica may answer a pull without asking the leader.
+//!
+//! A push is acknowledged only once a majority of the voters know that it is committed. Every tick a
+//! replica notes the time and asks the others for their commit indexes. Once a majority, itself included,
+//! has answered and it has applied up to their answers, it holds every push acknowledged before that time,
+//! because the two majorities share a voter. So it may serve for 200 ms from then, on its own clock alone.
+//!
+//! - The majority is counted among the voters as of the applied index. Members change one at a time, so a
+//!   majority of the next voters overlaps it too, and they all know of that change before there is another.
+//! - Rounds are numbered from a random start, so no answer from before a restart fits a later question.
+//! - A restart forgets the commit index. So a replica neither asks nor answers until its commit position
+//!   has reached the end of the log it started with.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
+
+use super::{Replica, Stage};
+use crate::context::Context;
+
+/// How long a proof lasts. The 2% held back cover a clock that runs slow.
+const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
+
+pub(super) struct Proofs {
+    next_round: u64,
+    /// Those that could still extend the lease, oldest first.
+    rounds: VecDeque<Round>,
+    lease_end: Option<Time>,
+}
+
+struct Round {
+    number: u64,
+    /// Read before the question was sent.
+    asked_at: Time,
+    /// Commit indexes, this replica's among them.
+    answers: Vec<(ReplicaId, u64)>,
+}
+
+impl Proofs {
+    pub(super) fn new(first_round: u64) -> Self {
+        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.rounds.clear();
+        self.lease_end = None;
+    }
+
+    /// Whether the rows hold every push acknowledged more than 200 ms before `time`.
+    pub(super) fn cover(&self, time: Time) -> bool {
+        self.lease_end.is_some_and(|end| time <= end)
+    }
+
+    fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
+        self.rounds.retain(|round| now - round.asked_at < LEASE);
+        let number = self.next_round;
+        self.next_round = number.wrapping_add(1);
+        self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
+        number
+    }
+
+    fn record(&mut self, number: u64, from: ReplicaId, commit: u64) {
+        if let Some(round) = self.rounds.iter_mut().find(|round| round.number == number)
+            && round.answers.iter().all(|(id, _)| *id != from)
+        {
+            round.answers.push((from, commit));
+        }
+    }
+
+    /// Extends the lease by the newest round that is now proven. `members` are those as of `applied`.
+    pub(super) fn conclude(&mut self, members: &Membership, applied: u64) {
+        let proven = self.rounds.iter().rposition(|round| {
+            let reached =
+                round.answers.iter().filter(|(id, commit)| members.is_voter(*id) && *commit <= applied);
+            reached.count() >= members.majority()
+        });
+        if let Some(at) = proven {
+            self.lease_end = Some(self.rounds[at].asked_at + LEASE);
+            self.rounds.drain(..=at);
+        }
+    }
+}
+
+impl Replica {
+    /// The commit position, unless the replica may have known a later one before it started.
+    fn trusted_commit(&self) -> Option<Position> {
+        let Stage::Joined { started_at } = self.stage else { return None };
+        self.log().position(self.meta.commit).filter(|committed| *committed >= started_at)
+    }
+
+    /// Whether this replica may answer a pull that arrived at `time`.
+    pub(super) fn is_fresh(&self, time: Time) -> bool {
+        self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
+    }
+
+    pub(super) fn probe(&mut self, cx: &mut Context) {
+        let Some(committed) = self.trusted_commit() else { return };
+        let round = self.proofs.begin(cx.now, self.meta.id, committed.index);
+        for member in self.meta.members.members().filter(|member| member.id != self.meta.id) {
+            self.send(cx, member.id, Body::Probe { round });
+        }
+    }
+
+    pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
+        let fit = self.proofs.cover(cx.now) && self.is_able(cx);
+        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(), fit });
+    }
+
+    pub(super) fn handle_echo(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        round: u64,
+        committed: Option<Position>,
+        fit: bool,
+    ) {
+        let Some(peer) = self.peers.get_mut(from) else { return };
+        peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        if let Some(committed) = committed {
+            peer.progress = committed.index;
+            self.proofs.record(round, from, committed.index);
+            // With the leader gone, this lets the follower that heard less from it serve too.
+            self.learn_commit(committed);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! A replica's share of the node's log on disk: what it writes there, what waits for the sync, and what
+//! it gives back.
+
+use std::collections::VecDeque;
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{Entry, ReplicaId};
+
+use super::{Replica, Stage};
+use crate::context::Context;
+use crate::disk::{Damaged, LogOp, Record, Ticket};
+
+/// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
+const MAX_HELD_MESSAGES: usize = 1024;
+/// The log's bound is tracked in this many steps.
+const OFFSET_STEPS: u64 = 1024;
+
+#[derive(Default)]
+pub(super) struct Journal {
+    /// Whether entries go to the disk. Not in memory mode, and not before a copy is whole.
+    open: bool,
+    /// Of the last write, and of the last that changed the term, the vote or the members.
+    last_write: Ticket,
+    last_meta_write: Ticket,
+    /// Whether entries have been written without the commit index that came with them.
+    commit_unsaved: bool,
+    /// Writes under way, and the end of the log after each.
+    unsynced: VecDeque<(Ticket, u64)>,
+    held: VecDeque<(Ticket, ReplicaId, Body)>,
+    /// Some indexes, each with the offset in the node's log at which it was written.
+    offsets: VecDeque<(u64, u64)>,
+    reading: Option<Ticket>,
+}
+
+impl Journal {
+    /// For a log found on the disk.
+    pub(super) fn reopened() -> Self {
+        Self { open: true, offsets: [(0, 0)].into(), ..Self::default() }
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.open
+    }
+
+    pub(super) fn awaits_sync(&self) -> bool {
+        !self.unsynced.is_empty() || !self.held.is_empty()
+    }
+}
+
+impl Replica {
+    /// Writes `self.meta`. Call it whenever anything but the commit index has changed.
+    pub(super) fn save_meta(&mut self, cx: &mut Context) {
+        self.write_meta(cx);
+        self.journal.last_meta_write = self.journal.last_write;
+    }
+
+    fn write_meta(&mut self, cx: &mut Context) {
+        if self.durable
+            && !matches!(self.stage, Stage::Invited { .. } | Stage::Founding)
+            && self.takeover.is_none()
+        {
+            self.journal.last_write = cx.write(Record::Meta(self.shard, self.meta.clone()));
+        }
+        self.journal.commit_unsaved = false;
+    }
+
+    pub(super) fn is_meta_synced(&self, cx: &Context) -> bool {
+        cx.is_synced(self.journal.last_meta_write)
+    }
+
+    /// Adds the entry to the log, in place of any from its index on.
+    pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
+        let index = entry.position.index;
+        if self.journal.open {
+            self.write_entry(cx, entry.clone());
+        }
+        let log = self.engine.log_mut();
+        log.append(entry);
+        if !self.journal.open {
+            log.synced = index;
+        }
+    }
+
+    fn write_entry(&mut self, cx: &mut Context, entry: Entry) {
+        let index = entry.position.index;
+        // The commit index goes into the same write. With it, a log never holds two changes of members
+        // without knowing that the first is committed.
+        let commit = self.meta.commit.min(index);
+        let is_change = matches!(entry.command, embedps_protocol::Command::Members { .. });
+        let journal = &mut self.journal;
+        while journal.offsets.back().is_some_and(|(from, _)| *from >= index) {
+            journal.offsets.pop_back();
+        }
+        let step = cx.limits.log_bytes / OFFSET_STEPS;
+        if journal.offsets.back().is_none_or(|(_, offset)| cx.log_offset - offset >= step) {
+            journal.offsets.push_back((index, cx.log_offset));
+        }
+        journal.last_write = cx.write(Record::Entry(self.shard, entry));
+        journal.unsynced.iter_mut().for_each(|(_, end)| *end = (*end).min(index - 1));
+        if journal.unsynced.back().is_some_and(|(ticket, _)| *ticket == journal.last_write) {
+            journal.unsynced.pop_back();
+        }
+        journal.unsynced.push_back((journal.last_write, index));
+        journal.commit_unsaved = true;
+        if is_change {
+            cx.write(Record::Meta(self.shard, crate::disk::Meta { commit, ..self.meta.clone() }));
+        }
+    }
+
+    /// Starts the replica's log on the disk afresh: with the entries after `self.applied`, or `open` being
+    /// false, with none.
+    pub(super) fn restart_journal(&mut self, cx: &mut Context, open: bool) {
+        if !self.durable {
+            return;
+        }
+        let applied = self.applied;
+        cx.write(Record::Clear(self.shard));
+        self.journal = Journal { open, ..Journal::default() };
+        self.meta.origin = if open { applied } else { u64::MAX };
+        self.save_meta(cx);
+        if open {
+            let log = self.engine.log_mut();
+            log.compact(applied);
+            log.synced = applied;
+            self.rewrite_entries(cx);
+        }
+    }
+
+    /// Writes all entries again at the end of the node's log, so that they no longer hold on to its start.
+    pub(super) fn rewrite_entries(&mut self, cx: &mut Context) {
+        let entries: Vec<Entry> = self.log().cached_after(self.log().base().index).cloned().collect();
+        self.journal.offsets.clear();
+        entries.into_iter().for_each(|entry| self.write_entry(cx, entry));
+    }
+
+    /// Sends the message once all that this replica has written so far is durable.
+    pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
+        if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() {
+            self.send(cx, to, body);
+        } else if self.journal.held.len() < MAX_HELD_MESSAGES {
+            self.journal.held.push_back((self.journal.last_write, to, body));
+        }
+    }
+
+    pub(super) fn take_synced(&mut self, cx: &mut Context) {
+        while let Some((_, end)) = self.journal.unsynced.pop_front_if(|(ticket, _)| cx.is_synced(*ticket)) {
+            let log = self.engine.log_mut();
+            log.synced = log.synced.max(end);
+        }
+        while let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket)) {
+            self.send(cx, to, body);
+        }
+    }
+
+    /// Ends a round of work: saves the commit index beside new entries, and reads back an entry that was missed.
+    pub(super) fn finish_journal(&mut self, cx: &mut Context) {
+        if self.journal.commit_unsaved {
+            self.write_meta(cx);
+        }
+        if let Some(from) = self.log().wanted.take()
+            && self.journal.reading.is_none()
+            && from > self.log().base().index
+        {
+            self.read_back(cx, from, cx.limits.replication_bytes / 2);
+        }
+    }
+
+    pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
+        let to = self.log().cached_from() - 1;
+        if self.journal.reading.is_none() && from <= to {
+            let ticket = cx.ticket();
+            self.journal.reading = Some(ticket);
+            cx.log(LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
+        }
+    }
+
+    pub(crate) fn handle_entries(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        entries: Result<Vec<Entry>, Damaged>,
+    ) {
+        if self.journal.reading.take_if(|reading| *reading == ticket).is_some() {
+            match entries {
+                Ok(entries) => {
+                    cx.cover("entries read back from the disk");
+                    self.engine.log_mut().add_read_back(entries);
+                }
+                Err(Damaged) => self.give_up(cx, "an entry of its log is damaged"),
+            }
+        }
+    }
+
+    /// How much the node has written to its log since this replica's entry after `index`.
+    pub(super) fn log_bytes_after(&self, cx: &Context, index: u64) -> u64 {
+        if !self.journal.open || index >= self.log().last().index {
+            return 0;
+        }
+        let offsets = &self.journal.offsets;
+        let at = offsets.partition_point(|(from, _)| *from <= index + 1).saturating_sub(1);
+        offsets.get(at).map_or(0, |(_, offset)| cx.log_offset - offset)
+    }
+
+    /// How much of the node's log this replica keeps on the disk.
+    pub(crate) fn pinned_log_bytes(&self, cx: &Context) -> u64 {
+        self.log_bytes_after(cx, self.log().base().index)
+    }
+
+    pub(crate) fn cache_bytes(&self) -> usize {
+        self.log().cache_bytes()
+    }
+
+    /// Frees the entries that nobody needs. Those that only a lagging replica needs stay within these
+    /// bounds; beyond them it will have to take a copy.
+    pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
+        let done = self.applied.min(self.log().synced);
+        let all_have = self.peers.least_progress(&self.meta.members, self.meta.id).min(done);
+        let log = self.engine.log_mut();
+        log.evict(all_have, 0);
+        log.evict(done, keep_cache_bytes);
+        log.evict_read_back(all_have);
+        if !self.journal.open {
+            return log.compact(log.cached_from() - 1);
+        }
+        let covered = self.checkpoints.covered().min(done);
+        let through =
+            if self.pinned_log_bytes(cx) > keep_log_bytes { covered } else { covered.min(all_have) };
+        if through > self.log().base().index {
+            self.engine.log_mut().compact(through);
+            let offsets = &mut self.journal.offsets;
+            if through == self.engine.log().last().index {
+                offsets.clear();
+            }
+            while offsets.get(1).is_some_and(|(from, _)| *from <= through + 1) {
+                offsets.pop_front();
+            }
+            cx.log(LogOp::Trim { shard: self.shard, through });
+        }
+    }
+}

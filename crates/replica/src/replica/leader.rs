@@ -1,0 +1,291 @@
+//! Pushes, and everything else that goes through the log: admitted by the leader, in order, and answered
+//! only when a majority of the voters know that the entry is committed.
+//!
+//! That is one round later than Raft needs. No worker waits for it, and it is what lets any replica prove
+//! itself fresh without the leader.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::peer::Body;
+use embedps_protocol::{
+    Answer, Change, ClusterMap, Command, Decline, Entry, PushTag, Refusal, SessionId, ShardId, Time,
+};
+use embedps_table::{TableSet, batch};
+
+use super::Replica;
+use super::pulls::REQUEST_COST_BYTES;
+use crate::context::{Asker, Context};
+
+/// What a client wants in the log.
+pub(crate) enum Proposal {
+    Push { tag: PushTag, tables_version: u64, batch: Bytes },
+    Command(Command),
+}
+
+/// Lives as long as one term of leadership.
+pub(super) struct Leader {
+    pub(super) term: u64,
+    /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
+    first_index: u64,
+    /// Not yet in the log, because the term is too new or is being handed over.
+    inbox: VecDeque<(Asker, Proposal)>,
+    unapplied: VecDeque<Pending>,
+    unacknowledged: VecDeque<(Pending, Result<Answer, Decline>)>,
+    /// Of all three queues.
+    pending_bytes: usize,
+    /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
+    next_sequences: BTreeMap<SessionId, u64>,
+    tables: Option<TableSet>,
+    /// When it was elected, or last tried to hand over.
+    pub(super) last_handover: Time,
+}
+
+struct Pending {
+    index: u64,
+    asker: Asker,
+    cost_bytes: usize,
+}
+
+impl Leader {
+    pub(super) fn new(term: u64, first_index: u64, now: Time) -> Self {
+        Self {
+            term,
+            first_index,
+            inbox: VecDeque::new(),
+            unapplied: VecDeque::new(),
+            unacknowledged: VecDeque::new(),
+            pending_bytes: 0,
+            next_sequences: BTreeMap::new(),
+            tables: None,
+            last_handover: now,
+        }
+    }
+
+    /// The entry at `index` has been applied, with this result.
+    pub(super) fn applied(&mut self, index: u64, command: &Command, result: Result<Answer, Decline>) {
+        if let Command::Push(tag) | Command::Refuse(tag, _) = command
+            && self.next_sequences.get(&tag.session) == Some(&tag.sequence.wrapping_add(1))
+        {
+            self.next_sequences.remove(&tag.session);
+        }
+        if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
+            self.unacknowledged.push_back((pending, result));
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.pending_bytes == 0
+    }
+}
+
+impl Proposal {
+    fn cost_bytes(&self) -> usize {
+        REQUEST_COST_BYTES + if let Self::Push { batch, .. } = self { batch.len() } else { 0 }
+    }
+}
+
+impl Replica {
+    pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
+        let is_push = matches!(proposal, Proposal::Push { .. });
+        let decline = match &mut self.leader {
+            None if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
+            None => self.why_not(cx, Decline::NotLeader),
+            Some(_) if cx.stopping => Decline::Stopping,
+            Some(leader)
+                if leader.pending_bytes >= cx.limits.pending_push_bytes
+                    || (is_push && self.durable && cx.log_full) =>
+            {
+                cx.cover("push declined as busy");
+                Decline::Busy
+            }
+            Some(leader) => {
+                leader.pending_bytes += proposal.cost_bytes();
+                return leader.inbox.push_back((asker, proposal));
+            }
+        };
+        cx.counters.declined_pushes += u64::from(is_push);
+        self.respond(cx, asker, Err(decline));
+    }
+
+    /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
+    pub(crate) fn is_in_office(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| self.applied >= leader.first_index)
+            && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// The map, if this replica leads the catalog and no change to it is under way.
+    pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
+        let is_change =
+            |entry: &Entry| matches!(&entry.command, Command::Catalog(changes) if !changes.is_empty());
+        self.state
+            .map
+            .as_deref()
+            .filter(|_| self.is_in_office() && !self.log().cached_after(self.applied).any(is_change))
+    }
+
+    /// Proposes changes that were decided on the [`Self::settled_map`].
+    pub(crate) fn change_map(&mut self, cx: &mut Context, changes: Vec<Change>) {
+        self.propose(cx, Command::Catalog(changes), Bytes::new());
+    }
+
+    /// Moves what has arrived into the log.
+    pub(super) fn admit(&mut self, cx: &mut Context) {
+        if !self.is_in_office() {
+            return;
+        }
+        self.propose_tables(cx);
+        while let Some((asker, proposal)) = self.leader_mut().inbox.pop_front() {
+            let cost_bytes = proposal.cost_bytes();
+            let entry = match proposal {
+                Proposal::Command(command) => Ok((command, Bytes::new())),
+                Proposal::Push { tag, tables_version, batch } => {
+                    self.judge_push(cx, tag, tables_version, batch)
+                }
+            };
+            match entry {
+                Ok((command, payload)) => {
+                    let index = self.propose(cx, command, payload);
+                    self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });
+                }
+                Err(decline) => {
+                    self.leader_mut().pending_bytes -= cost_bytes;
+                    cx.counters.declined_pushes += 1;
+                    self.respond(cx, asker, Err(decline));
+                }
+            }
+        }
+    }
+
+    fn propose_tables(&mut self, cx: &mut Context) {
+        let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
+        if map.tables.version > self.tables_at_end().version {
+            self.leader_mut().tables = Some(map.tables.clone());
+            self.propose(cx, Command::Tables(map.tables.clone()), Bytes::new());
+        }
+    }
+
+    fn tables_at_end(&self) -> &TableSet {
+        self.leader.as_ref().and_then(|leader| leader.tables.as_ref()).unwrap_or(&self.state.tables)
+    }
+
+    /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
+    /// that a deposed leader cannot give one.
+    fn judge_push(
+        &mut self,
+        cx: &mut Context,
+        tag: PushTag,
+        tables_version: u64,
+        batch: Bytes,
+    ) -> Result<(Command, Bytes), Decline> {
+        let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
+        match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
+            Some(next) if tag.sequence == next => {}
+            Some(next) if tag.sequence > next => {
+                cx.cover("push declined for a gap");
+                return Err(Decline::Gap);
+            }
+            _ => {
+                cx.counters.repeated_pushes += 1;
+                return Ok((Command::Repeat(tag), Bytes::new()));
+            }
+        }
+        if tables_version > self.tables_at_end().version {
+            return Err(Decline::Behind);
+        }
+        self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
+        match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx)) {
+            Ok(()) => Ok((Command::Push(tag), batch)),
+            Err(refusal) => {
+                cx.cover("push refused");
+                cx.counters.refused_pushes += 1;
+                Ok((Command::Refuse(tag, refusal), Bytes::new()))
+            }
+        }
+    }
+
+    fn check_memory(&self, cx: &Context) -> Result<(), Refusal> {
+        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        let full =
+            voters.any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.peer_patience, cx.now));
+        if full || cx.out_of_memory { Err(Refusal::OutOfMemory) } else { Ok(()) }
+    }
+
+    /// Tells the followers what is committed, and answers for the entries of which a majority know it.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context) {
+        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return };
+        let me = self.meta.id;
+        for member in self.state.members.members().filter(|member| member.id != me) {
+            let index =
+                raft.prs().get(member.id.0).map_or(0, |progress| progress.matched).min(self.meta.commit);
+            if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told < index)
+                && let Some(position) = raft.store().position(index)
+            {
+                peer.told = index;
+                self.send(cx, member.id, Body::Commit { position });
+            }
+        }
+        while let Some(index) = self.leader_mut().unacknowledged.front().map(|(pending, _)| pending.index)
+            && self.majority_knows(index)
+        {
+            let leader = self.leader_mut();
+            let (pending, result) = leader.unacknowledged.pop_front().expect("just seen");
+            leader.pending_bytes -= pending.cost_bytes;
+            self.respond(cx, pending.asker, result);
+        }
+    }
+
+    fn majority_knows(&self, index: u64) -> bool {
+        let knows = |id| {
+            if id == self.meta.id { self.known_commit() } else { self.peers.get(id).map_or(0, |p| p.knows) }
+        };
+        let members = &self.state.members;
+        members.voters.iter().filter(|voter| knows(voter.id) >= index).count() >= members.majority()
+    }
+
+    /// Sends every client that still waits to the next leader.
+    pub(super) fn end_leadership(&mut self, cx: &mut Context) {
+        let Some(leader) = self.leader.take() else { return };
+        tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
+        let askers = (leader.unacknowledged.iter().map(|(pending, _)| pending.asker))
+            .chain(leader.unapplied.iter().map(|pending| pending.asker))
+            .chain(leader.inbox.iter().map(|(asker, _)| *asker));
+        for asker in askers {
+            self.respond(cx, asker, Err(Decline::NotLeader));
+        }
+    }
+
+    pub(super) fn leader_mut(&mut self) -> &mut Leader {
+        self.leader.as_mut().expect("only called while leading")
+    }
+}
+
+/// The server trusts no client: a batch enters the log only if applying it is harmless.
+fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
+    let invalid = |why: String| Err(Refusal::Invalid(why));
+    if gradients.len() > MAX_PAYLOAD_BYTES {
+        return invalid(format!(
+            "{} bytes are too many for one push to one shard; split it",
+            gradients.len()
+        ));
+    }
+    for section in batch::sections(gradients) {
+        let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        if section.dim != table.spec.dim {
+            return invalid(format!(
+                "table {:?} has {} columns, not {}",
+                table.name, table.spec.dim, section.dim
+            ));
+        }
+        if !section.is_finite() {
+            return invalid(format!("a gradient for table {:?} is NaN or infinite", table.name));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
+
+use std::collections::VecDeque;
+
+use embedps_protocol::{Entry, ShardId};
+use embedps_table::{Cursor, Piece};
+
+use super::checkpoint::Checkpoints;
+use super::copy::Copy;
+use super::engine::Engine;
+use super::journal::Journal;
+use super::log::Log;
+use super::state::State;
+use super::{Replica, Stage};
+use crate::RowJob;
+use crate::context::Context;
+use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Ticket};
+
+/// Pieces that may wait for the rows at once.
+const MAX_PIECES_IN_FLIGHT: usize = 2;
+
+/// Hands pieces to the rows, from a checkpoint or from another replica.
+pub(super) struct Intake {
+    pub(super) next: Cursor,
+    /// The rows are exact again once the log has been applied up to here.
+    pub(super) newest_stamp: u64,
+    installing: VecDeque<Ticket>,
+}
+
+pub(super) struct Load {
+    pub(super) intake: Intake,
+    next_number: u64,
+    reading: Option<Ticket>,
+}
+
+impl Intake {
+    pub(super) fn new(start_index: u64) -> Self {
+        Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new() }
+    }
+
+    pub(super) fn wants_piece(&self) -> bool {
+        self.next != Cursor::END && self.installing.len() < MAX_PIECES_IN_FLIGHT
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.next == Cursor::END && self.installing.is_empty()
+    }
+
+    pub(super) fn install(&mut self, cx: &mut Context, shard: ShardId, piece: Piece) {
+        let ticket = cx.ticket();
+        (self.next, self.newest_stamp) = (piece.to, self.newest_stamp.max(piece.stamp));
+        self.installing.push_back(ticket);
+        cx.rows(shard, RowJob::Install { ticket, piece });
+    }
+}
+
+impl Replica {
+    /// A replica found on the disk. `outlines` are its entries without their payloads.
+    pub(crate) fn reopen(
+        cx: &mut Context,
+        shard: ShardId,
+        meta: Meta,
+        outlines: &[Entry],
+        checkpoint: Option<&CheckpointHead>,
+    ) -> Self {
+        let checkpoint =
+            checkpoint.filter(|head| head.replica == meta.id && head.position.index >= meta.origin);
+        let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
+        match checkpoint {
+            Some(head) => match Log::on_disk(head.position, outlines) {
+                Some(log) => {
+                    replica.journal = Journal::reopened();
+                    replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
+                    replica.meta.commit = replica.meta.commit.min(log.last().index);
+                    cx.log(LogOp::Trim { shard, through: head.position.index });
+                    replica.start_loading(cx, head, log);
+                }
+                None => replica.give_up(cx, "its log does not go on from its checkpoint"),
+            },
+            // It had been in its group, so it may have confirmed entries that a copy would not bring back.
+            None if replica.meta.secured => replica.give_up(cx, "its checkpoint is missing"),
+            None => {
+                cx.cover("restart in the middle of a copy");
+                replica.restart_journal(cx, false);
+            }
+        }
+        replica
+    }
+
+    pub(super) fn start_loading(&mut self, cx: &mut Context, head: &CheckpointHead, log: Log) {
+        let Some(state) = State::decode(&head.state) else {
+            return self.give_up(cx, "the head of its checkpoint does not parse");
+        };
+        self.peers.meet_all(&state.members);
+        (self.state, self.applied, self.engine) = (state, head.position.index, Engine::out(log));
+        self.stage =
+            Stage::Loading(Load { intake: Intake::new(self.applied), next_number: 0, reading: None });
+        self.reset_rows(cx, false);
+    }
+
+    pub(super) fn continue_loading(&mut self, cx: &mut Context) {
+        let Stage::Loading(load) = &mut self.stage else { return };
+        if load.intake.is_complete() {
+            let stamp = load.intake.newest_stamp;
+            if stamp > self.log().last().index && self.takeover.is_none() {
+                return self.give_up(cx, "its log ends before its checkpoint does");
+            }
+            self.meta.commit = self.meta.commit.max(stamp).min(self.log().last().index);
+            self.stage = Stage::Replaying;
+        } else if load.intake.wants_piece() && load.reading.is_none() {
+            let ticket = cx.ticket();
+            load.reading = Some(ticket);
+            cx.checkpoint(self.shard, CheckpointOp::Read { ticket, number: load.next_number });
+        }
+    }
+
+    pub(crate) fn handle_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Result<Piece, Damaged>) {
+        let Stage::Loading(load) = &mut self.stage else { return };
+        if load.reading.take_if(|ours| *ours == ticket).is_none() {
+            return;
+        }
+        load.next_number += 1;
+        self.row_work.changed = true;
+        match piece {
+            Ok(piece) => load.intake.install(cx, self.shard, piece),
+            Err(Damaged) if self.takeover.is_some() => {
+                tracing::error!(shard = %self.shard, "the checkpoint is damaged; recovering the rows before the damage");
+                let Intake { next: from, newest_stamp: stamp, .. } = load.intake;
+                let rest = Piece { from, to: Cursor::END, stamp, table: None, rows: Default::default() };
+                load.intake.install(cx, self.shard, rest);
+            }
+            Err(Damaged) => self.give_up(cx, "a piece of its checkpoint is damaged"),
+        }
+    }
+
+    pub(super) fn handle_installed(&mut self, cx: &mut Context, ticket: Ticket, sound: bool) {
+        let (Stage::Loading(Load { intake, .. }) | Stage::Copying(Copy { intake: Some(intake), .. })) =
+            &mut self.stage
+        else {
+            return;
+        };
+        if intake.installing.pop_front_if(|ours| *ours == ticket).is_none() || sound {
+            return;
+        }
+        match self.stage {
+            Stage::Loading(_) => self.give_up(cx, "a piece of its checkpoint does not fit"),
+            _ => self.restart_copy(cx),
+        }
+    }
+
+    /// Replay is over once the committed entries are applied and the others are in memory.
+    pub(super) fn continue_replay(&mut self, cx: &mut Context) {
+        let applied = self.applied;
+        self.engine.log_mut().evict_read_back(applied);
+        if applied < self.meta.commit {
+            return;
+        }
+        if self.log().cached_from() > applied + 1 {
+            self.read_back(cx, applied + 1, usize::MAX);
+        } else {
+            self.stage = Stage::Whole;
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! One replica's log: the terms of all its entries, and the newest entries themselves.
+//!
+//! Older entries are on the disk alone, and are read back for a replica that lags. Raft is shown only
+//! each entry's term and index, so no payload ever passes through the library.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+
+use embedps_protocol::{Command, Entry, Membership, Position};
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+
+/// Runs read back from the disk and kept: one each for two followers, a copy, and one to spare.
+const MAX_READ_BACK_RUNS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Log {
+    /// The last entry that is gone.
+    base: Position,
+    last: Position,
+    /// The first entry of each term after `base`'s.
+    term_starts: VecDeque<Position>,
+    /// Every entry from some index up to `last`.
+    cache: VecDeque<Entry>,
+    cache_bytes: usize,
+    read_back: VecDeque<Vec<Entry>>,
+    /// Those set by entries that have not been applied.
+    pub(super) memberships: VecDeque<Membership>,
+    /// Entries up to here are as safe as this replica can make them.
+    pub(super) synced: u64,
+    /// An entry that someone needed and that is only on the disk.
+    pub(super) wanted: Cell<Option<u64>>,
+    /// Followers that Raft found to need entries before `base`.
+    pub(super) left_behind: RefCell<Vec<u64>>,
+    /// What Raft reads when it starts.
+    pub(super) initial_state: RaftState,
+}
+
+impl Log {
+    /// An empty log that follows `base`.
+    pub(super) fn after(base: Position) -> Self {
+        Self { base, last: base, synced: base.index, ..Self::default() }
+    }
+
+    /// The log after `base` that a disk holds, given its entries without their payloads. `None` if it has a gap.
+    pub(super) fn on_disk(base: Position, outlines: &[Entry]) -> Option<Self> {
+        let mut log = Self::after(base);
+        for entry in outlines.iter().filter(|entry| entry.position.index > base.index) {
+            log.is_next(entry.position).then(|| log.outline(entry))?;
+        }
+        log.synced = log.last.index;
+        Some(log)
+    }
+
+    pub(super) fn base(&self) -> Position {
+        self.base
+    }
+
+    pub(super) fn last(&self) -> Position {
+        self.last
+    }
+
+    pub(super) fn is_next(&self, position: Position) -> bool {
+        position.index == self.last.index + 1 && position.term >= self.last.term
+    }
+
+    pub(super) fn position(&self, index: u64) -> Option<Position> {
+        (self.base.index..=self.last.index).contains(&index).then(|| {
+            let start = self.term_starts.iter().rev().find(|start| start.index <= index);
+            Position { term: start.unwrap_or(&self.base).term, index }
+        })
+    }
+
+    pub(super) fn holds(&self, position: Position) -> bool {
+        self.position(position.index) == Some(position)
+    }
+
+    /// Adds the entry, in place of any from its index on.
+    pub(super) fn append(&mut self, entry: Entry) {
+        let before = entry.position.index - 1;
+        if before < self.last.index {
+            self.last = self.position(before).expect("only entries after the base are replaced");
+            self.synced = self.synced.min(before);
+            self.term_starts.retain(|start| start.index <= before);
+            self.memberships.retain(|members| members.index <= before);
+            self.cache.retain(|cached| cached.position.index <= before);
+            self.cache_bytes = self.cache.iter().map(Entry::cost_bytes).sum();
+            self.read_back.clear();
+        }
+        assert!(self.is_next(entry.position), "{:?} does not follow {:?}", entry.position, self.last);
+        self.outline(&entry);
+        self.cache_bytes += entry.cost_bytes();
+        self.cache.push_back(entry);
+    }
+
+    fn outline(&mut self, entry: &Entry) {
+        if entry.position.term != self.last.term {
+            self.term_starts.push_back(entry.position);
+        }
+        if let Command::Members { voters, learners } = &entry.command {
+            let index = entry.position.index;
+            self.memberships.push_back(Membership {
+                index,
+                voters: voters.clone(),
+                learners: learners.clone(),
+            });
+        }
+        self.last = entry.position;
+    }
+
+    /// The first index from which every entry is in memory.
+    pub(super) fn cached_from(&self) -> u64 {
+        self.last.index + 1 - self.cache.len() as u64
+    }
+
+    pub(super) fn cache_bytes(&self) -> usize {
+        self.cache_bytes
+    }
+
+    /// The cached entries after `index`.
+    pub(super) fn cached_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.cache.range(((index + 1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())..)
+    }
+
+    /// The entry, if it is in memory. If it is only on the disk, it becomes [`Self::wanted`].
+    pub(super) fn get(&self, index: u64) -> Option<&Entry> {
+        let entry = self.in_memory(index);
+        if entry.is_none() && index > self.base.index && index <= self.last.index {
+            self.wanted.set(Some(index));
+        }
+        entry
+    }
+
+    fn in_memory(&self, index: u64) -> Option<&Entry> {
+        match index.checked_sub(self.cached_from()) {
+            Some(offset) => self.cache.get(offset as usize),
+            None => self
+                .read_back
+                .iter()
+                .find_map(|run| run.get(index.checked_sub(run[0].position.index)? as usize)),
+        }
+    }
+
+    /// The entries in `from..=to` that are in memory without a gap: the first, and more while under `max_bytes`.
+    pub(super) fn run(&self, from: u64, to: u64, max_bytes: usize) -> impl Iterator<Item = &Entry> {
+        let mut bytes = 0;
+        (from..=to).map_while(move |index| {
+            let entry = self.get(index)?;
+            bytes += entry.cost_bytes();
+            (index == from || bytes <= max_bytes).then_some(entry)
+        })
+    }
+
+    /// Takes in entries read from the disk, unless the log has replaced them since.
+    pub(super) fn add_read_back(&mut self, mut run: Vec<Entry>) {
+        run.retain(|entry| self.holds(entry.position) && entry.position.index < self.cached_from());
+        run.retain(|entry| entry.position.index > self.base.index);
+        let Some(last) = run.last() else { return };
+        if last.position.index + 1 == self.cached_from() {
+            for entry in run.into_iter().rev() {
+                self.cache_bytes += entry.cost_bytes();
+                self.cache.push_front(entry);
+            }
+        } else {
+            self.read_back.truncate(MAX_READ_BACK_RUNS - 1);
+            self.read_back.push_front(run);
+        }
+    }
+
+    /// Frees the memory of entries up to `through`, oldest first, until `keep_bytes` are left.
+    pub(super) fn evict(&mut self, through: u64, keep_bytes: usize) {
+        while self.cache_bytes > keep_bytes && self.cached_from() <= through {
+            let Some(entry) = self.cache.pop_front() else { break };
+            self.cache_bytes -= entry.cost_bytes();
+        }
+    }
+
+    /// Frees the runs read back that end at or before `through`.
+    pub(super) fn evict_read_back(&mut self, through: u64) {
+        self.read_back.retain(|run| run.last().is_some_and(|entry| entry.position.index > through));
+    }
+
+    /// Forgets the entries up to `through`.
+    pub(super) fn compact(&mut self, through: u64) {
+        if let Some(base) = self.position(through) {
+            self.evict(through, 0);
+            self.evict_read_back(through);
+            self.term_starts.retain(|start| start.index > through);
+            self.base = base;
+        }
+    }
+}
+
+/// An entry as Raft sees it.
+pub(super) fn outline(position: Position) -> eraftpb::Entry {
+    eraftpb::Entry { term: position.term, index: position.index, ..eraftpb::Entry::default() }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        purpose: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if !purpose.can_async() {
+            // Raft is looking for its own kind of membership change, which this log never holds.
+            return Ok(self.position(low).map(outline).into_iter().collect());
+        }
+        let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
+        let run = self.run(low, self.synced.min(high - 1), max_bytes);
+        let outlines: Vec<_> = run.map(|entry| outline(entry.position)).collect();
+        if outlines.is_empty() { Err(StorageError::LogTemporarilyUnavailable.into()) } else { Ok(outlines) }
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        Ok(self.position(index).ok_or(StorageError::Compacted)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last.index)
+    }
+
+    /// Copies are made outside Raft, so it never gets a snapshot; the follower is told instead.
+    fn snapshot(&self, _: u64, to: u64) -> raft::Result<eraftpb::Snapshot> {
+        self.left_behind.borrow_mut().push(to);
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

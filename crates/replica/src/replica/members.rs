@@ -1,0 +1,236 @@
+//! Who is in the group, and how the leader moves it towards the catalog's target.
+//!
+//! Members change one at a time. A new one is invited, added as a learner, and promoted once its copy is
+//! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
+//! its node is invited like any other. None of this needs the catalog to be up.
+
+use bytes::Bytes;
+use embedps_protocol::peer::{Body, Note};
+use embedps_protocol::{Address, Command, Member, Membership, Position, ReplicaId, ShardId};
+use raft::eraftpb::{Message, MessageType};
+
+use super::peers::Standing;
+use super::{Fate, Replica, Stage, engine};
+use crate::context::Context;
+
+const INVITE_TICKS: u64 = 4;
+
+impl Replica {
+    /// A replica with a new identity, which waits to hear that the leader has added it.
+    pub(crate) fn invited(cx: &mut Context, shard: ShardId, members: Membership) -> Self {
+        let meta = Self::first_meta(ReplicaId(cx.nonce()), members);
+        Self::new(cx, shard, meta, Stage::Invited { until: cx.now + cx.limits.peer_patience * 2 })
+    }
+
+    pub(crate) fn handle_invite(&mut self, cx: &mut Context, node: &Address, leader: ReplicaId) {
+        if matches!(self.stage, Stage::Invited { .. }) {
+            self.peers.meet(leader, node);
+            self.send(cx, leader, Body::Joining);
+        }
+    }
+
+    /// Takes note of a committed membership.
+    pub(super) fn adopt_members(&mut self, cx: &mut Context, members: Membership) {
+        if members.index > self.meta.members.index && engine::is_sound(&members.voters, &members.learners) {
+            self.peers.meet_all(&members);
+            self.meta.members = members;
+            self.save_meta(cx);
+        }
+    }
+
+    /// Takes note of a membership that another replica has synced. Only that may end a replica that was
+    /// removed, because until then the others could need it as a witness after a power cut.
+    pub(crate) fn hear_members(&mut self, cx: &mut Context, members: Membership) {
+        if members.index < self.meta.members.index || self.takeover.is_some() {
+            return;
+        }
+        let is_member = members.contains(self.meta.id);
+        self.adopt_members(cx, members);
+        match self.stage {
+            Stage::Invited { .. } if is_member => self.hollow_out(cx, Position::default()),
+            Stage::Invited { .. } | Stage::Gone(_) => {}
+            _ if !is_member => {
+                tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
+                self.end(cx, Fate::Removed);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn tell_members(&mut self, cx: &mut Context, to: ReplicaId) {
+        if self.is_meta_synced(cx) && !matches!(self.stage, Stage::Invited { .. }) {
+            self.send(cx, to, Body::Members(self.meta.members.clone()));
+        }
+    }
+
+    /// The members, if this replica leads and may tell the catalog.
+    pub(crate) fn members_to_announce(&self, cx: &Context) -> Option<&Membership> {
+        (self.leader.is_some() && self.is_meta_synced(cx)).then_some(&self.meta.members)
+    }
+
+    pub(super) fn target<'a>(&self, cx: &'a Context) -> &'a [Address] {
+        cx.map.as_ref().and_then(|map| map.placement(self.shard)).map_or(&[], |placement| &placement.target)
+    }
+
+    pub(super) fn handle_joining(&mut self, cx: &mut Context, id: ReplicaId, node: &Address) {
+        if self.may_change_members(cx) && id.0 != raft::INVALID_ID && self.lacks(cx, node) {
+            let mut members = self.state.members.clone();
+            if !members.contains(id) {
+                members.learners.push(Member { id, node: node.clone() });
+                self.propose_members(cx, members, "learner added");
+            }
+        }
+        self.tell_members(cx, id);
+    }
+
+    fn may_change_members(&self, cx: &Context) -> bool {
+        self.is_in_office() && self.log().memberships.is_empty() && self.is_meta_synced(cx)
+    }
+
+    /// Whether the node should have a replica and has none.
+    fn lacks(&self, cx: &Context, node: &Address) -> bool {
+        self.target(cx).contains(node)
+            && !self
+                .state
+                .members
+                .members()
+                .any(|member| member.node == *node && !self.peers.is_lost(member.id))
+    }
+
+    /// The leader's turn at each tick.
+    pub(super) fn steer(&mut self, cx: &mut Context) {
+        if self.leader.is_none() {
+            return;
+        }
+        if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
+            return self.give_way(cx);
+        }
+        if !self.may_change_members(cx) {
+            return;
+        }
+        if let Some((members, why)) = self.next_members(cx) {
+            return self.propose_members(cx, members, why);
+        }
+        if self.ticks.is_multiple_of(INVITE_TICKS) {
+            for node in
+                self.target(cx).iter().filter(|node| self.lacks(cx, node)).cloned().collect::<Vec<_>>()
+            {
+                let members = self.state.members.clone();
+                cx.send(&node, Note::Invite { shard: self.shard, leader: self.meta.id, members });
+            }
+        }
+        if let Some(heir) = self.heir(cx) {
+            cx.cover("leadership handed over");
+            self.leader_mut().last_handover = cx.now;
+            let message =
+                Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
+            self.step(cx, message, Vec::new());
+        }
+    }
+
+    fn next_members(&self, cx: &Context) -> Option<(Membership, &'static str)> {
+        let (target, members) = (self.target(cx), &self.state.members);
+        let lost = |member: &Member| self.peers.is_lost(member.id);
+        let unwanted = |member: &&Member| lost(member) || !target.contains(&member.node);
+        let without = |gone: &Member| {
+            let mut members = members.clone();
+            members.voters.retain(|voter| voter != gone);
+            members.learners.retain(|learner| learner != gone);
+            members
+        };
+        if target.is_empty() {
+            return None;
+        }
+        if let Some(learner) = members.learners.iter().find(unwanted) {
+            return Some((without(learner), "learner removed"));
+        }
+        let ready = members.learners.iter().find(|learner| self.is_level(cx, learner.id));
+        let leaving = members.voters.iter().filter(|voter| voter.id != self.meta.id).filter(unwanted);
+        if let Some(voter) = leaving.min_by_key(|voter| (!lost(voter), self.is_present(cx, voter.id))) {
+            // The voters never fall more than one short, so their majority stays a majority of the full count.
+            let useless = lost(voter) || (ready.is_some() && !self.is_present(cx, voter.id));
+            let spare = members.voters.len() + usize::from(useless) > target.len();
+            let rest = without(voter);
+            let present = rest.voters.iter().filter(|voter| self.is_present(cx, voter.id)).count();
+            if spare && present >= rest.majority() {
+                return Some((rest, "voter removed"));
+            }
+        }
+        let learner = ready?;
+        let mut members = without(learner);
+        members.voters.push(learner.clone());
+        Some((members, "learner promoted"))
+    }
+
+    fn propose_members(&mut self, cx: &mut Context, members: Membership, why: &'static str) {
+        tracing::info!(shard = %self.shard, voters = ?nodes(&members.voters), learners = ?nodes(&members.learners), "{why}");
+        cx.cover(why);
+        self.propose(
+            cx,
+            Command::Members { voters: members.voters, learners: members.learners },
+            Bytes::new(),
+        );
+    }
+
+    /// The voter that should lead instead, if one should and can.
+    fn heir(&self, cx: &Context) -> Option<ReplicaId> {
+        let target = self.target(cx);
+        let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
+        let best = self.fit_voters(cx).min_by_key(|voter| rank(&voter.node))?;
+        if cx.stopping {
+            return Some(best.id);
+        }
+        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
+        let patience = cx.limits.peer_patience / 2;
+        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
+            && cx.now - self.peers.get(best.id)?.fit_since? >= patience;
+        let better =
+            rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
+        (steady && better && rank(&cx.address) > 0).then_some(best.id)
+    }
+
+    fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
+        self.state
+            .members
+            .voters
+            .iter()
+            .filter(|voter| voter.id != self.meta.id && self.is_level(cx, voter.id))
+    }
+
+    /// Whether a stopping node should stay up for this replica.
+    pub(crate) fn is_needed(&self, cx: &Context) -> bool {
+        self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
+    }
+
+    /// A leader whose disk is stuck can commit nothing, and must not keep the others from electing another.
+    fn give_way(&mut self, cx: &mut Context) {
+        tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
+        cx.cover("leader gives way to its disk");
+        let heir = self.fit_voters(cx).next().map(|voter| voter.id);
+        let Some(raft) = self.engine.raft_mut() else { return };
+        heir.inspect(|heir| raft.send_timeout_now(heir.0));
+        let term = raft.term;
+        raft.become_follower(term, raft::INVALID_ID);
+        self.absorb(cx, Vec::new());
+    }
+
+    pub(super) fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
+        let present = |peer: &super::peers::Peer| {
+            peer.standing == Standing::InGroup && peer.heard_within(cx.election_timeout(), cx.now)
+        };
+        id == self.meta.id || self.peers.get(id).is_some_and(present)
+    }
+
+    /// Whether the replica is in the group, fresh, and has the leader's entries up to the last change of members.
+    fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
+        let matched =
+            self.engine.raft().and_then(|raft| raft.prs().get(id.0)).map_or(0, |progress| progress.matched);
+        self.is_present(cx, id)
+            && matched >= self.state.members.index
+            && self.peers.get(id).is_some_and(|peer| peer.fit_since.is_some())
+    }
+}
+
+fn nodes(members: &[Member]) -> Vec<&Address> {
+    members.iter().map(|member| &member.node).collect()
+}

@@ -1,0 +1,385 @@
+//! One replica of one shard, or of the catalog.
+//!
+//! ```text
+//!  init, recover -> Founding ------------.
+//!  restart -------> Loading -> Replaying -+-> Whole -> Joined
+//!  invitation ----> Invited -> Copying ---'              |
+//!                                 ^----- too far behind -'
+//! ```
+//!
+//! It goes from `Whole` to `Joined` only once its disk is trusted ([`recovery`]), and only when `Joined`
+//! does it vote, confirm entries or serve. Each file here is one sub-protocol. The path of a push is
+//! [`leader`], [`consensus`], [`journal`], [`state`] and back to [`leader`]; that of a pull is [`pulls`],
+//! on the strength of [`freshness`].
+
+mod checkpoint;
+mod consensus;
+mod copy;
+mod engine;
+mod founding;
+mod freshness;
+mod journal;
+mod leader;
+mod load;
+mod log;
+mod members;
+mod peers;
+mod pulls;
+mod recovery;
+mod sessions;
+mod source;
+mod state;
+
+use std::sync::Arc;
+
+use embedps_protocol::peer::{Body, Note, RaftKind};
+use embedps_protocol::{
+    Address, Answer, ClusterMap, Decline, Durability, Membership, Phase, Position, ReplicaId, ReplicaReport,
+    ShardId, Time,
+};
+
+use self::checkpoint::Checkpoints;
+use self::copy::Copy;
+use self::engine::Engine;
+pub(crate) use self::engine::MAX_INDEX;
+pub(crate) use self::founding::{FIRST_POSITION, Takeover};
+use self::freshness::Proofs;
+use self::journal::Journal;
+use self::leader::Leader;
+pub(crate) use self::leader::Proposal;
+use self::load::Load;
+use self::log::Log;
+use self::peers::{Peers, Standing};
+pub(crate) use self::pulls::Pull;
+use self::pulls::Pulls;
+use self::recovery::Recovery;
+use self::source::{Fetch, Source};
+use self::state::{RowWork, State};
+use crate::RowResult;
+use crate::context::{Asker, Context};
+use crate::disk::{Meta, Record, Ticket, Trust};
+
+pub(crate) struct Replica {
+    shard: ShardId,
+    /// Whether it keeps its log on the disk.
+    durable: bool,
+    meta: Meta,
+    stage: Stage,
+    engine: Engine,
+    state: State,
+    /// The last entry applied to `state` and handed to the rows.
+    applied: u64,
+
+    peers: Peers,
+    journal: Journal,
+    proofs: Proofs,
+    pulls: Pulls,
+    row_work: RowWork,
+    checkpoints: Checkpoints,
+    source: Source,
+    leader: Option<Leader>,
+    recovery: Option<Recovery>,
+    takeover: Option<Takeover>,
+
+    ticks: u64,
+    election_ticks: usize,
+    /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
+    stand_in_term: Option<u64>,
+    /// The sender of the last heartbeat.
+    last_leader: Option<ReplicaId>,
+}
+
+enum Stage {
+    Invited {
+        until: Time,
+    },
+    Founding,
+    Loading(Load),
+    Replaying,
+    Copying(Copy),
+    Whole,
+    /// `started_at` is the furthest that it can have known the log to be committed before.
+    Joined {
+        started_at: Position,
+    },
+    Gone(Fate),
+}
+
+/// Why a replica ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// The group goes on without it.
+    Removed,
+    /// What is left on the disk may still be the best there is.
+    Abandoned,
+}
+
+/// The node that a note came from.
+pub(crate) struct Sender<'a> {
+    pub(crate) node: &'a Address,
+    pub(crate) out_of_memory: bool,
+}
+
+impl Replica {
+    fn new(cx: &mut Context, shard: ShardId, meta: Meta, stage: Stage) -> Self {
+        let in_memory = cx.map.as_ref().is_some_and(|map| map.settings.durability == Durability::Memory);
+        let mut peers = Peers::default();
+        peers.meet_all(&meta.members);
+        Self {
+            shard,
+            durable: shard == ShardId::CATALOG || !in_memory,
+            recovery: (meta.trust != Trust::Current).then(|| Recovery::new(cx)),
+            meta,
+            stage,
+            engine: Engine::out(Log::default()),
+            state: State::default(),
+            applied: 0,
+            peers,
+            journal: Journal::default(),
+            proofs: Proofs::new(cx.nonce()),
+            pulls: Pulls::default(),
+            row_work: RowWork::default(),
+            checkpoints: Checkpoints::new(0, cx.now),
+            source: Source::default(),
+            leader: None,
+            takeover: None,
+            ticks: 0,
+            election_ticks: cx.limits.election_ticks + 1,
+            stand_in_term: None,
+            last_leader: None,
+        }
+    }
+
+    fn first_meta(id: ReplicaId, members: Membership) -> Meta {
+        let (floor, trust) = (Position::default(), Trust::Current);
+        Meta { id, term: 0, vote: None, commit: 0, floor, trust, members, origin: u64::MAX, secured: false }
+    }
+
+    pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
+        // A founder has not yet written who it is, so it can promise nothing.
+        if matches!(self.stage, Stage::Founding | Stage::Gone(_))
+            || self.takeover.is_some()
+            || from == self.meta.id
+        {
+            return;
+        }
+        let peer = self.peers.meet(from, sender.node);
+        (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
+        peer.absent = matches!(body, Body::Absent);
+        peer.standing = match body {
+            Body::Absent | Body::Away { stuck: true } => Standing::Lost,
+            Body::Away { stuck: false } | Body::Joining | Body::Fetch { .. } => Standing::Away,
+            Body::Ask { .. } if peer.standing == Standing::InGroup => Standing::Away,
+            Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
+            _ => peer.standing,
+        };
+        if peer.standing != Standing::InGroup {
+            peer.fit_since = None;
+        }
+        if !self.meta.members.contains(from)
+            && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
+        {
+            self.tell_members(cx, from);
+        }
+        if matches!(&body, Body::Raft(message) if message.kind == RaftKind::Heartbeat) {
+            self.last_leader = Some(from);
+        }
+        match body {
+            Body::Raft(_) | Body::Probe { .. } if self.engine.raft().is_none() => self.excuse(cx, from),
+            Body::Raft(message) => self.handle_raft(cx, from, message),
+            Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
+            Body::Commit { position } => {
+                self.learn_commit(position);
+                if self.engine.raft().is_some() && self.is_meta_synced(cx) {
+                    self.send(cx, from, Body::Knows { index: self.known_commit() });
+                }
+            }
+            Body::Knows { index } => self.peers.knows(from, index),
+            Body::Probe { round } => self.handle_probe(cx, from, round),
+            Body::Echo { round, committed, fit } => self.handle_echo(cx, from, round, committed, fit),
+            Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
+            Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
+            Body::Fetch { nonce, min_index, after, rows_from } => {
+                self.handle_fetch(from, Fetch { nonce, min_index, after, rows_from });
+            }
+            Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
+            Body::Joining => self.handle_joining(cx, from, sender.node),
+            Body::Away { .. } if self.leader.is_some() => self.tell_members(cx, from),
+            Body::Members(members) => self.hear_members(cx, members),
+            Body::Away { .. } | Body::Absent => {}
+        }
+    }
+
+    /// Answers one who expects this replica to be in the group.
+    fn excuse(&self, cx: &mut Context, to: ReplicaId) {
+        let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
+        self.send(cx, to, Body::Away { stuck });
+    }
+
+    pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
+        match result {
+            RowResult::Applied => self.handle_applied(ticket),
+            RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, rows),
+            RowResult::Cut(piece) if self.is_checkpoint_cut(ticket) => self.add_to_checkpoint(cx, piece),
+            RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
+            RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
+            RowResult::Digest(digest) => self.handle_digest(ticket, digest),
+            RowResult::Measured { bytes, rows } => self.handle_measured(ticket, bytes, rows),
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        self.ticks += 1;
+        if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
+            return self.end(cx, Fate::Abandoned);
+        }
+        self.tick_raft(cx);
+        self.probe(cx);
+        self.steer(cx);
+        self.measure_rows(cx);
+        self.peers.forget_strangers(&self.meta.members, &self.state.members);
+    }
+
+    /// Does all that the inputs since the last call have made possible.
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        if self.fate().is_some() {
+            return;
+        }
+        self.take_synced(cx);
+        self.continue_recovery(cx);
+        self.continue_loading(cx);
+        if matches!(self.stage, Stage::Replaying | Stage::Copying(_)) {
+            self.apply_committed(cx);
+        }
+        match self.stage {
+            Stage::Replaying => self.continue_replay(cx),
+            Stage::Copying(_) => self.continue_copy(cx),
+            Stage::Whole if self.takeover.is_some() => self.continue_takeover(cx),
+            Stage::Founding => self.continue_founding(cx),
+            _ => {}
+        }
+        if matches!(self.stage, Stage::Whole) && self.recovery.is_none() && self.takeover.is_none() {
+            self.join(cx);
+        }
+        if matches!(self.stage, Stage::Joined { .. }) {
+            // Before admitting, because the entry that opens a term must be applied first; and after,
+            // because a sole voter in memory mode commits at once.
+            for _ in 0..2 {
+                self.admit(cx);
+                self.replicate(cx);
+                self.apply_committed(cx);
+            }
+            self.acknowledge(cx);
+            self.proofs.conclude(&self.state.members, self.applied);
+        }
+        self.serve_waiting_pulls(cx);
+        self.serve_fetches(cx);
+        self.continue_checkpoint(cx);
+        self.finish_journal(cx);
+    }
+
+    /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
+    fn give_up(&mut self, cx: &mut Context, why: &str) {
+        tracing::error!(shard = %self.shard, "giving up the replica, because {why}; it will be rebuilt from the others");
+        cx.cover("damaged replica given up");
+        self.end(cx, Fate::Abandoned);
+    }
+
+    fn end(&mut self, cx: &mut Context, fate: Fate) {
+        self.leave_group(cx);
+        self.disown_checkpoints(cx);
+        if self.durable && !matches!(self.stage, Stage::Invited { .. }) {
+            cx.write(Record::Clear(self.shard));
+        }
+        (self.state, self.journal, self.recovery) = (State::default(), Journal::default(), None);
+        self.reset_rows(cx, false);
+        self.stage = Stage::Gone(fate);
+    }
+
+    fn log(&self) -> &Log {
+        self.engine.log()
+    }
+
+    fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
+        if let Some(peer) = self.peers.get(to) {
+            cx.send(&peer.node, Note::Replica { shard: self.shard, from: self.meta.id, to, body });
+        }
+    }
+
+    pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
+        cx.respond(to, self.leader_hint(cx), result);
+    }
+
+    /// The lack of a majority if that is the trouble, and otherwise `decline`.
+    fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
+        let (missing, members) = (self.missing(cx), &self.meta.members);
+        let hopeless = members.voters.len() - missing.len() < members.majority() || self.recovery.is_some();
+        if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
+    }
+
+    /// The nodes of the voters that are silent or lost.
+    fn missing(&self, cx: &Context) -> Vec<Address> {
+        let is_there = |id| {
+            let peer = self.peers.get(id);
+            id == self.meta.id
+                || peer
+                    .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout() * 2, cx.now))
+        };
+        self.meta
+            .members
+            .voters
+            .iter()
+            .filter(|voter| !is_there(voter.id))
+            .map(|voter| voter.node.clone())
+            .collect()
+    }
+
+    pub(crate) fn id(&self) -> ReplicaId {
+        self.meta.id
+    }
+
+    pub(crate) fn fate(&self) -> Option<Fate> {
+        if let Stage::Gone(fate) = self.stage { Some(fate) } else { None }
+    }
+
+    pub(crate) fn awaits_sync(&self) -> bool {
+        self.journal.awaits_sync()
+    }
+
+    pub(crate) fn row_bytes(&self) -> u64 {
+        self.row_work.bytes
+    }
+
+    /// The map, in a replica of the catalog.
+    pub(crate) fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.state.map.as_ref().filter(|_| self.takeover.is_none() && !matches!(self.stage, Stage::Founding))
+    }
+
+    pub(crate) fn report(&self, cx: &Context) -> ReplicaReport {
+        let phase = match self.stage {
+            Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,
+            _ if self.takeover.is_some() => Phase::Loading,
+            _ if self.recovery.is_some() => Phase::Recovering,
+            Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
+            _ if self.log().last() < self.meta.floor => Phase::Recovering,
+            _ if self.leader.is_some() => Phase::Leading,
+            Stage::Whole | Stage::Joined { .. } => Phase::Following,
+        };
+        ReplicaReport {
+            shard: self.shard,
+            id: self.meta.id,
+            phase,
+            fresh: self.is_fresh(cx.now),
+            whole: self.is_whole(),
+            term: self.meta.term,
+            last: self.log().last(),
+            applied: self.applied,
+            members: self.meta.members.clone(),
+            missing: self.missing(cx),
+            rows: self.row_work.counts.clone(),
+            row_bytes: self.row_work.bytes,
+            sessions: self.state.sessions.len() as u64,
+            checkpoints: self.checkpoints.count,
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a replica has heard from the others of its group.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Membership, ReplicaId, Time};
+
+/// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
+const MAX_STRANGERS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Peers(BTreeMap<ReplicaId, Peer>);
+
+pub(super) struct Peer {
+    pub(super) node: Address,
+    pub(super) heard: Option<Time>,
+    pub(super) standing: Standing,
+    /// Whether the last word was from its node, which does not have it.
+    pub(super) absent: bool,
+    pub(super) out_of_memory: bool,
+    /// Since when it has said without a break that it could lead.
+    pub(super) fit_since: Option<Time>,
+    /// It needs no entry up to here.
+    pub(super) progress: u64,
+    /// It has synced the log up to here, and knows that much to be committed.
+    pub(super) knows: u64,
+    /// The highest commit index that this replica, as leader, has told it.
+    pub(super) told: u64,
+    /// The nonce of its last recovery.
+    pub(super) asked: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    InGroup,
+    /// Loading, recovering or copying.
+    Away,
+    /// Its node no longer has it, or it cannot recover. Only a new member can take its place.
+    Lost,
+}
+
+impl Peer {
+    pub(super) fn heard_within(&self, span: Duration, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard <= span)
+    }
+}
+
+impl Peers {
+    pub(super) fn get(&self, id: ReplicaId) -> Option<&Peer> {
+        self.0.get(&id)
+    }
+
+    pub(super) fn get_mut(&mut self, id: ReplicaId) -> Option<&mut Peer> {
+        self.0.get_mut(&id)
+    }
+
+    pub(super) fn meet(&mut self, id: ReplicaId, node: &Address) -> &mut Peer {
+        self.0.entry(id).or_insert_with(|| Peer {
+            node: node.clone(),
+            heard: None,
+            standing: Standing::Away,
+            absent: false,
+            out_of_memory: false,
+            fit_since: None,
+            progress: 0,
+            knows: 0,
+            told: 0,
+            asked: None,
+        })
+    }
+
+    pub(super) fn meet_all(&mut self, members: &Membership) {
+        for member in members.members() {
+            self.meet(member.id, &member.node);
+        }
+    }
+
+    /// Forgets all but the most recently heard of those that are in neither membership.
+    pub(super) fn forget_strangers(&mut self, newest: &Membership, applied: &Membership) {
+        let strangers = self.0.iter().filter(|(id, _)| !newest.contains(**id) && !applied.contains(**id));
+        let mut strangers: Vec<_> = strangers.map(|(id, peer)| (peer.heard, *id)).collect();
+        strangers.sort_unstable();
+        for (_, id) in strangers.iter().rev().skip(MAX_STRANGERS) {
+            self.0.remove(id);
+        }
+    }
+
+    pub(super) fn knows(&mut self, id: ReplicaId, index: u64) {
+        if let Some(peer) = self.0.get_mut(&id) {
+            peer.knows = peer.knows.max(index);
+        }
+    }
+
+    pub(super) fn is_lost(&self, id: ReplicaId) -> bool {
+        self.get(id).is_some_and(|peer| peer.standing == Standing::Lost)
+    }
+
+    /// The index up to which no other member needs the log.
+    pub(super) fn least_progress(&self, members: &Membership, me: ReplicaId) -> u64 {
+        let others = members.members().filter(|member| member.id != me && !self.is_lost(member.id));
+        others.map(|member| self.get(member.id).map_or(0, |peer| peer.progress)).min().unwrap_or(u64::MAX)
+    }
+}

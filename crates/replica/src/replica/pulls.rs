@@ -1,0 +1,110 @@
+//! Pulls. Any voter answers one if it is fresh and has applied the client's own last acknowledged push.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::{Answer, Decline, Refusal, Time};
+use embedps_table::{TableSet, batch};
+
+use super::Replica;
+use crate::RowJob;
+use crate::context::{Asker, Context};
+use crate::disk::Ticket;
+
+/// What a queued request is charged besides its bytes, so that empty ones are bounded too.
+pub(super) const REQUEST_COST_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Pulls {
+    waiting: Vec<Pull>,
+    gathering: VecDeque<(Ticket, Asker, usize)>,
+    /// The keys of those that wait, and the rows of those being gathered.
+    pending_bytes: usize,
+}
+
+pub(crate) struct Pull {
+    pub(crate) asker: Asker,
+    pub(crate) arrived: Time,
+    pub(crate) min_index: u64,
+    pub(crate) tables_version: u64,
+    pub(crate) keys: Bytes,
+}
+
+impl Replica {
+    pub(crate) fn handle_pull(&mut self, cx: &mut Context, pull: Pull) {
+        let decline = if cx.stopping {
+            Decline::Stopping
+        } else if !self.is_fresh(pull.arrived) {
+            self.why_not(cx, Decline::Behind)
+        } else if self.pulls.pending_bytes >= cx.limits.pending_pull_bytes {
+            cx.cover("pull declined as busy");
+            Decline::Busy
+        } else {
+            return self.serve_or_hold(cx, pull);
+        };
+        self.decline_pull(cx, pull.asker, decline);
+    }
+
+    pub(super) fn serve_waiting_pulls(&mut self, cx: &mut Context) {
+        for pull in std::mem::take(&mut self.pulls.waiting) {
+            self.pulls.pending_bytes -= pull.keys.len() + REQUEST_COST_BYTES;
+            self.serve_or_hold(cx, pull);
+        }
+    }
+
+    fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
+        let caught_up = self.applied >= pull.min_index && self.state.tables.version >= pull.tables_version;
+        if !self.is_fresh(pull.arrived) || (!caught_up && cx.now - pull.arrived >= cx.limits.pull_wait) {
+            return self.decline_pull(cx, pull.asker, Decline::Behind);
+        }
+        if !caught_up {
+            self.pulls.pending_bytes += pull.keys.len() + REQUEST_COST_BYTES;
+            return self.pulls.waiting.push(pull);
+        }
+        match measure(&pull.keys, &self.state.tables) {
+            Ok((rows, bytes)) => {
+                cx.counters.pulls += 1;
+                cx.counters.pulled_rows += rows as u64;
+                let (ticket, cost_bytes) = (cx.ticket(), bytes + REQUEST_COST_BYTES);
+                self.pulls.pending_bytes += cost_bytes;
+                self.pulls.gathering.push_back((ticket, pull.asker, cost_bytes));
+                cx.rows(self.shard, RowJob::Gather { ticket, keys: pull.keys });
+            }
+            Err(refusal) => self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
+        }
+    }
+
+    pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
+        if let Some((_, asker, cost_bytes)) = self.pulls.gathering.pop_front_if(|(ours, ..)| *ours == ticket)
+        {
+            self.pulls.pending_bytes -= cost_bytes;
+            self.respond(cx, asker, Ok(Answer::Rows(rows)));
+        }
+    }
+
+    fn decline_pull(&self, cx: &mut Context, asker: Asker, decline: Decline) {
+        cx.counters.declined_pulls += 1;
+        self.respond(cx, asker, Err(decline));
+    }
+}
+
+/// The rows that the keys ask for, and their bytes.
+fn measure(keys: &[u8], tables: &TableSet) -> Result<(usize, usize), Refusal> {
+    let (mut rows, mut bytes) = (0, 0);
+    for section in batch::sections(keys) {
+        let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        if section.dim != 0 {
+            return Err(Refusal::Invalid("a pull carries IDs and no values".into()));
+        }
+        rows += section.ids.len();
+        bytes += section.ids.len() * table.spec.dim as usize * size_of::<f32>();
+    }
+    if bytes > MAX_PAYLOAD_BYTES {
+        return Err(Refusal::Invalid(format!(
+            "{bytes} bytes are too many for one pull from one shard; split it"
+        )));
+    }
+    Ok((rows, bytes))
+}

@@ -1,0 +1,88 @@
+//! Serving another replica's copy. See [`super::copy`].
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::ReplicaId;
+use embedps_protocol::peer::{Body, Parcel};
+use embedps_table::{Cursor, Piece};
+
+use super::{Replica, Stage};
+use crate::RowJob;
+use crate::context::Context;
+use crate::disk::Ticket;
+
+/// At most one request of each copier, in one of the two.
+#[derive(Default)]
+pub(super) struct Source {
+    /// For this replica to apply more, or for entries from the disk.
+    waiting: BTreeMap<ReplicaId, Fetch>,
+    /// For the piece to be cut.
+    cutting: BTreeMap<ReplicaId, (Ticket, u64, Parcel)>,
+}
+
+pub(super) struct Fetch {
+    pub(super) nonce: u64,
+    pub(super) min_index: u64,
+    pub(super) after: Option<u64>,
+    pub(super) rows_from: Cursor,
+}
+
+impl Replica {
+    pub(super) fn handle_fetch(&mut self, from: ReplicaId, fetch: Fetch) {
+        if let Some(peer) = self.peers.get_mut(from) {
+            peer.progress = fetch.after.unwrap_or(self.applied);
+        }
+        self.source.cutting.remove(&from);
+        self.source.waiting.insert(from, fetch);
+    }
+
+    pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
+        for (copier, fetch) in std::mem::take(&mut self.source.waiting) {
+            let after = fetch.after.unwrap_or(self.applied);
+            if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || after < self.log().base().index {
+                self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });
+                continue;
+            }
+            let entries: Vec<_> = (self.log())
+                .run(after.saturating_add(1), self.applied, cx.limits.replication_bytes)
+                .cloned()
+                .collect();
+            if self.applied < after.max(fetch.min_index) || (entries.is_empty() && after < self.applied) {
+                if self
+                    .peers
+                    .get(copier)
+                    .is_some_and(|peer| peer.heard_within(cx.limits.peer_patience, cx.now))
+                {
+                    self.source.waiting.insert(copier, fetch);
+                }
+                continue;
+            }
+            let position =
+                self.log().position(self.applied).expect("the log reaches back to the applied entry");
+            let start = fetch.after.is_none().then(|| (position, self.state.encode()));
+            // A copier that is behind gets entries alone, or it would fall further behind with each piece.
+            let level = after + entries.len() as u64 == self.applied;
+            let parcel = Parcel { start, entries, piece: None, applied: self.applied };
+            if fetch.rows_from == Cursor::END || !level {
+                self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
+            } else {
+                let (ticket, max_bytes) = (cx.ticket(), cx.limits.piece_bytes);
+                self.source.cutting.insert(copier, (ticket, fetch.nonce, parcel));
+                cx.rows(
+                    self.shard,
+                    RowJob::Cut { ticket, from: fetch.rows_from, stamp: self.applied, max_bytes },
+                );
+            }
+        }
+    }
+
+    pub(super) fn send_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Piece) {
+        let copier = self.source.cutting.iter().find(|(_, (ours, ..))| *ours == ticket).map(|(id, _)| *id);
+        if let Some((copier, (_, nonce, parcel))) =
+            copier.and_then(|id| self.source.cutting.remove_entry(&id))
+        {
+            let parcel = Some(Box::new(Parcel { piece: Some(piece), ..parcel }));
+            self.send(cx, copier, Body::Parcel { nonce, parcel });
+        }
+    }
+}

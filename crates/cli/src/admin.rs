@@ -1,0 +1,75 @@
+//! The commands that talk to a running cluster: what they print, and when they fail.
+
+use std::io::{self, IsTerminal};
+
+use crate::args::{self, TableAction};
+use crate::{Outcome, show, tell};
+
+pub(crate) async fn init(args: args::Init) -> Outcome {
+    let settings = args.shape.settings(args.nodes);
+    show(args.cluster.admin()?.init(args.nodes, settings, args.timeout, tell).await?)
+}
+
+/// Succeeds whenever it can say how the cluster is, well or not.
+pub(crate) async fn status(args: args::Status) -> Outcome {
+    let status = args.cluster.admin()?.status().await?;
+    if args.json { show(serde_json::to_string_pretty(&status)? + "\n") } else { show(status) }
+}
+
+pub(crate) async fn verify(args: args::Verify) -> Outcome {
+    let verification = args.cluster.admin()?.verify(args.timeout).await?;
+    show(&verification)?;
+    if verification.is_identical() { Ok(()) } else { Err("not every shard was found identical".into()) }
+}
+
+pub(crate) async fn tables(args: args::Tables) -> Outcome {
+    let admin = args.cluster.admin()?;
+    match args.action.unwrap_or(TableAction::List) {
+        TableAction::List => show(embedps_admin::tables_text(&admin.status().await?.tables)),
+        TableAction::Drop { name } => {
+            admin.drop_table(&name).await?;
+            show(format_args!("The table {name:?} has been dropped.\n"))
+        }
+    }
+}
+
+pub(crate) async fn drain(args: args::Drain) -> Outcome {
+    let (admin, node) = (args.cluster.admin()?, args.node);
+    if args.undo {
+        admin.undo_drain(&node).await?;
+        show(format_args!("{node} takes its share again.\n"))
+    } else {
+        admin.drain(&node, tell).await?;
+        show(format_args!("{node} is empty, and can be shut down.\n"))
+    }
+}
+
+pub(crate) async fn recover(args: args::Recover) -> Outcome {
+    let admin = args.cluster.admin()?;
+    let plan = admin.plan_recovery().await?;
+    show(&plan)?;
+    if plan.restarts.is_empty() {
+        return if plan.waiting.is_empty() {
+            Ok(())
+        } else {
+            Err("some shards do not serve; try again soon".into())
+        };
+    }
+    if !args.yes {
+        confirm()?;
+    }
+    admin.recover(&plan, args.timeout, tell).await?;
+    show("They serve again. `embedps status` shows how far their other replicas have been rebuilt.\n")
+}
+
+fn confirm() -> Outcome {
+    if !io::stdin().is_terminal() {
+        return Err(
+            "nothing was changed, as there is no terminal to ask on; pass --yes to accept the loss".into()
+        );
+    }
+    tell("This cannot be undone. Type yes to go ahead:");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    if answer.trim().eq_ignore_ascii_case("yes") { Ok(()) } else { Err("nothing was changed".into()) }
+}

@@ -1,0 +1,268 @@
+//! The command line. The comments here are its `--help`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
+use embedps_admin::Admin;
+use embedps_net::Secret;
+use embedps_protocol::{Address, Durability, Settings};
+
+/// Enough that a cluster can grow severalfold and stay balanced.
+const DEFAULT_SHARDS_PER_NODE: u32 = 4;
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+const MIN_LOG_LIMIT: ByteSize = ByteSize::mib(1);
+
+const ENVIRONMENT: &str = "\
+Environment:
+  EMBEDPS_ADDRESS  The default of --address
+  EMBEDPS_TOKEN    The cluster's secret, the same for all nodes, commands and clients
+  EMBEDPS_LOG      How much to log: error, warn, info (the default) or debug";
+
+/// A replicated, sharded parameter server for embedding tables.
+#[derive(Parser)]
+#[command(name = "embedps", version, after_help = ENVIRONMENT)]
+pub(crate) struct Cli {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Command {
+    /// Run a cluster on this machine, one process a node, until Ctrl-C
+    Up(Up),
+    /// Run one node, in the foreground
+    ///
+    /// Start every node with the same --join, then run `embedps init` once. The same line restarts a node,
+    /// on a full or an empty folder, and adds a node to a running cluster. On SIGTERM or Ctrl-C the node
+    /// hands over the shards that it leads, and exits.
+    Serve(Serve),
+    /// Form a cluster of running nodes, once, and wait until it is healthy
+    Init(Init),
+    /// Show the nodes, shards and tables, and what is wrong
+    Status(Status),
+    /// Compare the replicas of every shard; exit with 0 only if all are identical
+    ///
+    /// It is safe while workers train. A shard that lacks a replica fails.
+    Verify(Verify),
+    /// List the tables, or drop one
+    Tables(Tables),
+    /// Move every replica off a node, so that it can be shut down for good
+    ///
+    /// It waits until the node is empty. The move goes on if the command is interrupted.
+    Drain(Drain),
+    /// Bring back shards that have lost their majority for good; MAY LOSE PUSHES
+    ///
+    /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
+    /// again with their disks, do that instead: nothing is lost then.
+    Recover(Recover),
+}
+
+#[derive(Args)]
+pub(crate) struct Cluster {
+    /// Any of the cluster's nodes, separated by commas
+    #[arg(long, env = "EMBEDPS_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    #[arg(global = true, hide_env_values = true)]
+    address: Vec<Address>,
+}
+
+#[derive(Args)]
+pub(crate) struct Shape {
+    /// Shards, fixed for the life of the cluster [default: 4 a node]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
+    /// Replicas of each shard: 1, 3 or 5
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub(crate) replicas: u32,
+    /// Where a push must be before it is acknowledged
+    #[arg(long, value_enum, default_value_t = Kept::Disk)]
+    durability: Kept,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    grace: Option<Duration>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Kept {
+    /// On the disks of a majority: survives a power cut of the whole cluster
+    Disk,
+    /// In the memory of a majority: faster, and survives any minority of crashes
+    Memory,
+}
+
+#[derive(Args)]
+pub(crate) struct Up {
+    /// How many nodes to start
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..=1024))]
+    pub(crate) nodes: u32,
+    #[command(flatten)]
+    pub(crate) shape: Shape,
+    /// The first node's port, which the others follow; 0 takes free ones [default: 7400, if it is free]
+    #[arg(long)]
+    pub(crate) port: Option<u16>,
+    /// Keep the data here, to start the same cluster again later [default: a temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub(crate) data: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(crate) struct Serve {
+    /// Where to listen for clients and other nodes
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) listen: Address,
+    /// The folder for all of the node's files
+    #[arg(long, value_name = "DIR")]
+    pub(crate) data: PathBuf,
+    /// Nodes through which to find the cluster, separated by commas; this one may be among them
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    pub(crate) join: Vec<Address>,
+    /// How others reach this node, and so its name [default: --listen, with the host's name for 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) advertise: Option<Address>,
+    /// Nodes that may fail together share a zone; a shard's replicas go to different ones
+    #[arg(long, value_name = "NAME")]
+    pub(crate) zone: Option<String>,
+    /// Threads for rows and sockets [default: the available cores, at most 8]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
+    pub(crate) threads: Option<u16>,
+    /// Memory for the process, such as 32GiB; pushes are refused before it is reached [default: 80% of the
+    /// container's or machine's]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_MEMORY_LIMIT))]
+    pub(crate) memory_limit: Option<u64>,
+    /// The most log to keep on disk; less means more checkpoints and quicker restarts [default: an eighth of
+    /// the free space, or half on a small disk; at most 16GiB]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_LOG_LIMIT))]
+    pub(crate) log_limit: Option<u64>,
+    /// Serve /metrics, /healthz and a status page here
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) http: Option<Address>,
+    /// Listen beyond loopback even without $EMBEDPS_TOKEN
+    #[arg(long)]
+    pub(crate) insecure: bool,
+    /// Exit when standard input closes; this ties a local cluster's nodes to their parent
+    #[arg(long, hide = true)]
+    pub(crate) exit_with_stdin: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Init {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// How many nodes to wait for
+    #[arg(long, value_name = "N")]
+    pub(crate) nodes: u32,
+    #[command(flatten)]
+    pub(crate) shape: Shape,
+    /// How long to wait for the nodes, and for the cluster to become healthy
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = duration)]
+    pub(crate) timeout: Duration,
+}
+
+#[derive(Args)]
+pub(crate) struct Status {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// Print everything, as JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Verify {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// How long to wait for a shard that lacks its leader or a replica
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = duration)]
+    pub(crate) timeout: Duration,
+}
+
+#[derive(Args)]
+pub(crate) struct Tables {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    #[command(subcommand)]
+    pub(crate) action: Option<TableAction>,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum TableAction {
+    /// List the tables (the default)
+    List,
+    /// Delete a table and all its rows, for good
+    Drop {
+        /// The table's name
+        name: String,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct Drain {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// The node, as `embedps status` names it
+    #[arg(value_parser = address)]
+    pub(crate) node: Address,
+    /// Let the node take its share again
+    #[arg(long)]
+    pub(crate) undo: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Recover {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    /// Accept the loss without being asked
+    #[arg(long)]
+    pub(crate) yes: bool,
+    /// How long to wait for the shards to serve again
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = duration)]
+    pub(crate) timeout: Duration,
+}
+
+impl Cluster {
+    pub(crate) fn admin(self) -> Result<Admin, &'static str> {
+        if self.address.is_empty() {
+            return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS");
+        }
+        Ok(Admin::new(self.address, Secret::from_env()))
+    }
+}
+
+impl Shape {
+    pub(crate) fn settings(&self, nodes: u32) -> Settings {
+        Settings {
+            shards: self
+                .shards
+                .unwrap_or(nodes.saturating_mul(DEFAULT_SHARDS_PER_NODE).clamp(1, Settings::MAX_SHARDS)),
+            replicas: self.replicas,
+            durability: match self.durability {
+                Kept::Disk => Durability::Disk,
+                Kept::Memory => Durability::Memory,
+            },
+            grace: self.grace.unwrap_or(Settings::DEFAULT_GRACE),
+        }
+    }
+}
+
+fn address(text: &str) -> Result<Address, &'static str> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
+        _ => Err("expected HOST:PORT, such as 10.0.0.1:7400"),
+    }
+}
+
+fn duration(text: &str) -> Result<Duration, &'static str> {
+    const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+    let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let span = seconds.or_else(|| humantime::parse_duration(text).ok());
+    span.filter(|&span| span <= YEAR).ok_or("expected seconds, or a time such as 500ms or 2m, up to a year")
+}
+
+fn size(text: &str, at_least: ByteSize) -> Result<u64, String> {
+    match text.parse::<ByteSize>() {
+        Ok(size) if size >= at_least => Ok(size.as_u64()),
+        Ok(_) => Err(format!("it must be at least {at_least}")),
+        Err(_) => Err("expected a size such as 512MiB or 32GB".into()),
+    }
+}

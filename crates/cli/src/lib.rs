@@ -1,0 +1,85 @@
+//! The `embedps` command, as a library, so that the binary and the Python package's script are one program.
+//!
+//! Results go to standard output; progress, logs and errors to standard error. The exit code is 0 for
+//! success, 1 for failure and 2 for a wrong command line.
+
+mod admin;
+mod args;
+mod serve;
+mod up;
+
+use std::ffi::OsString;
+use std::io::{self, Write};
+
+use clap::Parser;
+/// For `#[global_allocator]`. The system's allocator maps and unmaps every large buffer, and a node would
+/// spend its time on page faults.
+pub use mimalloc::MiMalloc as Allocator;
+use tracing::level_filters::LevelFilter;
+
+use crate::args::{Cli, Command};
+
+/// A failure's message is all that the command line does with it.
+type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
+
+/// Runs a command line, without the program's name, and returns the exit code.
+///
+/// `this` is how to run this same program again: `up` starts its nodes with it.
+pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32 {
+    let cli = match Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(args)) {
+        Ok(cli) => cli,
+        Err(error) => {
+            let _ = error.print();
+            return error.exit_code();
+        }
+    };
+    start_logging();
+    embedps_node::raise_descriptor_limit();
+    let outcome = match cli.command {
+        Command::Up(args) => block_on(up::run(this, args)),
+        Command::Serve(args) => serve::run(args),
+        Command::Init(args) => block_on(admin::init(args)),
+        Command::Status(args) => block_on(admin::status(args)),
+        Command::Verify(args) => block_on(admin::verify(args)),
+        Command::Tables(args) => block_on(admin::tables(args)),
+        Command::Drain(args) => block_on(admin::drain(args)),
+        Command::Recover(args) => block_on(admin::recover(args)),
+    };
+    match outcome {
+        Ok(()) => 0,
+        Err(error) => {
+            tell(&format!("error: {error}"));
+            1
+        }
+    }
+}
+
+fn start_logging() {
+    let level = std::env::var("EMBEDPS_LOG").ok().and_then(|level| level.parse().ok());
+    let logger =
+        tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    // A program that embeds this one may have a logger already.
+    let _ = logger.with_max_level(level.unwrap_or(LevelFilter::INFO)).try_init();
+}
+
+fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // The lookup of a name may still hang in a thread.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Prints a result. Unlike `print!`, it takes no offence at a reader like `head` that has had enough.
+fn show(text: impl std::fmt::Display) -> Outcome {
+    let mut stdout = io::stdout().lock();
+    match write!(stdout, "{text}").and_then(|()| stdout.flush()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Prints a line that is not the result.
+fn tell(line: &str) {
+    let _ = writeln!(io::stderr(), "{line}");
+}

@@ -1,0 +1,79 @@
+//! `embedps up`: a cluster on this machine, which ends with the command.
+
+use std::ffi::OsString;
+use std::time::Duration;
+
+use embedps_admin::{Admin, Error};
+use embedps_local::{Launch, LocalCluster};
+use embedps_net::Secret;
+use embedps_protocol::{Address, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{Outcome, args, show, tell};
+
+const DEFAULT_PORT: u16 = 7400;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const RESTART_PATIENCE: Duration = Duration::from_secs(15);
+const WATCH_PERIOD: Duration = Duration::from_millis(200);
+
+pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
+    let settings = args.shape.settings(args.nodes);
+    Admin::check_settings(args.nodes, &settings)?;
+    let nodes = args.nodes as usize;
+    let first_port = match args.port {
+        Some(0) => None,
+        Some(port) => Some(port),
+        // A node's address is its name, so data that is kept needs the same ports next time.
+        None => (args.data.is_some() || embedps_local::are_free(DEFAULT_PORT, nodes)).then_some(DEFAULT_PORT),
+    };
+
+    // Caught before there is anything to clean up.
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let mut cluster =
+        LocalCluster::start(Launch { first_port, data: args.data, ..Launch::new(this, nodes) })?;
+    tokio::select! {
+        outcome = form_and_watch(&mut cluster, settings) => outcome,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        _ = hangup.recv() => Ok(()),
+    }
+}
+
+async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings) -> Outcome {
+    let addresses = cluster.addresses().to_vec();
+    let admin = Admin::new(addresses.clone(), Secret::from_env());
+    let status = match admin.init(addresses.len() as u32, settings, START_TIMEOUT, |_| {}).await {
+        Err(Error::AlreadyInitialized(_)) => {
+            tell("The data folder holds a cluster, which keeps the settings that it was made with.");
+            match admin.wait_until_healthy(RESTART_PATIENCE).await {
+                // It may need `embedps recover`, and that needs the nodes running.
+                Err(error @ Error::TimedOut { .. }) => {
+                    tell(&format!("warning: {error}"));
+                    admin.status().await?
+                }
+                other => other?,
+            }
+        }
+        other => other?,
+    };
+
+    let mut text =
+        format!("A cluster of {} shards, {} replicas each, is up.\n", status.shards.len(), status.replicas);
+    for (node, address) in addresses.iter().enumerate() {
+        let (pid, folder) = (cluster.pid(node).unwrap_or(0), cluster.folder(node));
+        text += &format!("  {address}  pid {pid}  {}\n", folder.display());
+    }
+    let list = addresses.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
+    show(format_args!("{text}\nexport EMBEDPS_ADDRESS={list}\n\nCtrl-C stops it.\n"))?;
+
+    // Killing a node is the first thing that people try, so the others go on.
+    while (0..addresses.len()).any(|node| cluster.pid(node).is_some()) {
+        tokio::time::sleep(WATCH_PERIOD).await;
+        for (node, status) in cluster.exited() {
+            tell(&format!("node {} has ended ({status})", addresses[node]));
+        }
+    }
+    Err("every node has ended".into())
+}

@@ -1,0 +1,155 @@
+//! The one task that owns the node: it hands in a batch of inputs, and carries out what the node then asks.
+//!
+//! The clock is read anew after each input is taken from its queue. A reading from before a wait, or from
+//! before the process was paused, would let an expired freshness proof pass for a current one.
+
+use std::io;
+use std::time::Duration;
+
+use embedps_net::now;
+use embedps_protocol::{Answer, Time};
+use embedps_replica::{Node, Output};
+use embedps_store::{Store, StoreEvent};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::clients::Clients;
+use crate::inbox::{FromClient, Inputs, Urgent};
+use crate::peers::Peers;
+use crate::rows::Rows;
+use crate::{Error, machine};
+
+/// From each queue in one batch, so that none starves another.
+const BATCH_INPUTS: usize = 256;
+/// A batch takes no more bulk after this long, so that the node is polled on time.
+const BATCH_TIME: Duration = Duration::from_millis(1);
+/// How long a stopping node may take to hand its leaderships over.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long it then waits for its sockets, and again for its disk.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Driver {
+    pub(crate) node: Node,
+    pub(crate) store: Store,
+    pub(crate) clients: Clients,
+    pub(crate) peers: Peers,
+    pub(crate) rows: Rows,
+}
+
+impl Driver {
+    pub(crate) async fn run(mut self, mut inputs: Inputs, mut signals: Signals) -> Result<(), Error> {
+        let result = self.drive(&mut inputs, &mut signals).await;
+        let Self { store, clients, peers, .. } = self;
+        let _ = timeout(FLUSH_PATIENCE, async { tokio::join!(clients.flush(), peers.flush()) }).await;
+        // Nothing unsynced was acknowledged, so a disk that hangs need not be waited for.
+        let _ = timeout(FLUSH_PATIENCE, tokio::task::spawn_blocking(move || drop(store))).await;
+        result
+    }
+
+    async fn drive(&mut self, inputs: &mut Inputs, signals: &mut Signals) -> Result<(), Error> {
+        let mut stop_by: Option<Time> = None;
+        let mut timer = std::pin::pin!(sleep(Duration::ZERO));
+        let mut timer_is_for = None;
+        loop {
+            self.poll()?;
+            if stop_by.is_some_and(|deadline| self.node.is_stopped() || now() >= deadline) {
+                return Ok(());
+            }
+            let next_tick = self.node.next_tick();
+            if timer_is_for != Some(next_tick) {
+                timer.as_mut().reset(Instant::now() + (next_tick - now()).min(HANDOVER_PATIENCE));
+                timer_is_for = Some(next_tick);
+            }
+
+            tokio::select! {
+                biased;
+                () = signals.next(), if stop_by.is_none() => {
+                    tracing::info!("stopping");
+                    stop_by = Some(now() + HANDOVER_PATIENCE);
+                    self.node.begin_stop(now());
+                }
+                Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,
+                Some((frame, _room)) = inputs.bulk.recv() => self.node.handle_frame(now(), frame),
+                Some(input) = inputs.clients.recv() => self.handle_client(input),
+                () = &mut timer => timer_is_for = None,
+            }
+            self.take_batch(inputs)?;
+        }
+    }
+
+    fn take_batch(&mut self, inputs: &mut Inputs) -> Result<(), Error> {
+        for input in std::iter::from_fn(|| inputs.urgent.try_recv().ok()).take(BATCH_INPUTS) {
+            self.handle_urgent(input)?;
+        }
+        let enough = now() + BATCH_TIME;
+        for _ in 0..BATCH_INPUTS {
+            let frame = inputs.bulk.try_recv().map(|(frame, _room)| self.node.handle_frame(now(), frame));
+            let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
+            if (frame.is_err() && request.is_err()) || now() >= enough {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_urgent(&mut self, input: Urgent) -> Result<(), Error> {
+        match input {
+            Urgent::Frame(frame, _room) => self.node.handle_frame(now(), frame),
+            Urgent::Store(StoreEvent::Disk(event)) => self.node.handle_disk(now(), event),
+            Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
+            Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now(), shard, ticket, result),
+            Urgent::Report(reply) => {
+                let mut report = self.node.report(now());
+                machine::fill_in(&mut report.counters);
+                let _ = reply.send(report);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_client(&mut self, input: FromClient) {
+        match input {
+            FromClient::Opened(id, responses) => self.clients.open(id, responses),
+            FromClient::Request(id, request, _room) => self.node.handle_request(now(), id, request),
+            FromClient::Closed(id) => self.clients.close(id),
+        }
+    }
+
+    fn poll(&mut self) -> Result<(), Error> {
+        for output in self.node.poll(now()) {
+            match output {
+                Output::Response(id, mut response) => {
+                    if let Ok(Answer::Report(report)) = &mut response.result {
+                        machine::fill_in(&mut report.counters);
+                    }
+                    self.clients.respond(id, response);
+                }
+                Output::Frame(to, lane, frame) => self.peers.send(to, lane, frame),
+                Output::Log(op) => self.store.log(op),
+                Output::Checkpoint(shard, op) => self.store.checkpoint(shard, op),
+                Output::Rows(shard, job) => self.rows.run(shard, job),
+                Output::Fatal(why) => return Err(Error::Fatal(why)),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The two ways of asking a node to stop.
+pub(crate) struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    pub(crate) fn new() -> io::Result<Self> {
+        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

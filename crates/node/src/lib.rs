@@ -1,0 +1,160 @@
+//! Runs the IO-free [`Node`](embedps_replica::Node) on real sockets, threads and files.
+//!
+//! ```text
+//! listener ── a task for each connection ──┐              ┌── clients: a task for each connection
+//! store's threads ─────────────────────────┼─ inbox ─ driver ─ peers: a task for each node and lane
+//! rows: a task for each shard ─────────────┘              └── store, rows
+//! ```
+//!
+//! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of
+//! about a millisecond, so a heartbeat is not held up by rows even where everything shares one thread.
+
+mod clients;
+mod driver;
+mod http;
+mod inbox;
+mod limits;
+mod listener;
+mod machine;
+mod peers;
+mod rows;
+mod sockets;
+
+use std::io;
+use std::path::PathBuf;
+
+use embedps_net::Secret;
+use embedps_protocol::Address;
+use embedps_replica::{Config, Node};
+use embedps_store::Store;
+use tokio::runtime;
+
+use crate::clients::Clients;
+use crate::driver::{Driver, Signals};
+use crate::inbox::Urgent;
+use crate::limits::Budget;
+pub use crate::machine::raise_descriptor_limit;
+use crate::peers::Peers;
+use crate::rows::Rows;
+
+/// Beyond this the driver's one task is the limit, and more nodes use a machine better.
+const MAX_DEFAULT_THREADS: usize = 8;
+/// Tasks that run before the sockets and the driver get their turn.
+const EVENT_INTERVAL: u32 = 8;
+
+/// How to run a node. What is `None` is derived from the machine.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// `host:port` to listen on.
+    pub listen: Address,
+    /// How others reach the node, and so its name.
+    pub advertise: Option<Address>,
+    /// The folder for all its files.
+    pub data: PathBuf,
+    /// The nodes through which it finds the cluster.
+    pub join: Vec<Address>,
+    /// Empty for none.
+    pub zone: String,
+    /// For rows and sockets.
+    pub threads: Option<usize>,
+    /// For the whole process.
+    pub memory_limit_bytes: Option<u64>,
+    /// For the log on disk.
+    pub log_limit_bytes: Option<u64>,
+    /// `host:port` for metrics and the status page.
+    pub http: Option<Address>,
+    /// What every connection must prove.
+    pub secret: Secret,
+    /// Allows listening beyond loopback with an empty secret.
+    pub insecure: bool,
+}
+
+/// Why a node did not start, or could not go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: Address, source: io::Error },
+    #[error(
+        "anyone who can reach {0} could read and change every table; set EMBEDPS_TOKEN to a secret on all \
+         nodes and clients, or pass --insecure"
+    )]
+    Unprotected(Address),
+    #[error("{0}")]
+    Store(#[from] embedps_store::OpenError),
+    #[error("cannot {0}: {1}")]
+    System(&'static str, io::Error),
+    #[error("{0}")]
+    Fatal(String),
+}
+
+/// Runs a node until SIGTERM or SIGINT, and stops it gracefully. The process should end when this returns.
+///
+/// From here on a panic on any thread aborts the process: the others can carry on without a node that is
+/// gone, but not with one that is half there.
+pub fn serve(options: Options) -> Result<(), Error> {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+    raise_descriptor_limit();
+
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = options.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)).max(1);
+    let mut builder = if threads == 1 {
+        runtime::Builder::new_current_thread()
+    } else {
+        runtime::Builder::new_multi_thread()
+    };
+    builder.worker_threads(threads).event_interval(EVENT_INTERVAL).thread_name("worker").enable_all();
+    let runtime = builder.build().map_err(|error| Error::System("start threads", error))?;
+    // With several threads, this keeps the driver on one of its own, where no job can get in its way.
+    let result = runtime.block_on(run(options, threads));
+    runtime.shutdown_background();
+    result
+}
+
+async fn run(options: Options, threads: usize) -> Result<(), Error> {
+    let signals = Signals::new().map_err(|error| Error::System("catch signals", error))?;
+
+    // A bad address must fail before the folder is stamped with it. Until the store is open, though,
+    // callers are better off refused than kept waiting.
+    let port = sockets::Port::bind(&options.listen).await?;
+    if !port.is_loopback() && options.secret.is_empty() && !options.insecure {
+        return Err(Error::Unprotected(options.listen));
+    }
+    let http_port = match &options.http {
+        Some(address) => Some(sockets::Port::bind(address).await?),
+        None => None,
+    };
+    let address = options.advertise.unwrap_or_else(|| port.name());
+
+    let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
+    let (inbox, inputs) = inbox::new(budget.inbox_bytes());
+    let disk_events = inbox.clone();
+    let (store, found) =
+        Store::open(&options.data, &address, move |event| disk_events.post(Urgent::Store(event)))?;
+    let log_bytes = match options.log_limit_bytes {
+        Some(bytes) => bytes,
+        None => {
+            let disk =
+                machine::disk(&options.data).map_err(|error| Error::System("measure the disk", error))?;
+            limits::default_log_bytes(disk, found.log_bytes)
+        }
+    };
+
+    let limits = budget.limits(log_bytes);
+    let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
+    let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
+    tokio::spawn(listener::run(port.listen()?, options.secret.clone(), inbox.clone()));
+    if let Some(port) = http_port {
+        tokio::spawn(http::run(port.listen()?, inbox.clone()));
+    }
+    tracing::info!("node {address} is listening, with its data in {}", options.data.display());
+
+    let clients = Clients::new(budget.response_bytes());
+    let driver =
+        Driver { node, store, clients, peers: Peers::new(options.secret), rows: Rows::new(threads, inbox) };
+    driver.run(inputs, signals).await
+}

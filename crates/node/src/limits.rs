@@ -1,0 +1,94 @@
+//! Turns the process's memory and the disk's room into the node's bounds.
+//!
+//! Rows get what is left after generous slack, and the buffers only a part of that slack. The rest is for
+//! pushes that were already under way when the limit was reached, for the allocator and for the kernel's
+//! socket buffers: a node must refuse pushes before the kernel would kill it.
+
+use embedps_replica::Limits;
+
+use crate::machine::Disk;
+
+const GIB: u64 = 1 << 30;
+const MIN_LOG_BYTES: u64 = 16 << 20;
+/// A filesystem smaller than this was most likely made for the node alone.
+const SMALL_DISK_BYTES: u64 = 16_000_000_000;
+
+/// The memory of the process, divided.
+pub(crate) struct Budget {
+    row_bytes: u64,
+    slack_bytes: u64,
+}
+
+impl Budget {
+    pub(crate) fn new(memory_bytes: u64) -> Self {
+        let slack_bytes = (memory_bytes / 2).min(GIB + memory_bytes / 10);
+        Self { row_bytes: memory_bytes - slack_bytes, slack_bytes }
+    }
+
+    /// For each of the inbox's three queues.
+    pub(crate) fn inbox_bytes(&self) -> u32 {
+        self.share(64, 32 << 20) as u32
+    }
+
+    /// For the rows that wait to be written to clients.
+    pub(crate) fn response_bytes(&self) -> usize {
+        self.share(8, 1 << 30)
+    }
+
+    pub(crate) fn limits(&self, log_bytes: u64) -> Limits {
+        let usual = Limits::default();
+        Limits {
+            row_bytes: self.row_bytes,
+            log_cache_bytes: self.share(6, usual.log_cache_bytes),
+            pending_push_bytes: self.share(32, usual.pending_push_bytes),
+            pending_pull_bytes: self.share(32, usual.pending_pull_bytes),
+            replication_bytes: self.share(64, usual.replication_bytes),
+            apply_bytes: self.share(128, usual.apply_bytes),
+            log_bytes,
+            min_checkpoint_log_bytes: usual.min_checkpoint_log_bytes.min(log_bytes / 4),
+            ..usual
+        }
+    }
+
+    fn share(&self, divisor: u64, at_most: usize) -> usize {
+        at_most.min((self.slack_bytes / divisor) as usize)
+    }
+}
+
+/// Leaves room for checkpoints, and for other nodes on the same disk. The present log counts as room, or
+/// the limit would shrink with every restart.
+pub(crate) fn default_log_bytes(disk: Disk, present_log_bytes: u64) -> u64 {
+    let divisor = if disk.total_bytes < SMALL_DISK_BYTES { 2 } else { 8 };
+    ((disk.available_bytes + present_log_bytes) / divisor).clamp(MIN_LOG_BYTES, Limits::default().log_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_and_the_full_buffers_of_eight_shards_fit_in_memory() {
+        for memory_bytes in [64 << 20, GIB, 4 * GIB, 100 * GIB] {
+            let budget = Budget::new(memory_bytes);
+            let limits = budget.limits(GIB);
+            let shard = limits.pending_push_bytes + limits.pending_pull_bytes + limits.apply_bytes;
+            let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
+            assert!(limits.row_bytes + ((8 * shard + node) as u64) < memory_bytes);
+            assert!(limits.row_bytes >= memory_bytes / 2);
+        }
+    }
+
+    #[test]
+    fn the_log_takes_a_share_of_the_disk() {
+        let log = |total: u64, available: u64, present: u64| {
+            default_log_bytes(
+                Disk { total_bytes: total * GIB, available_bytes: available * GIB },
+                present * GIB,
+            )
+        };
+        assert_eq!(log(1000, 900, 0), 16 * GIB);
+        assert_eq!(log(100, 60, 4), 8 * GIB);
+        assert_eq!(log(10, 8, 0), 4 * GIB);
+        assert_eq!(log(10, 0, 0), MIN_LOG_BYTES);
+    }
+}

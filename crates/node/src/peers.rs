@@ -1,0 +1,112 @@
+//! Connections to other nodes: one for each node and lane, made when there is something to send.
+//!
+//! Sending never waits. A frame is dropped if its node cannot be reached or its lane is full, and the
+//! protocol sends again what still matters.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_net::{Connection, Error, Outbox, Purpose, Secret, now};
+use embedps_protocol::peer::{Frame, Lane};
+use embedps_protocol::{Address, Time};
+
+/// A connection that has carried nothing for this long, or at most twice as long, is closed.
+const IDLE_AFTER: Duration = Duration::from_secs(60);
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+/// Well under an election's timeout, so a node that comes back hears its leaders before it stands.
+const MAX_BACKOFF: Duration = Duration::from_millis(160);
+/// For a wrong secret or version, which only a restart will change.
+const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
+/// Nodes never start at quite the same moment, so a shorter silence is not worth a line in the log.
+const WARN_AFTER: Duration = Duration::from_secs(2);
+
+/// The bulk of a frame is shared with the log's cache and with the frames to other followers.
+fn bound_bytes(lane: Lane) -> usize {
+    match lane {
+        Lane::Control => 4 << 20,
+        Lane::Log => 128 << 20,
+        Lane::Copy => 64 << 20,
+    }
+}
+
+pub(crate) struct Peers {
+    secret: Secret,
+    /// Each with whether it was used since the last sweep.
+    links: BTreeMap<(Address, Lane), (Outbox, bool)>,
+    next_sweep: Time,
+}
+
+impl Peers {
+    pub(crate) fn new(secret: Secret) -> Self {
+        Self { secret, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+    }
+
+    pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
+        let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
+            let outbox = Outbox::new(bound_bytes(lane));
+            tokio::spawn(keep_link(to.clone(), lane, outbox.clone(), self.secret.clone()));
+            (outbox, true)
+        });
+        *used = true;
+        let _ = outbox.send(frame);
+        if now() >= self.next_sweep {
+            self.sweep();
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.next_sweep = now() + IDLE_AFTER;
+        self.links.retain(|_, (outbox, used)| {
+            if !*used {
+                outbox.close();
+            }
+            std::mem::take(used)
+        });
+    }
+
+    pub(crate) async fn flush(self) {
+        for (outbox, _) in self.links.values() {
+            outbox.drained_to(0).await;
+        }
+    }
+}
+
+async fn keep_link(to: Address, lane: Lane, outbox: Outbox, secret: Secret) {
+    let mut backoff = MIN_BACKOFF;
+    let (mut failing_since, mut warned) = (None, false);
+    loop {
+        outbox.filled().await;
+        if outbox.is_closed() {
+            return;
+        }
+        let error = match embedps_net::connect(&to, Purpose::Peer(lane), &secret).await {
+            Ok(connection) => {
+                if warned {
+                    tracing::info!("{to} can be reached again");
+                }
+                (backoff, failing_since, warned) = (MIN_BACKOFF, None, false);
+                let Err(error) = carry(connection, &outbox).await else { return };
+                error
+            }
+            Err(error) => error,
+        };
+        outbox.clear();
+
+        let failing_for = now() - *failing_since.get_or_insert_with(now);
+        if lane == Lane::Control && !warned && (error.is_permanent() || failing_for >= WARN_AFTER) {
+            tracing::warn!("cannot reach {to}: {error}");
+            warned = true;
+        }
+        tokio::time::sleep(if error.is_permanent() { REFUSED_BACKOFF } else { backoff }).await;
+        backoff = (backoff * 2).min(MAX_BACKOFF);
+    }
+}
+
+async fn carry(connection: Connection, outbox: &Outbox) -> Result<(), Error> {
+    let Connection { mut reader, mut writer } = connection;
+    tokio::select! {
+        result = writer.drain(outbox) => result,
+        // Nothing comes back. Reading shows the connection's end before a frame is lost to it.
+        result = reader.read_bytes() => result.and(Err(Error::Stranger)),
+    }
+}

@@ -26,9 +26,11 @@ pub(crate) struct Group<'a> {
 pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<ShardId, Group<'a>> {
     let replicas = map.settings.replicas as usize;
     let active = map.nodes.values().filter(|node| node.state == NodeState::Active).count();
+    // Two voters would survive no more failures than one.
+    let catalog_voters = replicas.max(if active >= 3 { 3 } else { 1 });
     let mut groups = BTreeMap::new();
     for (id, placement) in map.placements() {
-        let wanted = if id == ShardId::CATALOG { active.min(replicas.max(3)) } else { replicas };
+        let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
         groups.insert(id, Group { id, members, target, wanted, replicas: Vec::new(), relics: Vec::new() });
     }

@@ -1,0 +1,44 @@
+//! Mistakes and hostile input get a clear error, and change nothing.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use embedps_net::{Purpose, Secret};
+use embedps_protocol::{Answer, Response};
+
+use crate::harness::{Cluster, assert_fails, embedps};
+
+#[test]
+fn mistakes_are_named() {
+    let cluster = Cluster::start(1, "--replicas 1");
+    cluster.push();
+    assert_fails(&mut cluster.command("init --nodes 1 --replicas 1"), "already belongs to a cluster");
+    assert_fails(&mut cluster.command("init --nodes 1"), "--replicas 3 needs as many nodes");
+    assert_fails(cluster.command("status").env(Secret::VARIABLE, "a guess"), "different secrets");
+    assert_fails(&mut cluster.command("tables drop nothing"), "no table");
+    assert_fails(&mut cluster.command("drain localhost:1"), "no node localhost:1");
+    let folder = cluster.nodes.folder(0);
+    assert_fails(embedps("serve --listen 127.0.0.1:0 --data").arg(&folder), "in use");
+    let mut unprotected = embedps("serve --listen 0.0.0.0:0 --data");
+    assert_fails(unprotected.arg(&folder).env_remove(Secret::VARIABLE), "--insecure");
+    cluster.assert_pushes(1);
+}
+
+#[test]
+fn garbage_ends_its_connection_and_nothing_else() {
+    let cluster = Cluster::start(1, "--replicas 1");
+    let address = &cluster.nodes.addresses()[0];
+    let mut stranger = TcpStream::connect(address.as_str()).unwrap();
+    stranger.write_all(&[0xff; 100]).unwrap();
+    assert_eq!(stranger.read(&mut [0; 1]).unwrap_or(0), 0, "a stranger is told nothing");
+
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let mut connection =
+            embedps_net::connect(address, Purpose::Client, &Secret::from_env()).await.unwrap();
+        let no_request = Response { id: 99, leader: None, map_version: 0, result: Ok(Answer::Done) };
+        connection.writer.write(no_request).await.unwrap();
+        assert!(connection.reader.read::<Response>().await.is_err());
+    });
+    cluster.push();
+    cluster.assert_pushes(1);
+}

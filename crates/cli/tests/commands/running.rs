@@ -1,0 +1,80 @@
+//! `up`, `tables` and the HTTP pages, when all is well.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use embedps_local::{Launch, LocalCluster};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Cluster, PROGRAM, ROWS, embedps, wait_until};
+
+/// Runs `embedps up` until it has printed its addresses.
+fn up(temporary: &Path) -> (Child, String) {
+    let mut command = embedps("up --nodes 3 --shards 2 --port 0");
+    command.env("TMPDIR", temporary).env("EMBEDPS_MARK_DIR", temporary);
+    let mut up = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let addresses = lines.find_map(|line| Some(line.strip_prefix("export EMBEDPS_ADDRESS=")?.to_owned()));
+    (up, addresses.expect("it prints its addresses"))
+}
+
+fn none_listens(addresses: &str) -> bool {
+    addresses.split(',').all(|address| TcpStream::connect(address).is_err())
+}
+
+#[test]
+fn up_leaves_nothing_behind() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (mut up, addresses) = up(temporary.path());
+    let verified = embedps("verify --address").arg(&addresses).output().unwrap();
+    kill_process(Pid::from_child(&up), Signal::INT).unwrap();
+    assert!(up.wait().unwrap().success() && verified.status.success());
+    assert!(none_listens(&addresses));
+    assert_eq!(temporary.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn its_nodes_end_even_if_up_is_killed() {
+    let temporary = tempfile::tempdir().unwrap();
+    let (mut up, addresses) = up(temporary.path());
+    up.kill().unwrap();
+    up.wait().unwrap();
+    wait_until(|| none_listens(&addresses), || "a node still listens".into());
+}
+
+#[test]
+fn tables_are_listed_and_dropped() {
+    let cluster = Cluster::start(2, "--replicas 1 --durability memory");
+    cluster.push();
+    cluster.wait_for(|status| status["tables"][0]["rows"] == ROWS);
+    assert!(cluster.succeeds("tables").contains("counts"));
+    cluster.succeeds("tables drop counts");
+    assert!(!cluster.succeeds("tables").contains("counts"));
+    cluster.push();
+    cluster.assert_pushes(1);
+}
+
+#[test]
+fn the_http_pages_show_the_node() {
+    let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let serve_args = vec!["--http".into(), http.clone().into()];
+    let launch = Launch { serve_args, threads: Some(2), ..Launch::new(vec![PROGRAM.into()], 1) };
+    let cluster = Cluster { nodes: LocalCluster::start(launch).unwrap() };
+    cluster.succeeds("init --nodes 1 --replicas 1 --shards 1");
+    cluster.push();
+
+    let get = |path: &str| {
+        let (mut stream, mut page) = (TcpStream::connect(&http).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut page).unwrap();
+        assert!(page.starts_with("HTTP/1.0 200"), "{page}");
+        page
+    };
+    assert!(get("/healthz").ends_with("ok\n"));
+    assert!(get("/").contains("leading"));
+    let metrics = get("/metrics");
+    assert!(metrics.contains(&format!("\nembedps_pushed_rows_total {ROWS}\n")), "{metrics}");
+    assert!(metrics.contains("\nembedps_replica_leads{shard=\"0\"} 1\n"), "{metrics}");
+}

@@ -1,0 +1,115 @@
+//! One short line of trace for each thing that goes into a node or comes out of it.
+
+use embedps_protocol::peer::{Body, Frame, Note};
+use embedps_protocol::{Answer, Entry, MapUpdate, Op, Response};
+use embedps_replica::Output;
+use embedps_replica::disk::{CheckpointOp, DiskEvent, LogOp, Record};
+use embedps_table::Piece;
+use tracing::{Level, trace};
+
+use crate::machine::Input;
+
+pub(crate) fn input(input: &Input) {
+    if !tracing::enabled!(Level::TRACE) {
+        return;
+    }
+    match input {
+        Input::Request(from, request) => match (&request.op, request.id) {
+            (Op::Pull { shard, min_index, .. }, id) => trace!(%shard, min_index, "<- {from} #{id} Pull"),
+            (Op::Push { shard, tag, .. }, id) => trace!(%shard, "<- {from} #{id} {tag:?}"),
+            (Op::Recover { shard, above, .. }, id) => trace!(%shard, above, "<- {from} #{id} Recover"),
+            (op, id) => trace!("<- {from} #{id} {op:?}"),
+        },
+        Input::Frame(frame) => notes(&format!("<- {}", frame.from), frame),
+        Input::Disk(DiskEvent::Entries { shard, ticket, entries }) => {
+            trace!(%shard, "disk read {ticket:?}: {:?}", entries.as_deref().map(span));
+        }
+        Input::Disk(DiskEvent::Piece { shard, ticket, piece }) => {
+            trace!(%shard, "disk read {ticket:?}: {:?}", piece.as_ref().map(range));
+        }
+        Input::Disk(DiskEvent::Written { shard, ticket, ok }) => trace!(%shard, ok, "written {ticket:?}"),
+        Input::Disk(DiskEvent::Synced(ticket)) => trace!("synced {ticket:?}"),
+        Input::Rows(..) | Input::Stop => {}
+    }
+}
+
+pub(crate) fn output(output: &Output) {
+    if !tracing::enabled!(Level::TRACE) {
+        return;
+    }
+    match output {
+        Output::Response(to, Response { id, result, .. }) => {
+            let to = if to.0 == u64::MAX { "op".into() } else { format!("w{}", to.0) };
+            match result {
+                Ok(Answer::Rows(_)) => trace!("-> {to} #{id} Rows"),
+                Ok(Answer::Map(_)) => trace!("-> {to} #{id} Map"),
+                Ok(answer) => trace!("-> {to} #{id} {answer:?}"),
+                Err(decline) => trace!("-> {to} #{id} declined: {decline:?}"),
+            }
+        }
+        Output::Frame(to, _, frame) => notes(&format!("-> {to}"), frame),
+        Output::Log(LogOp::Write { ticket, records }) => records.iter().for_each(|record| match record {
+            Record::Map(map) => trace!("write {ticket:?} map {}", map.version),
+            Record::Meta(shard, meta) => trace!(%shard, "write {ticket:?} {meta:?}"),
+            Record::Entry(shard, entry) => {
+                trace!(%shard, "write {ticket:?} {} {:?}", span(std::slice::from_ref(entry)), entry.command);
+            }
+            Record::Clear(shard) => trace!(%shard, "write {ticket:?} Clear"),
+        }),
+        Output::Log(op @ (LogOp::Trim { shard, .. } | LogOp::Read { shard, .. })) => trace!(%shard, "{op:?}"),
+        Output::Checkpoint(shard, op) => match op {
+            CheckpointOp::Begin(head) => trace!(%shard, "checkpoint Begin {:?}", head.position),
+            CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),
+            op => trace!(%shard, "checkpoint {op:?}"),
+        },
+        Output::Rows(..) | Output::Fatal(_) => {}
+    }
+}
+
+fn notes(way: &str, frame: &Frame) {
+    for note in &frame.notes {
+        match note {
+            Note::Replica { shard, body, .. } => trace!(%shard, "{way} {}", self::body(body)),
+            Note::Invite { shard, members, .. } => trace!(%shard, "{way} Invite {members:?}"),
+            Note::Map(MapUpdate::Whole(map)) => trace!("{way} map {}", map.version),
+            note => trace!("{way} {note:?}"),
+        }
+    }
+}
+
+fn body(body: &Body) -> String {
+    match body {
+        Body::Raft(it) => format!(
+            "{:?}{} term={} at={}.{} commit={} {}",
+            it.kind,
+            if it.reject { " REJECT" } else { "" },
+            it.term,
+            it.position.term,
+            it.position.index,
+            it.commit.index,
+            span(&it.entries),
+        ),
+        Body::Parcel { parcel: Some(it), .. } => format!(
+            "Parcel start={:?} applied={} {} {}",
+            it.start.as_ref().map(|(position, _)| position),
+            it.applied,
+            span(&it.entries),
+            it.piece.as_ref().map(range).unwrap_or_default(),
+        ),
+        body => format!("{body:?}"),
+    }
+}
+
+/// As `term.index`.
+fn span(entries: &[Entry]) -> String {
+    let place = |entry: &Entry| format!("{}.{}", entry.position.term, entry.position.index);
+    match entries {
+        [] => String::new(),
+        [only] => place(only),
+        [first, .., last] => format!("{}..={}", place(first), place(last)),
+    }
+}
+
+fn range(Piece { from, to, stamp, .. }: &Piece) -> String {
+    format!("piece {}/{:x}..{}/{:x} stamp={stamp}", from.table.0, from.hash, to.table.0, to.hash)
+}

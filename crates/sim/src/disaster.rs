@@ -1,0 +1,112 @@
+//! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
+
+use embedps_admin::RecoveryPlan;
+use embedps_protocol::{Durability, NodeState, ReplicaId, ShardId};
+use tracing::info;
+
+use crate::dice::ms;
+use crate::fault_model::Standing;
+use crate::{Weather, World};
+
+/// `embedps recover` looks this many times, a second apart, before it calls a majority lost.
+const SURVEYS: usize = 4;
+
+impl World {
+    /// Takes the majority of one group, and of whichever others share its nodes. Then sees the cluster through.
+    pub(crate) fn suffer_disaster(&mut self) {
+        self.settle();
+        self.await_service(&self.shards());
+        let snapshots: Vec<_> = (0..self.machines.len()).map(|node| self.snapshot(node)).collect();
+        self.await_service(&self.shards());
+        self.settle();
+        info!("DISASTER");
+        let groups: Vec<_> = self.shards().into_iter().chain([ShardId::CATALOG]).collect();
+        let group = self.dice.pick(&groups);
+        let mut victims = self.voters(group);
+        let spared = self.dice.pick(&[0, 1, 1, 1]) * ((victims.len() - 1) / 2);
+        (0..spared).for_each(|_| _ = victims.swap_remove(self.dice.below(victims.len())));
+        // Some node must keep the map, or there is no cluster left to recover.
+        let keeper = self.running().into_iter().find(|node| !victims.contains(node)).unwrap_or(victims[0]);
+        let kind = self.dice.below(5);
+        for (nth, node) in victims.iter().copied().rev().enumerate() {
+            match kind {
+                0 if node != keeper => self.destroy(node),
+                1 if node != keeper => self.wipe(node),
+                2 if node != keeper && nth == 0 => self.destroy(node),
+                3 => self.roll_back(node, snapshots[node].clone()),
+                4 if self.plan.settings.durability == Durability::Memory => self.crash(node),
+                4 if node != keeper => self.damage_log(node),
+                _ => self.power_off(node),
+            }
+        }
+        let doomed = self.expect_refusal();
+        let downtime = self.dice.span(ms(10)..=ms(2000));
+        self.run_for(downtime);
+        victims.into_iter().for_each(|node| self.start(node));
+        self.replenish();
+        self.weather = self.plan.weather;
+        self.run_for(ms(3000));
+        self.weather = Weather::CALM;
+        self.await_service(&self.shards().into_iter().filter(|it| !doomed.contains(it)).collect::<Vec<_>>());
+        self.recover();
+    }
+
+    /// Works out which groups the faults just dealt have left without a majority, and returns them. From now
+    /// until [`Self::recover`] it is a failure for one of them to serve. Call it before any victim starts again.
+    pub fn expect_refusal(&mut self) -> Vec<ShardId> {
+        let running = self.map();
+        let stored = self.machines.iter().filter_map(|machine| machine.disk.image.map.clone());
+        let map = stored.chain(running).max_by_key(|map| map.version).expect("some node keeps the map");
+        for (shard, placement) in map.placements() {
+            let members = &placement.members;
+            let standings = members.voters.iter().map(|voter| {
+                self.standing(shard, voter, self.replica(self.numbers[&voter.node], shard).as_ref())
+            });
+            let count = |wanted| standings.clone().filter(|standing| *standing == wanted).count();
+            if (count(Standing::Lost) > 0 && count(Standing::Sound) < members.majority())
+                || count(Standing::RolledBack) >= members.majority()
+            {
+                info!(%shard, "MUST REFUSE");
+                self.witness.doomed.insert(shard, self.now);
+                self.count("disaster: group lost its majority");
+            }
+        }
+        self.witness.doomed.keys().copied().collect()
+    }
+
+    /// As `embedps recover`, whose plan must name exactly the groups that lost their majority.
+    pub fn recover(&mut self) {
+        let doomed: Vec<_> = self.witness.doomed.keys().copied().collect();
+        let mut drawn = None;
+        self.eventually(|world| {
+            let mut survey = || {
+                world.run_for(ms(1000));
+                world.reports()
+            };
+            let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
+            let map = world.map().ok_or("no node has a map")?;
+            let plan = RecoveryPlan::draw(&map, &surveys);
+            let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
+            named.sort();
+            drawn = Some((plan, map));
+            (named == doomed)
+                .then_some(())
+                .ok_or(format!("recover names the wrong groups: {named:?}, not {doomed:?}"))
+        });
+        let (plan, map) = drawn.expect("the check has passed");
+        for restart in &plan.restarts {
+            let (shard, node) = (restart.shard, self.numbers[&restart.node]);
+            info!(%shard, "RECOVERS on n{node}");
+            self.witness.doomed.remove(&shard);
+            self.witness.fewest_voters.insert(shard, 1);
+            self.recovered.insert(shard);
+            if shard != ShardId::CATALOG {
+                self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
+            }
+            let op = restart.op(ReplicaId(self.dice.bits() | 1), map.clone());
+            self.insist("recover", |_| Some(node), &op);
+            self.count("disaster: group recovered");
+        }
+        plan.dead.into_iter().for_each(|node| self.set_node_state(node, NodeState::Dead));
+    }
+}

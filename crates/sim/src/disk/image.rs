@@ -1,0 +1,150 @@
+//! What is on a disk: all that a power cut leaves of a node, and all that a snapshot holds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_protocol::{ClusterMap, Entry, ShardId};
+use embedps_replica::disk::{CheckpointHead, Damaged, Found, Meta, Record, Trust};
+use embedps_table::Piece;
+
+use crate::dice::Dice;
+
+/// For each shard: the most trimmed entries that a restart brings back.
+const MAX_REVIVED_ENTRIES: usize = 24;
+
+/// The contents of a disk at one moment.
+#[derive(Clone, Default)]
+pub struct Image {
+    /// Of the last write. A machine never uses one twice, so an older image always has a smaller one.
+    pub(crate) serial: u64,
+    pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) logs: BTreeMap<ShardId, ShardLog>,
+    pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct ShardLog {
+    pub(crate) meta: Option<Meta>,
+    /// Trimmed, but a restart may bring them back. `entries` follow them.
+    trimmed: VecDeque<Entry>,
+    entries: VecDeque<Entry>,
+    /// Of `entries`.
+    bytes: u64,
+    /// The index of an entry that cannot be read.
+    pub(crate) damaged: Option<u64>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Checkpoint {
+    pub(crate) head: CheckpointHead,
+    pub(crate) pieces: Vec<Result<Piece, Damaged>>,
+}
+
+impl Image {
+    pub(crate) fn meta(&self, shard: ShardId) -> Option<&Meta> {
+        self.logs.get(&shard)?.meta.as_ref()
+    }
+
+    /// Of the entries that have not been trimmed.
+    pub(crate) fn log_bytes(&self) -> u64 {
+        self.logs.values().map(|log| log.bytes).sum()
+    }
+
+    pub(crate) fn is_damaged(&self, shard: ShardId) -> bool {
+        self.logs.get(&shard).is_some_and(|log| log.damaged.is_some())
+            || self.checkpoints.get(&shard).is_some_and(|it| it.pieces.iter().any(Result::is_err))
+    }
+
+    pub(super) fn write(&mut self, record: Record) {
+        match record {
+            Record::Map(map) => self.map = Some(map),
+            Record::Meta(shard, meta) => self.logs.entry(shard).or_default().meta = Some(meta),
+            Record::Entry(shard, entry) => self.logs.entry(shard).or_default().append(shard, entry),
+            Record::Clear(shard) => drop(self.logs.remove(&shard)),
+        }
+    }
+
+    /// Reads the disk as a starting node's store does, after it has recorded what the mark says.
+    pub(super) fn open(&mut self, trust: Trust, dice: &mut Dice) -> Found {
+        let mut replicas = BTreeMap::new();
+        self.logs.retain(|shard, log| {
+            let kept = dice.below(log.trimmed.len() + 1);
+            for _ in 0..dice.pick(&[0, kept, log.trimmed.len()]) {
+                let entry = log.trimmed.pop_back().expect("no more are taken than there are");
+                log.bytes += entry.cost_bytes() as u64;
+                log.entries.push_front(entry);
+            }
+            log.trimmed.clear();
+            // Damage that a start finds costs the whole log. That is a fault of its own.
+            log.damaged = None;
+            let Some(meta) = &mut log.meta else { return false };
+            meta.trust = meta.trust.max(trust);
+            let bare = log.entries.iter().map(|entry| Entry { payload: Bytes::new(), ..entry.clone() });
+            replicas.insert(*shard, (meta.clone(), bare.collect()));
+            true
+        });
+        Found {
+            trust,
+            map: self.map.clone(),
+            replicas,
+            checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
+            log_bytes: self.log_bytes(),
+        }
+    }
+}
+
+impl ShardLog {
+    fn append(&mut self, shard: ShardId, entry: Entry) {
+        let index = entry.position.index;
+        // Trimmed entries count, because after a restart a gap behind them would be a gap in the log.
+        if let Some(last) = self.entries.back().or(self.trimmed.back()).map(|last| last.position.index) {
+            let first = self.entries.front().map_or(last + 1, |first| first.position.index);
+            assert!(
+                (first..=last + 1).contains(&index),
+                "a write leaves a gap in the log: shard {shard} has {first}..={last}, and appends {index}"
+            );
+        }
+        let kept = self.entries.partition_point(|old| old.position.index < index);
+        self.entries.drain(kept..).for_each(|replaced| self.bytes -= replaced.cost_bytes() as u64);
+        self.damaged = self.damaged.filter(|damaged| *damaged < index);
+        self.bytes += entry.cost_bytes() as u64;
+        self.entries.push_back(entry);
+    }
+
+    pub(super) fn trim(&mut self, through: u64) {
+        let count = self.entries.partition_point(|entry| entry.position.index <= through);
+        for entry in self.entries.drain(..count) {
+            self.bytes -= entry.cost_bytes() as u64;
+            self.trimmed.push_back(entry);
+        }
+        self.trimmed.drain(..self.trimmed.len().saturating_sub(MAX_REVIVED_ENTRIES));
+        self.damaged = self.damaged.filter(|damaged| *damaged > through);
+    }
+
+    pub(super) fn read(&self, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>, Damaged> {
+        let Some(skipped) = self.entries.front().and_then(|first| from.checked_sub(first.position.index))
+        else {
+            return Ok(Vec::new());
+        };
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for entry in self.entries.iter().skip(skipped as usize) {
+            if entry.position.index > to || (!entries.is_empty() && bytes >= max_bytes) {
+                break;
+            }
+            if self.damaged == Some(entry.position.index) {
+                return Err(Damaged);
+            }
+            bytes += entry.cost_bytes();
+            entries.push(entry.clone());
+        }
+        Ok(entries)
+    }
+
+    /// Does nothing if there are no entries.
+    pub(crate) fn damage_an_entry(&mut self, dice: &mut Dice) {
+        if !self.entries.is_empty() {
+            self.damaged = Some(self.entries[dice.below(self.entries.len())].position.index);
+        }
+    }
+}

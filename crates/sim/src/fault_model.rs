@@ -1,0 +1,173 @@
+//! Which faults the cluster promises to survive with no operator. The nemesis deals no others.
+//!
+//! Any number of nodes may be paused, cut off, or left with a full or hung disk. With disk durability any
+//! number may also crash or lose power. Beyond that, each group, the catalog too, must at all times keep to
+//! two rules:
+//!
+//! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
+//!    restart loses a shard's data.
+//! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
+//!    of the lost one.
+//!
+//! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
+//! membership that a present member still goes by, and for every learner that may just have been promoted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Durability, Member, Membership, ReplicaId, ReplicaReport, ShardId};
+use embedps_replica::disk::Trust;
+
+use crate::{Image, World};
+
+/// How a replica stands, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Sound,
+    /// It has all its data, and no mark to prove it.
+    Unproven,
+    RolledBack,
+    /// Gone, or damaged so that it may have to be replaced.
+    Lost,
+}
+
+/// What a fault does to the replicas on a node. All but `Damage` end its process.
+#[derive(Clone, Copy)]
+pub(crate) enum Harm<'a> {
+    Crash,
+    Reboot,
+    Rollback(&'a Image),
+    Damage(ShardId),
+    Loss,
+}
+
+/// Remembers the harm that cannot be seen by looking at a machine.
+#[derive(Default)]
+pub(crate) struct FaultModel {
+    hurt: BTreeMap<ReplicaId, Standing>,
+}
+
+impl FaultModel {
+    /// Whether the nodes may all suffer these harms now. If so, takes it that they do.
+    pub(crate) fn admit(&mut self, world: &World, victims: &[usize], harms: &[Harm<'_>]) -> bool {
+        let mut hurt = Vec::new();
+        for shard in world.shards().into_iter().chain([ShardId::CATALOG]) {
+            let replicas: Vec<_> = (0..world.machines.len()).map(|node| world.replica(node, shard)).collect();
+            let views = views(world, shard, &replicas);
+            let voters = views.iter().map(|view| view.voters.len()).min().unwrap_or(0);
+            let members: BTreeMap<_, _> =
+                views.iter().flat_map(Membership::members).map(|it| (it.id, it)).collect();
+            let (mut standings, mut is_worse) = (Vec::new(), false);
+            for member in members.values() {
+                let node = world.numbers[&member.node];
+                let before = self.standing(world, shard, member, replicas[node].as_ref());
+                let harms = harms.iter().filter(|_| victims.contains(&node));
+                let dealt = harms.map(|harm| harm.leaves(world, shard, member.id)).max();
+                let after = dealt.map_or(before, |dealt| dealt.max(before));
+                hurt.extend(dealt.filter(|dealt| *dealt >= Standing::RolledBack).map(|_| (member.id, after)));
+                if views.iter().any(|view| view.is_voter(member.id))
+                    || world.witness.confirmers.contains(&member.id)
+                {
+                    is_worse |= dealt.is_some_and(|dealt| dealt > Standing::Sound);
+                    standings.push(after);
+                }
+            }
+            let count = |wanted: &[Standing]| standings.iter().filter(|it| wanted.contains(it)).count();
+            let is_minority =
+                2 * count(&[Standing::RolledBack, Standing::Lost]) < voters.min(world.group_size(shard));
+            let can_prove =
+                count(&[Standing::Lost]) == 0 || count(&[Standing::Unproven, Standing::RolledBack]) == 0;
+            // With no view at all, every member is down: only a reboot is sure to be harmless.
+            let is_blind =
+                views.is_empty() && harms.iter().any(|harm| !matches!(harm, Harm::Crash | Harm::Reboot));
+            if is_blind || (is_worse && !(is_minority && can_prove)) {
+                return false;
+            }
+        }
+        self.hurt.extend(hurt);
+        true
+    }
+
+    fn standing(
+        &mut self,
+        world: &World,
+        shard: ShardId,
+        member: &Member,
+        on_node: Option<&ReplicaReport>,
+    ) -> Standing {
+        let seen = world.standing(shard, member, on_node);
+        let image = &world.machines[world.numbers[&member.node]].disk.image;
+        let is_repaired = |hurt: &Standing| {
+            let is_durable = *hurt == Standing::RolledBack || image.checkpoints.contains_key(&shard);
+            seen == Standing::Sound && is_durable && on_node.is_some_and(|replica| replica.fresh)
+        };
+        if self.hurt.get(&member.id).is_some_and(is_repaired) {
+            self.hurt.remove(&member.id);
+        }
+        self.hurt.get(&member.id).map_or(seen, |hurt| seen.max(*hurt))
+    }
+}
+
+impl Harm<'_> {
+    fn leaves(self, world: &World, shard: ShardId, id: ReplicaId) -> Standing {
+        match self {
+            Self::Damage(damaged) if damaged != shard => Standing::Sound,
+            _ if !world.is_on_disk(shard) => Standing::Lost,
+            Self::Crash => Standing::Sound,
+            Self::Reboot => Standing::Unproven,
+            Self::Rollback(image) if image.meta(shard).is_some_and(|meta| meta.id == id) => {
+                Standing::RolledBack
+            }
+            Self::Rollback(_) | Self::Damage(_) | Self::Loss => Standing::Lost,
+        }
+    }
+}
+
+/// The group's newest membership, and those that its members go by, whether they run or not.
+fn views(world: &World, shard: ShardId, replicas: &[Option<ReplicaReport>]) -> Vec<Membership> {
+    let running = replicas.iter().flatten().map(|replica| (replica.id, &replica.members));
+    let stored = world.machines.iter().filter_map(|machine| machine.disk.image.meta(shard));
+    let known: Vec<_> = running.chain(stored.map(|meta| (meta.id, &meta.members))).collect();
+    let Some(newest) = known.iter().map(|(_, members)| *members).max_by_key(|members| members.index) else {
+        return Vec::new();
+    };
+    let held = known.iter().filter(|(id, view)| newest.contains(*id) && !view.voters.is_empty());
+    let mut seen = BTreeSet::new();
+    held.map(|(_, view)| *view).chain([newest]).filter(|view| seen.insert(view.index)).cloned().collect()
+}
+
+impl World {
+    pub(crate) fn is_on_disk(&self, shard: ShardId) -> bool {
+        shard == ShardId::CATALOG || self.plan.settings.durability == Durability::Disk
+    }
+
+    /// The most voters that the group has, outside a move.
+    fn group_size(&self, shard: ShardId) -> usize {
+        if shard == ShardId::CATALOG { self.catalog_size() } else { self.plan.settings.replicas as usize }
+    }
+
+    /// As far as the member's machine shows it.
+    pub(crate) fn standing(
+        &self,
+        shard: ShardId,
+        member: &Member,
+        on_node: Option<&ReplicaReport>,
+    ) -> Standing {
+        let machine = &self.machines[self.numbers[&member.node]];
+        let (disk, is_held) = (&machine.disk, on_node.is_some_and(|replica| replica.id == member.id));
+        if !self.is_on_disk(shard) {
+            let stays = machine.process.as_ref().is_some_and(|process| !process.stopping);
+            return if is_held && stays { Standing::Sound } else { Standing::Lost };
+        }
+        let Some(meta) = disk.image.meta(shard).filter(|meta| meta.id == member.id) else {
+            return Standing::Lost;
+        };
+        if disk.image.is_damaged(shard) || (machine.process.is_some() && !is_held) {
+            return Standing::Lost;
+        }
+        match meta.trust.max(disk.trust()) {
+            Trust::Current => Standing::Sound,
+            Trust::Unproven => Standing::Unproven,
+            Trust::RolledBack => Standing::RolledBack,
+        }
+    }
+}

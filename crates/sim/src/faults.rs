@@ -1,0 +1,199 @@
+//! What can be done to a cluster. Stories call these directly, and the nemesis calls them at random.
+//!
+//! Nothing here asks whether the cluster is meant to survive it: that is the business of `fault_model`.
+
+use std::time::Duration;
+
+use embedps_protocol::ShardId;
+use embedps_replica::disk::Damaged;
+use tracing::info;
+
+use crate::dice::ms;
+use crate::machine::Input;
+use crate::world::Event;
+use crate::{Cut, DiskHealth, Host, Image, Moment, World, trace};
+
+/// How long a stopping node may take to hand over.
+const STOP_PATIENCE: Duration = ms(3000);
+
+impl World {
+    fn announce(&mut self, node: usize, fault: &'static str) {
+        trace::enter(self.now, Host::Node(node));
+        info!("{}", fault.to_uppercase());
+        self.count(fault);
+    }
+
+    /// Kills the node's process, if it runs. The machine, and so the mark in its memory, stays.
+    pub fn crash(&mut self, node: usize) {
+        if self.machines[node].process.is_none() {
+            return;
+        }
+        self.announce(node, "fault: process ends");
+        let machine = &mut self.machines[node];
+        machine.coverage().for_each(|(name, count)| *self.coverage.entry(name).or_default() += count);
+        machine.process = None;
+        if machine.disk.crash(&mut self.dice, &mut |record| self.witness.saw_durable(node, record)) > 0 {
+            self.count("fault: unsynced writes lost");
+        }
+        (0..self.workers.len()).for_each(|worker| self.break_connection(node, worker));
+    }
+
+    /// Cuts the machine's power, which erases the mark. A failed sync comes to the same.
+    pub fn power_off(&mut self, node: usize) {
+        self.announce(node, "fault: power loss");
+        self.machines[node].disk.mark = None;
+        self.crash(node);
+    }
+
+    /// Asks the node to hand its leaderships over, and to exit then.
+    pub fn stop(&mut self, node: usize) {
+        let Some(life) = self.life(node) else { return };
+        self.announce(node, "fault: graceful stop");
+        self.machines[node].process.iter_mut().for_each(|process| process.stopping = true);
+        self.agenda.add(self.now + STOP_PATIENCE, Event::Exit(life));
+        self.deliver(node, Input::Stop);
+    }
+
+    /// Kills the process and erases its folder.
+    pub fn wipe(&mut self, node: usize) {
+        self.crash(node);
+        self.announce(node, "fault: empty disk");
+        self.machines[node].disk.image = Image::default();
+    }
+
+    /// The machine and its disk are gone for good.
+    pub fn destroy(&mut self, node: usize) {
+        self.machines[node].disk.mark = None;
+        self.crash(node);
+        self.announce(node, "fault: machine destroyed");
+        self.machines[node].disk.image = Image::default();
+        self.machines[node].destroyed = true;
+    }
+
+    /// Kills the process and spoils its log. Its checkpoints stay.
+    pub fn damage_log(&mut self, node: usize) {
+        self.crash(node);
+        self.announce(node, "fault: damaged log");
+        let image = &mut self.machines[node].disk.image;
+        *image = Image { checkpoints: std::mem::take(&mut image.checkpoints), ..Image::default() };
+    }
+
+    /// Spoils an entry in the log of a running node, which finds out if it ever reads it.
+    pub fn damage_entry(&mut self, node: usize, shard: ShardId) {
+        self.announce(node, "fault: damaged entry");
+        if let Some(log) = self.machines[node].disk.image.logs.get_mut(&shard) {
+            log.damage_an_entry(&mut self.dice);
+        }
+    }
+
+    /// Kills the process and spoils the shard's checkpoint, if there is one: mostly a piece, sometimes its head.
+    pub fn damage_checkpoint(&mut self, node: usize, shard: ShardId) {
+        self.crash(node);
+        let checkpoints = &mut self.machines[node].disk.image.checkpoints;
+        let Some(checkpoint) = checkpoints.get_mut(&shard) else { return };
+        if checkpoint.pieces.is_empty() || self.dice.chance(0.2) {
+            checkpoints.remove(&shard);
+        } else {
+            let number = self.dice.below(checkpoint.pieces.len());
+            checkpoint.pieces[number] = Err(Damaged);
+        }
+        self.announce(node, "fault: damaged checkpoint");
+    }
+
+    /// What is on the node's disk now.
+    pub fn snapshot(&self, node: usize) -> Image {
+        self.machines[node].disk.image.clone()
+    }
+
+    /// Kills the process and puts an old image on its disk. Only a [`Self::power_off`] hides that from it.
+    pub fn roll_back(&mut self, node: usize, image: Image) {
+        self.crash(node);
+        self.announce(node, "fault: old disk");
+        self.machines[node].disk.image = image;
+    }
+
+    /// Freezes the process. Its inputs pile up, and its clock runs on.
+    pub fn pause(&mut self, node: usize) {
+        self.announce(node, "fault: pause");
+        self.machines[node].process.iter_mut().for_each(|process| process.paused = true);
+    }
+
+    /// Ends a pause.
+    pub fn resume(&mut self, node: usize) {
+        trace::enter(self.now, Host::Node(node));
+        info!("RESUMES");
+        self.machines[node].process.iter_mut().for_each(|process| process.paused = false);
+        self.run_node(node);
+    }
+
+    /// Fills, hangs or mends the node's disk.
+    pub fn set_disk(&mut self, node: usize, health: DiskHealth) {
+        let name = match health {
+            DiskHealth::Sound => "fault: disk mended",
+            DiskHealth::Full => "fault: full disk",
+            DiskHealth::Hung => "fault: hung disk",
+        };
+        self.announce(node, name);
+        self.machines[node].disk.health = health;
+        self.drive_disk(node);
+    }
+
+    /// Sets the memory that the node's rows may take, from its next start on.
+    pub fn set_memory_limit(&mut self, node: usize, row_bytes: u64) {
+        self.announce(node, "fault: new memory limit");
+        self.machines[node].row_bytes = row_bytes;
+    }
+
+    /// Starts a node on a new machine, and returns its number.
+    pub fn add_node(&mut self) -> usize {
+        let node = self.machines.len();
+        self.install_machine();
+        self.announce(node, "fault: node added");
+        self.start(node);
+        node
+    }
+
+    /// Adds nodes until the groups have room for all their voters again.
+    pub(crate) fn replenish(&mut self) {
+        let needed = self.catalog_size().min(self.machines.len()).max(self.plan.settings.replicas as usize);
+        while self.machines.iter().filter(|it| !it.destroyed && !it.draining).count() < needed {
+            self.add_node();
+        }
+    }
+
+    /// Loses all messages between these nodes and the other nodes. Workers still reach them all.
+    pub fn isolate(&mut self, nodes: &[usize]) -> Cut {
+        let (inside, outside) = self.sides(nodes);
+        self.cut(&inside, &outside, true, None)
+    }
+
+    /// These nodes, and all the others.
+    pub(crate) fn sides(&self, nodes: &[usize]) -> (Vec<Host>, Vec<Host>) {
+        let others = (0..self.machines.len()).filter(|node| !nodes.contains(node));
+        (nodes.iter().copied().map(Host::Node).collect(), others.map(Host::Node).collect())
+    }
+
+    /// Stops the messages from one side to the other. If it is known when that `ends`, they wait until then.
+    pub fn cut(&mut self, from: &[Host], to: &[Host], both_ways: bool, ends: Option<Duration>) -> Cut {
+        let links = from.iter().flat_map(|from| to.iter().map(|to| (*from, *to)));
+        let back = links.clone().filter(|_| both_ways).map(|(from, to)| (to, from));
+        let cut = self.network.cut(links.chain(back).collect(), ends);
+        info!(?from, ?to, both_ways, ?ends, "FAULT: {cut:?}");
+        self.count(if both_ways { "fault: partition" } else { "fault: one-way partition" });
+        cut
+    }
+
+    /// Ends a partition.
+    pub fn mend(&mut self, cut: Cut) {
+        info!("MENDS {cut:?}");
+        self.network.mend(cut);
+    }
+
+    /// Runs until just after such a moment, and returns the nodes that took part: the sender and the receiver.
+    pub fn await_moment(&mut self, moment: Moment, patience: Duration) -> Option<[usize; 2]> {
+        self.witness.awaited = Some(moment);
+        self.run_until(patience, |world| world.witness.caught.is_some());
+        self.witness.awaited = None;
+        self.witness.caught.take()
+    }
+}

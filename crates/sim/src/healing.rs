@@ -1,0 +1,228 @@
+//! The end of every run: once the faults stop, everything must come right by itself, and in bounded time.
+//!
+//! The cluster must heal under load. Then the workers rest, every push must get its answer, every replica must
+//! hold exactly the saved pushes, and the replicas of each shard must be equal to the bit.
+
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Answer, MAX_STALENESS, NodeState, Op, Phase, Placement, ShardId};
+use embedps_table::Cursor;
+use tracing::info;
+
+use crate::dice::ms;
+use crate::{DiskHealth, Weather, World};
+
+/// How long any one stage of healing may take, beyond the grace period.
+const PATIENCE: Duration = ms(60_000);
+const LOOK_PERIOD: Duration = ms(100);
+/// How often to start a comparison again because the shard's members changed under it.
+const DIGEST_ATTEMPTS: usize = 10;
+
+impl World {
+    /// Runs until `check` passes. If it never does, fails with what it last said.
+    pub fn eventually(&mut self, mut check: impl FnMut(&mut Self) -> Result<(), String>) {
+        let deadline = self.now + self.plan.settings.grace + PATIENCE;
+        while let Err(complaint) = check(self) {
+            if self.now > deadline {
+                // A broken promise is the graver news, and often the cause.
+                self.ledger.judge();
+                panic!("{complaint}\n{}", self.picture());
+            }
+            self.run_for(LOOK_PERIOD);
+        }
+    }
+
+    /// Runs until the cluster is healthy, and every group is where it should be and nowhere else.
+    pub fn settle(&mut self) {
+        self.eventually(|world| world.check_settled());
+    }
+
+    /// Runs until each of these shards has served a pull and saved a push that were begun after now.
+    pub fn await_service(&mut self, shards: &[ShardId]) {
+        let since = self.now;
+        self.eventually(|world| {
+            shards.iter().try_for_each(|shard| match world.service(*shard, since) {
+                service if service.pulls_served > 0 && service.pushes_saved > 0 => Ok(()),
+                service => Err(format!("a shard gives the workers no service: shard {shard}, {service:?}")),
+            })
+        });
+    }
+
+    /// Ends every fault that can be ended, and the bad weather.
+    pub fn mend_all(&mut self) {
+        info!("ALL FAULTS END");
+        self.weather = Weather::CALM;
+        self.network.mend_all();
+        for node in 0..self.machines.len() {
+            if self.machines[node].disk.health != DiskHealth::Sound {
+                self.set_disk(node, DiskHealth::Sound);
+            }
+            if self.machines[node].process.as_ref().is_some_and(|process| process.paused) {
+                self.resume(node);
+            }
+            self.start(node);
+        }
+        while let Some(node) =
+            self.machines.iter().position(|it| it.process.as_ref().is_some_and(|it| it.stopping))
+        {
+            self.run_for(LOOK_PERIOD);
+            self.start(node);
+        }
+    }
+
+    /// Mends everything, and holds the cluster and its whole history to every promise.
+    pub fn finish(&mut self) {
+        self.mend_all();
+        self.ledger.judge();
+        self.settle();
+        self.await_service(&self.shards());
+        info!("THE WORKERS REST");
+        self.workers.iter_mut().flatten().for_each(|worker| worker.resting = true);
+        self.eventually(|world| {
+            let open: Vec<_> =
+                world.workers.iter().map(|it| it.as_ref().map_or(0, |it| it.open_pushes())).collect();
+            let all_answered = open.iter().all(|open| *open == 0);
+            all_answered
+                .then_some(())
+                .ok_or(format!("pushes get no answer: so many of each worker, {open:?}"))
+        });
+        self.run_for(MAX_STALENESS + ms(1));
+        self.settle();
+        for shard in self.shards() {
+            self.eventually(|world| {
+                let deaf = world.voters(shard).into_iter().find(|node| !world.read_from(*node, shard));
+                deaf.map_or(Ok(()), |node| Err(format!("a voter serves no pull: shard {shard}, n{node}")))
+            });
+        }
+        self.ledger.judge_finally();
+        for shard in self.shards() {
+            let compared = (0..DIGEST_ATTEMPTS).any(|_| self.compare_replicas(shard).is_some());
+            assert!(compared, "replicas give no digests: shard {shard}\n{}", self.picture());
+        }
+    }
+
+    /// As `embedps verify`. `None` if a voter gave no digest.
+    fn compare_replicas(&mut self, shard: ShardId) -> Option<()> {
+        let mut from = Cursor::START;
+        while from != Cursor::END {
+            let answer =
+                self.insist("a digest", |world| world.leader(shard), &Op::StartDigest { shard, from });
+            let Answer::Saved { index } = answer else { panic!("a digest is not started: {answer:?}") };
+            let mut digests = Vec::new();
+            for node in self.voters(shard) {
+                digests.push((0..20).find_map(|_| {
+                    self.run_for(ms(5));
+                    self.ask(node, Op::ReadDigest { shard, index })?.ok()
+                })?);
+            }
+            let Answer::Digest { rows, .. } = digests[0] else { panic!("a digest is not one: {digests:?}") };
+            let are_equal = digests.iter().all(|digest| *digest == digests[0]);
+            assert!(
+                are_equal,
+                "replicas differ: shard {shard}, at index {index}, from {from:?}: {digests:?}"
+            );
+            from = rows.to;
+        }
+        Some(())
+    }
+
+    fn check_settled(&self) -> Result<(), String> {
+        let map = self.map().ok_or("no node has a map")?;
+        let reports = self.reports();
+        for machine in &self.machines {
+            let (node, state) = (&machine.address, map.nodes.get(&machine.address).map(|info| info.state));
+            let fits = match state {
+                None => machine.destroyed,
+                Some(NodeState::Active) => !machine.destroyed,
+                Some(NodeState::Draining) => machine.draining && !machine.destroyed,
+                Some(NodeState::Dead) => false,
+            };
+            if !fits {
+                return Err(format!("the map is wrong about a node: {node} is {state:?}"));
+            }
+            if reports.get(node).is_some_and(|report| report.map_version != map.version) {
+                return Err(format!("a node's map stays old: {node}"));
+            }
+        }
+        let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        let zones: BTreeSet<_> = active.clone().map(|(_, info)| &info.zone).collect();
+        for (shard, Placement { members, target }) in map.placements() {
+            let complain = |what: &str| Err(format!("{what}: shard {shard}, {members:?}, target {target:?}"));
+            let voters: BTreeSet<&Address> = members.voters.iter().map(|voter| &voter.node).collect();
+            if voters != target.iter().collect() || voters.len() != members.members().count() {
+                return complain("a group does not reach its target");
+            }
+            let wanted = match shard {
+                ShardId::CATALOG => self.catalog_size().min(active.clone().count()),
+                _ => map.settings.replicas as usize,
+            };
+            if voters.len() != wanted || voters.iter().any(|node| map.nodes[*node].state != NodeState::Active)
+            {
+                return complain("a group is not on the right number of active nodes");
+            }
+            let used: BTreeSet<_> = voters.iter().map(|node| &map.nodes[*node].zone).collect();
+            if used.len() < wanted.min(zones.len()) {
+                return complain("a group is in too few zones");
+            }
+            let mut leaders = 0;
+            for machine in &self.machines {
+                let node = &machine.address;
+                let voter = members.voters.iter().find(|voter| voter.node == *node);
+                let replica =
+                    reports.get(node).and_then(|it| it.replicas.iter().find(|it| it.shard == shard));
+                match (voter, replica) {
+                    (None, None) if machine.disk.image.meta(shard).is_none() => {}
+                    (None, _) => return complain(&format!("a stray replica stays: on {node}")),
+                    (Some(voter), Some(it)) if it.id == voter.id && it.fresh && it.members == *members => {
+                        leaders += usize::from(it.phase == Phase::Leading);
+                    }
+                    (Some(_), _) => return complain(&format!("a voter does not catch up: on {node}")),
+                }
+            }
+            if leaders != 1 {
+                return complain("a group has no leader");
+            }
+        }
+        let status = self.status().ok_or("no node has a map")?;
+        status.healthy.then_some(()).ok_or_else(|| format!("status is not healthy: {:?}", status.problems))
+    }
+
+    /// How many voters the catalog has, given enough nodes.
+    pub(crate) fn catalog_size(&self) -> usize {
+        self.plan.settings.replicas.max(3) as usize
+    }
+
+    /// Every replica, for whoever must find out why they are stuck.
+    pub(crate) fn picture(&self) -> String {
+        let mut lines = Vec::new();
+        for report in self.reports().values() {
+            for it in &report.replicas {
+                let mut line =
+                    format!("  [{}] {} {:04x} {:?}", it.shard, report.address, it.id.0 & 0xffff, it.phase);
+                let flags =
+                    [(it.fresh, " fresh"), (!it.whole, " partial"), (report.disk_trouble, " disk-trouble")];
+                line.extend(flags.iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| *flag));
+                let (last, members) = (it.last, &it.members);
+                _ = write!(
+                    line,
+                    " term={} last={}.{} applied={}",
+                    it.term, last.term, last.index, it.applied
+                );
+                _ = write!(
+                    line,
+                    " log_bytes={} missing={:?} members@{}:",
+                    report.log_bytes, it.missing, members.index
+                );
+                for member in members.members() {
+                    let role = if members.is_voter(member.id) { "" } else { "(learner)" };
+                    _ = write!(line, " {}/{:04x}{role}", member.node, member.id.0 & 0xffff);
+                }
+                lines.push(line);
+            }
+        }
+        lines.sort();
+        lines.join("\n")
+    }
+}

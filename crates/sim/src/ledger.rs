@@ -1,0 +1,160 @@
+//! What the workers sent and got back, in true time, and the checker's verdict on it.
+//!
+//! `embedps recover` may lose pushes, and says so. The shard then begins a new epoch with oracle rows of its
+//! own. The old epoch is still judged, up to that moment.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_checker::{History, Outcome, Pull, Push, check};
+use embedps_protocol::{ClusterMap, Settings, ShardId};
+
+use crate::World;
+
+/// The most worker processes in a run: each has two columns of the oracle table to itself.
+pub(crate) const MAX_WORKERS: usize = 10;
+pub(crate) const ORACLE_DIM: usize = 2 * MAX_WORKERS;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    history: History,
+    epochs: BTreeMap<ShardId, Epoch>,
+    /// IDs below this have been considered for an epoch.
+    next_row: u64,
+    reads: Vec<Read>,
+}
+
+struct Epoch {
+    /// What the checker knows as the shard.
+    number: u32,
+    rows: Vec<u64>,
+}
+
+/// One shard's part of a worker's pull.
+struct Read {
+    shard: ShardId,
+    began: Duration,
+    took: Duration,
+    served: bool,
+}
+
+/// What the workers have had from a shard, counting the calls that they began in some period.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Service {
+    pub pulls_served: usize,
+    pub pulls_failed: usize,
+    /// Of the pulls served.
+    pub slowest_pull: Duration,
+    pub pushes_saved: usize,
+    /// Refused, left in doubt, or turned away by a full window.
+    pub pushes_failed: usize,
+}
+
+fn nanos(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}
+
+impl Ledger {
+    pub(crate) fn begin_epoch(&mut self, map: &ClusterMap, shard: ShardId, rows: usize) {
+        let rows: Vec<_> = (self.next_row..).filter(|id| map.shard_of(*id) == shard).take(rows).collect();
+        self.next_row = rows.last().map_or(self.next_row, |last| last + 1);
+        let number = self.epochs.get(&shard).map_or(shard.0, |epoch| epoch.number + Settings::MAX_SHARDS);
+        self.epochs.insert(shard, Epoch { number, rows });
+    }
+
+    /// The present oracle rows of each shard.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (ShardId, &[u64])> {
+        self.epochs.iter().map(|(shard, epoch)| (*shard, &epoch.rows[..]))
+    }
+
+    /// Returns the number by which to settle it.
+    pub(crate) fn sent(
+        &mut self,
+        now: Duration,
+        worker: u32,
+        shard: ShardId,
+        rows: Vec<u64>,
+        weight: i32,
+    ) -> usize {
+        let (shard, sent_ns) = (self.epochs[&shard].number, nanos(now));
+        let push = Push { worker, shard, rows, weight, sent_ns, acked_ns: None, outcome: Outcome::Pending };
+        self.history.pushes.push(push);
+        self.history.pushes.len() - 1
+    }
+
+    pub(crate) fn settle(&mut self, now: Duration, push: usize, outcome: Outcome) {
+        let push = &mut self.history.pushes[push];
+        let is_new = push.outcome == Outcome::Pending;
+        assert!(is_new || push.outcome == outcome, "a push has two outcomes: {push:?}, and then {outcome:?}");
+        push.outcome = outcome;
+        if is_new && outcome == Outcome::Saved {
+            push.acked_ns = Some(nanos(now));
+        }
+    }
+
+    /// Records the rows that came back. Those of a past epoch no longer promise anything.
+    pub(crate) fn pulled<'a>(
+        &mut self,
+        (began, now): (Duration, Duration),
+        worker: u32,
+        rows: impl Iterator<Item = (u64, &'a [f32])>,
+    ) {
+        let (begin_ns, end_ns) = (nanos(began), nanos(now));
+        let mut pull = Pull { worker, rows: Vec::new(), begin_ns, end_ns, values: Vec::new() };
+        for (id, values) in rows.filter(|(id, _)| self.rows().any(|(_, rows)| rows.contains(id))) {
+            pull.rows.push(id);
+            pull.values.extend(values);
+        }
+        if !pull.rows.is_empty() {
+            self.history.pulls.push(pull);
+        }
+    }
+
+    pub(crate) fn read(&mut self, (began, now): (Duration, Duration), shard: ShardId, served: bool) {
+        self.reads.push(Read { shard, began, took: now - began, served });
+    }
+
+    /// Holds every pull so far to the promises.
+    pub(crate) fn judge(&self) {
+        let verdict = check(std::slice::from_ref(&self.history));
+        assert!(verdict.passed(), "{verdict}");
+    }
+
+    /// After the final reads: no saved push of a present epoch may have gone unseen.
+    pub(crate) fn judge_finally(&self) {
+        self.judge();
+        let numbers: BTreeSet<_> = self.epochs.values().map(|epoch| epoch.number).collect();
+        let mut present = History { pushes: self.history.pushes.clone(), ..History::default() };
+        present.pushes.retain(|push| numbers.contains(&push.shard));
+        present
+            .pulls
+            .extend(self.history.pulls.iter().filter(|pull| pull.worker as usize >= MAX_WORKERS).cloned());
+        let verdict = check(&[present]);
+        assert!(verdict.unread_pushes == 0, "the final reads lack saved pushes: {verdict}");
+    }
+}
+
+impl World {
+    /// Of the calls begun at or after `since`.
+    pub fn service(&self, shard: ShardId, since: Duration) -> Service {
+        let mut service = Service::default();
+        for read in self.ledger.reads.iter().filter(|read| read.shard == shard && read.began >= since) {
+            if read.served {
+                service.pulls_served += 1;
+                service.slowest_pull = service.slowest_pull.max(read.took);
+            } else {
+                service.pulls_failed += 1;
+            }
+        }
+        let recent = self.ledger.history.pushes.iter().rev().take_while(|push| push.sent_ns >= nanos(since));
+        for push in recent.filter(|push| push.shard % Settings::MAX_SHARDS == shard.0) {
+            match push.outcome {
+                Outcome::Saved => service.pushes_saved += 1,
+                Outcome::Refused | Outcome::InDoubt => service.pushes_failed += 1,
+                Outcome::Pending => {}
+            }
+        }
+        service
+    }
+}

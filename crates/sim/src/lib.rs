@@ -1,0 +1,54 @@
+//! Runs the real server and client logic on a simulated network, disks and clocks, under faults.
+//!
+//! One seed decides everything: the shape of the cluster, its limits, the workload, the weather and the
+//! faults. So one seed replays a failure exactly. [`run`] is a whole seed. A story drives a [`World`] by hand:
+//!
+//! ```
+//! use embedps_sim::{Plan, World, ms};
+//!
+//! let mut world = World::found(Plan::calm(7));
+//! world.power_off(0);
+//! world.run_for(ms(1000));
+//! world.finish(); // Mends everything, waits for the cluster to heal, and judges the history.
+//! ```
+//!
+//! | module | what it is |
+//! |---|---|
+//! | `plan` | what a seed draws |
+//! | `world`, `time`, `network`, `disk` | the events, and the things that they happen to |
+//! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
+//! | `faults`, `nemesis`, `fault_model`, `disaster` | what can go wrong, who chooses, and within which bounds |
+//! | `witness`, `ledger`, `healing` | the oracles: on the wire, on the history, and on the end state |
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod describe;
+mod dice;
+mod disaster;
+mod disk;
+mod fault_model;
+mod faults;
+mod healing;
+mod ledger;
+mod machine;
+mod nemesis;
+mod network;
+mod operator;
+mod plan;
+mod run;
+mod time;
+mod trace;
+mod witness;
+mod worker;
+mod world;
+
+pub use dice::ms;
+pub use disk::{DiskHealth, Image};
+pub use ledger::Service;
+pub use nemesis::Fault;
+pub use network::{Cut, Host, Weather};
+pub use plan::{Plan, Workload};
+pub use run::{Failure, Success, run};
+pub use trace::Trace;
+pub use witness::Moment;
+pub use world::{Coverage, World};

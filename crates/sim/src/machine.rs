@@ -1,0 +1,307 @@
+//! A server: the real [`Node`] under a simulated driver, on a simulated disk.
+//!
+//! The driver takes every liberty that a real one may. It lets inputs pile up, hands over only the last of
+//! several syncs, and finishes the jobs of different shards in any order.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use embedps_protocol::peer::{Frame, Lane};
+use embedps_protocol::{Address, NodeReport, Request, Response, ShardId};
+use embedps_replica::disk::{DiskEvent, Ticket};
+use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
+
+use crate::dice::{ms, us};
+use crate::disk::{Disk, Stream};
+use crate::time::Clock;
+use crate::witness::Moment;
+use crate::worker::WorkerEvent;
+use crate::world::{Event, Life};
+use crate::{Host, World, describe, trace};
+
+/// The most requests that a node may have waiting for its disk, or for the rows of one shard.
+const MAX_QUEUED_REQUESTS: usize = 10_000;
+const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
+
+pub(crate) enum Input {
+    Request(Host, Request),
+    Frame(Frame),
+    Disk(DiskEvent),
+    Rows(ShardId, Ticket, RowResult),
+    Stop,
+}
+
+pub(crate) struct Machine {
+    pub(crate) address: Address,
+    pub(crate) zone: String,
+    pub(crate) disk: Disk,
+    pub(crate) process: Option<Box<Process>>,
+    /// Takes effect at the next start.
+    pub(crate) row_bytes: u64,
+    pub(crate) destroyed: bool,
+    /// The operator has asked for it to be emptied.
+    pub(crate) draining: bool,
+    lives: u64,
+}
+
+pub(crate) struct Process {
+    pub(crate) node: Node,
+    pub(crate) paused: bool,
+    pub(crate) stopping: bool,
+    clock: Clock,
+    inbox: VecDeque<Input>,
+    /// The one [`Event::Wake`] that counts.
+    wakes_at: Option<Duration>,
+    rows: BTreeMap<ShardId, Rows>,
+    /// By [`Stream`].
+    disk_is_busy: [bool; 2],
+}
+
+#[derive(Default)]
+struct Rows {
+    worker: RowWorker,
+    busy_until: Duration,
+    unanswered: usize,
+}
+
+impl Machine {
+    pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.process.iter().flat_map(|process| process.node.coverage()).map(|(name, count)| (*name, *count))
+    }
+}
+
+impl World {
+    pub(crate) fn install_machine(&mut self) {
+        let number = self.machines.len();
+        let address = Address::from(Host::Node(number).to_string().as_str());
+        self.numbers.insert(address.clone(), number);
+        self.machines.push(Machine {
+            address,
+            zone: number.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")).unwrap_or_default(),
+            disk: Disk::default(),
+            process: None,
+            row_bytes: self.plan.limits.row_bytes,
+            destroyed: false,
+            draining: false,
+            lives: 0,
+        });
+    }
+
+    /// What an operator would give to a process that starts now.
+    pub(crate) fn contacts(&self) -> Vec<Address> {
+        self.machines.iter().filter(|it| !it.destroyed).take(3).map(|it| it.address.clone()).collect()
+    }
+
+    /// Starts the node's process on whatever is on its disk, unless it runs or the machine is gone.
+    pub fn start(&mut self, node: usize) {
+        let join = self.contacts();
+        let machine = &mut self.machines[node];
+        if machine.process.is_some() || machine.destroyed {
+            return;
+        }
+        trace::enter(self.now, Host::Node(node));
+        let found = machine.disk.open(&mut self.dice);
+        tracing::info!(trust = ?found.trust, replicas = found.replicas.len(), "STARTS");
+        let limits = Limits { row_bytes: machine.row_bytes, ..self.plan.limits.clone() };
+        let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
+        let clock = Clock::new(self.now, &mut self.dice);
+        machine.lives += 1;
+        machine.process = Some(Box::new(Process {
+            node: Node::new(config, found, self.dice.bits(), clock.read(self.now)),
+            paused: false,
+            stopping: false,
+            clock,
+            inbox: VecDeque::new(),
+            wakes_at: None,
+            rows: BTreeMap::new(),
+            disk_is_busy: [false; 2],
+        }));
+        self.run_node(node);
+    }
+
+    /// What the node would answer to `embedps status` now. `None` if it is down.
+    pub fn report(&self, node: usize) -> Option<NodeReport> {
+        let process = self.machines[node].process.as_ref()?;
+        Some(process.node.report(process.clock.read(self.now)))
+    }
+
+    pub(crate) fn life(&self, node: usize) -> Option<Life> {
+        let machine = &self.machines[node];
+        machine.process.is_some().then_some(Life { node, number: machine.lives })
+    }
+
+    pub(crate) fn is_alive(&self, life: Life) -> bool {
+        self.life(life.node) == Some(life)
+    }
+
+    fn process(&mut self, node: usize) -> &mut Process {
+        self.machines[node].process.as_mut().expect("only a running node has events")
+    }
+
+    pub(crate) fn deliver(&mut self, node: usize, input: Input) {
+        self.process(node).inbox.push_back(input);
+        if self.dice.chance(self.weather.batching) {
+            let due = self.now + self.dice.span(us(10)..=ms(2));
+            self.wake_by(node, due);
+        } else {
+            self.run_node(node);
+        }
+    }
+
+    pub(crate) fn wake(&mut self, node: usize) {
+        let now = self.now;
+        if self.process(node).wakes_at.take_if(|due| *due == now).is_some() {
+            self.run_node(node);
+        }
+    }
+
+    fn wake_by(&mut self, node: usize, due: Duration) {
+        if let Some(life) = self.life(node)
+            && self.process(node).wakes_at.is_none_or(|planned| due < planned)
+        {
+            self.process(node).wakes_at = Some(due);
+            self.agenda.add(due, Event::Wake(life));
+        }
+    }
+
+    /// Gives the node all its inputs, and does what it then asks for.
+    pub(crate) fn run_node(&mut self, node: usize) {
+        let Some(life) = self.life(node) else { return };
+        let process = self.machines[node].process.as_mut().expect("it is alive");
+        if process.paused {
+            return;
+        }
+        trace::enter(self.now, Host::Node(node));
+        let now = process.clock.read(self.now);
+        while let Some(input) = process.inbox.pop_front() {
+            describe::input(&input);
+            match input {
+                Input::Request(from, request) => {
+                    self.witness.saw_request(self.now, node, from, &request);
+                    let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
+                    process.node.handle_request(now, from, request);
+                }
+                Input::Frame(frame) => process.node.handle_frame(now, frame),
+                Input::Disk(event) => process.node.handle_disk(now, event),
+                Input::Rows(shard, ticket, result) => {
+                    process.rows.entry(shard).or_default().unanswered -= 1;
+                    process.node.handle_rows(now, shard, ticket, result);
+                }
+                Input::Stop => process.node.begin_stop(now),
+            }
+        }
+        let outputs: Vec<_> = process.node.poll(now).collect();
+        let due = process.clock.when(process.node.next_tick()).max(self.now + us(1));
+        if process.stopping && process.node.is_stopped() {
+            self.agenda.add(self.now + us(100), Event::Exit(life));
+        }
+        outputs.into_iter().for_each(|output| self.carry_out(life, output));
+        self.drive_disk(node);
+        self.wake_by(node, due);
+    }
+
+    fn carry_out(&mut self, life: Life, output: Output) {
+        describe::output(&output);
+        let node = life.node;
+        match output {
+            Output::Response(OPERATOR, response) => self.respond(node, Host::Operator, response),
+            Output::Response(to, response) => self.respond(node, Host::Worker(to.0 as usize), response),
+            Output::Frame(address, lane, frame) => {
+                let to = self.numbers[&address];
+                assert!(to != node, "a node sends a frame to itself: {frame:?}");
+                self.witness.saw_frame(node, to, &frame);
+                if let Some(life) = self.life(to) {
+                    let route = (Host::Node(node), Host::Node(to), lane);
+                    self.transmit(route, frame, |frame| Event::Input(life, Input::Frame(frame)));
+                }
+            }
+            Output::Log(op) => {
+                self.witness.pass(Moment::Writing, [node; 2]);
+                self.machines[node].disk.submit_log(op);
+            }
+            Output::Checkpoint(shard, op) => {
+                self.witness.pass(Moment::Checkpointing, [node; 2]);
+                self.machines[node].disk.submit_checkpoint(shard, op);
+            }
+            Output::Rows(shard, job) => self.run_rows(life, shard, job),
+            Output::Fatal(reason) => panic!("a node gives up: {reason}"),
+        }
+    }
+
+    pub(crate) fn request(&mut self, from: Host, node: usize, request: Request) {
+        if let Some(life) = self.life(node) {
+            let route = (from, Host::Node(node), Lane::Control);
+            self.transmit(route, request, |request| Event::Input(life, Input::Request(from, request)));
+        } else if let Host::Worker(worker) = from {
+            self.break_connection(node, worker);
+        }
+    }
+
+    /// A worker may learn that a node is down, or may just hear nothing.
+    pub(crate) fn break_connection(&mut self, node: usize, worker: usize) {
+        if self.machines[node].disk.mark.is_some()
+            && !self.network.is_cut(Host::Node(node), Host::Worker(worker))
+        {
+            let due = self.now + self.dice.span(self.weather.delay..=ms(100));
+            self.agenda.add(due, Event::Worker(worker, WorkerEvent::Disconnect(node)));
+        }
+    }
+
+    fn respond(&mut self, node: usize, to: Host, response: Response) {
+        self.witness.saw_response(node, to, &response);
+        self.transmit((Host::Node(node), to, Lane::Control), response, |response| match to {
+            Host::Worker(worker) => Event::Worker(worker, WorkerEvent::Response(node, response)),
+            _ => Event::Operator(response),
+        });
+    }
+
+    /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
+    fn run_rows(&mut self, life: Life, shard: ShardId, job: RowJob) {
+        let (now, takes) = (self.now, self.dice.latency(self.weather.rows_delay));
+        let rows = self.process(life.node).rows.entry(shard).or_default();
+        rows.busy_until = rows.busy_until.max(now) + takes;
+        if let Some((ticket, result)) = rows.worker.run(job) {
+            rows.unanswered += 1;
+            assert!(rows.unanswered < MAX_QUEUED_REQUESTS, "jobs on rows pile up: shard {shard}");
+            let due = rows.busy_until;
+            self.agenda.add(due, Event::Input(life, Input::Rows(shard, ticket, result)));
+        }
+    }
+
+    pub(crate) fn drive_disk(&mut self, node: usize) {
+        let Some(life) = self.life(node) else { return };
+        assert!(self.machines[node].disk.queued() < MAX_QUEUED_REQUESTS, "requests to the disk pile up");
+        for stream in [Stream::Log, Stream::Checkpoints] {
+            if self.process(node).disk_is_busy[stream as usize] {
+                continue;
+            }
+            let count = self.machines[node].disk.ready(stream);
+            if count > 0 {
+                self.process(node).disk_is_busy[stream as usize] = true;
+                let due = self.now + self.dice.latency(self.weather.disk_delay);
+                self.agenda.add(due, Event::Disk(life, stream, count));
+            }
+        }
+    }
+
+    pub(crate) fn step_disk(&mut self, node: usize, stream: Stream, count: usize) {
+        trace::enter(self.now, Host::Node(node));
+        let life = self.life(node).expect("only a running node has events");
+        let disk = &mut self.machines[node].disk;
+        let events = disk.step(stream, count, &mut |record| self.witness.saw_durable(node, record));
+        let (log_bytes, most) = (disk.image.log_bytes(), self.plan.most_log_bytes());
+        assert!(log_bytes <= most, "the log outgrows its bound: {log_bytes} bytes, of {most}");
+        let last_sync = events.iter().rposition(|event| matches!(event, DiskEvent::Synced(_)));
+        for (at, event) in events.into_iter().enumerate() {
+            let mut due = self.now;
+            match event {
+                DiskEvent::Synced(_) if Some(at) != last_sync && self.dice.chance(0.5) => continue,
+                DiskEvent::Entries { .. } => due += self.dice.latency(self.weather.disk_delay),
+                _ => {}
+            }
+            self.agenda.add(due, Event::Input(life, Input::Disk(event)));
+        }
+        self.process(node).disk_is_busy[stream as usize] = false;
+        self.drive_disk(node);
+    }
+}

@@ -1,0 +1,125 @@
+//! Runs many seeds and sums them up, or replays one.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use embedps_sim::{Coverage, Failure, Trace, run};
+
+/// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
+const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
+const COVERING_SEEDS: u64 = 2000;
+const LISTED_SEEDS: usize = 8;
+const PROGRESS_PERIOD: Duration = Duration::from_secs(30);
+
+/// Runs the real embedps server and client logic under simulated faults.
+#[derive(Parser)]
+struct Args {
+    /// Run this many seeds
+    #[arg(long, required_unless_present = "seed")]
+    seeds: Option<u64>,
+    /// Begin with this one
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Run this many at once [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
+    /// Replay one seed
+    #[arg(long, conflicts_with = "seeds")]
+    seed: Option<u64>,
+    /// Print its faults, and what the nodes log
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Print every message, disk request and call of a worker as well
+    #[arg(long, requires = "seed")]
+    messages: bool,
+    /// Leave out what is about any other shard: a number, or `catalog`
+    #[arg(long, requires = "seed")]
+    shard: Option<String>,
+}
+
+#[derive(Default)]
+struct Summary {
+    passed: u64,
+    simulated: Duration,
+    coverage: Coverage,
+    /// By kind, and then by seed.
+    failures: BTreeMap<String, BTreeMap<u64, Failure>>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let passed = match (args.seed, args.seeds) {
+        (Some(seed), _) => replay(seed, args),
+        (None, seeds) => {
+            let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+            sweep(args.first, seeds.unwrap_or_default(), threads)
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, Args { trace, messages, shard, .. }: Args) -> bool {
+    let _guard = (trace || messages).then(|| Trace { messages, shard }.start());
+    let outcome = run(seed);
+    match &outcome {
+        Ok(it) => println!("seed {seed} passed in {:.1?}; fingerprint {:016x}", it.simulated, it.fingerprint),
+        Err(it) => {
+            println!("seed {seed} FAILED at {:.6?} on {} ({})\n{}", it.at, it.host, it.place, it.message)
+        }
+    }
+    outcome.is_ok()
+}
+
+fn sweep(first: u64, seeds: u64, threads: usize) -> bool {
+    let (began, taken, mut summary) = (Instant::now(), AtomicU64::new(0), Summary::default());
+    std::thread::scope(|scope| {
+        let (sender, outcomes) = mpsc::sync_channel(threads);
+        for sender in std::iter::repeat_n(sender, threads) {
+            let next = || Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|nth| *nth < seeds);
+            let mut own = std::iter::from_fn(next).map(move |nth| first.wrapping_add(nth));
+            scope.spawn(move || own.try_for_each(|seed| sender.send((seed, run(seed))).ok()));
+        }
+        let mut reported = began;
+        for (done, (seed, outcome)) in (1u64..).zip(outcomes) {
+            match outcome {
+                Ok(success) => {
+                    summary.passed += 1;
+                    summary.simulated += success.simulated;
+                    for (name, count) in success.coverage {
+                        *summary.coverage.entry(name).or_default() += count;
+                    }
+                }
+                Err(failure) => _ = summary.failures.entry(failure.kind()).or_default().insert(seed, failure),
+            }
+            if reported.elapsed() > PROGRESS_PERIOD {
+                reported = Instant::now();
+                eprintln!("{done} of {seeds} seeds, {} failed", done - summary.passed);
+            }
+        }
+    });
+
+    summary.coverage.iter().for_each(|(name, count)| println!("{count:>12}  {name}"));
+    for (kind, failures) in &summary.failures {
+        let Some((seed, soonest)) = failures.iter().min_by_key(|(_, failure)| failure.at) else { continue };
+        let some: Vec<_> = failures.keys().take(LISTED_SEEDS).collect();
+        println!(
+            "\nFAILED {} times: {kind}\n  seeds {some:?}; the soonest, at {:.3?}:",
+            failures.len(),
+            soonest.at
+        );
+        println!("  {:.400}", soonest.message.lines().next().unwrap_or_default());
+        println!("  cargo run --release -p embedps-sim -- --seed {seed} --trace");
+    }
+    let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
+    let missed: Vec<_> =
+        REQUIRED_PATHS.lines().filter(is_missed).filter(|_| seeds >= COVERING_SEEDS).collect();
+    missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
+    let (hours, took) = (summary.simulated.as_secs_f64() / 3600.0, began.elapsed());
+    println!("\n{} of {seeds} seeds passed, {hours:.1} simulated hours in {took:.1?}", summary.passed);
+    summary.passed == seeds && missed.is_empty()
+}

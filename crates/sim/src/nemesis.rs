@@ -1,0 +1,360 @@
+//! Deals faults at random, within the fault model, and aims half of them at a delicate moment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::{NodeState, Op, ShardId};
+use tracing::info;
+
+use crate::dice::{ms, us};
+use crate::fault_model::{FaultModel, Harm};
+use crate::ledger::MAX_WORKERS;
+use crate::time::Agenda;
+use crate::worker::WorkerEvent;
+use crate::{Cut, DiskHealth, Host, Image, Moment, World};
+
+/// The nemesis adds no node beyond this many machines, and destroys none that it could not replace.
+const MAX_MACHINES: usize = 14;
+const AIM_PATIENCE: Duration = ms(600);
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Fault {
+    Crash,
+    CrashMany,
+    PowerLoss,
+    PowerLossMany,
+    /// The process exits in the middle of a write, and gives up its mark.
+    FailedSync,
+    Wipe,
+    DamageLog,
+    DamageEntry,
+    DamageCheckpoint,
+    Rollback,
+    /// The node cannot tell it from a power loss.
+    RollbackAndReboot,
+    Destroy,
+    AddNode,
+    Drain,
+    Stop,
+    RollingRestart,
+    Pause,
+    Isolate,
+    Split,
+    CutLink,
+    CutWorker,
+    HangDisk,
+    FillDisk,
+    LimitMemory,
+    CatalogDown,
+    DropTable,
+    ReplaceWorker,
+}
+
+impl Fault {
+    #[rustfmt::skip]
+    pub(crate) const ALL: [Self; 27] = {
+        use Fault::*;
+        [
+            Crash, CrashMany, PowerLoss, PowerLossMany, FailedSync, Wipe, DamageLog, DamageEntry, DamageCheckpoint,
+            Rollback, RollbackAndReboot, Destroy, AddNode, Drain, Stop, RollingRestart, Pause, Isolate, Split,
+            CutLink, CutWorker, HangDisk, FillDisk, LimitMemory, CatalogDown, DropTable, ReplaceWorker,
+        ]
+    };
+}
+
+/// The second half of a fault.
+enum Sequel {
+    Start(usize),
+    Resume(usize),
+    Mend(Cut),
+    MendDisk(usize),
+    LiftMemoryLimit(usize),
+    /// Takes a drained machine away, whether or not it is empty by now.
+    Retire(usize),
+    /// Restarts this node, and then those after it.
+    Roll(usize),
+}
+
+pub(crate) struct Nemesis<'a> {
+    world: &'a mut World,
+    model: FaultModel,
+    sequels: Agenda<Sequel>,
+    snapshots: BTreeMap<usize, Image>,
+}
+
+impl<'a> Nemesis<'a> {
+    /// Deals the plan's faults, and then ends them all.
+    pub(crate) fn torment(world: &'a mut World) {
+        let end = world.now + world.plan.torment;
+        let snapshots = (0..world.machines.len()).map(|node| (node, world.snapshot(node))).collect();
+        let mut nemesis = Self { world, model: FaultModel::default(), sequels: Agenda::default(), snapshots };
+        while nemesis.world.now < end {
+            let gap = nemesis.world.plan.fault_gap;
+            let gap = nemesis.world.dice.span(gap / 16..=gap * 4);
+            nemesis.wait(gap);
+            nemesis.take_snapshot();
+            let fault = nemesis.world.dice.pick(&nemesis.world.plan.faults);
+            nemesis.deal(fault);
+        }
+        nemesis.wait(ms(500));
+        nemesis.world.mend_all();
+        for node in 0..nemesis.world.machines.len() {
+            let Self { world, model, .. } = &mut nemesis;
+            world.eventually(|world| {
+                let is_lifted = lift_memory_limit(world, model, node);
+                is_lifted
+                    .then_some(())
+                    .ok_or(format!("the cluster never heals enough for a restart: of n{node}"))
+            });
+        }
+    }
+
+    fn wait(&mut self, span: Duration) {
+        let deadline = self.world.now + span;
+        while let Some((due, sequel)) = self.sequels.take(deadline) {
+            self.world.run_for(due.saturating_sub(self.world.now));
+            self.follow_up(sequel);
+        }
+        self.world.run_for(deadline - self.world.now);
+    }
+
+    /// From shorter than a heartbeat to longer than most grace periods.
+    fn outage(&mut self) -> Duration {
+        let shortest = self.world.dice.pick(&[ms(2), ms(150), ms(150)]);
+        self.world.dice.span(shortest..=ms(5000))
+    }
+
+    fn later(&mut self, sequel: Sequel) {
+        let due = self.world.now + self.outage();
+        self.sequels.add(due, sequel);
+    }
+
+    fn take_snapshot(&mut self) {
+        let node = self.world.dice.below(self.world.machines.len());
+        let image = self.world.snapshot(node);
+        if !image.logs.keys().chain(image.checkpoints.keys()).any(|shard| image.is_damaged(*shard)) {
+            self.snapshots.insert(node, image);
+        }
+    }
+
+    fn standing_machines(&self) -> Vec<usize> {
+        (0..self.world.machines.len()).filter(|node| !self.world.machines[*node].destroyed).collect()
+    }
+
+    fn any_group(&mut self) -> ShardId {
+        let groups: Vec<_> = self.world.shards().into_iter().chain([ShardId::CATALOG]).collect();
+        self.world.dice.pick(&groups)
+    }
+
+    fn aim(&mut self, fault: Fault) -> usize {
+        let any_moment = self.world.dice.pick(&Moment::ALL);
+        let moment = match fault {
+            Fault::FailedSync => Some(Moment::Writing),
+            _ => self.world.dice.chance(0.5).then_some(any_moment),
+        };
+        if let Some(nodes) = moment.and_then(|moment| self.world.await_moment(moment, AIM_PATIENCE)) {
+            self.world.count("nemesis: aimed at a moment");
+            if fault != Fault::FailedSync && self.world.dice.chance(0.6) {
+                let lag = self.world.dice.span(us(50)..=ms(30));
+                self.world.run_for(lag);
+            }
+            let node = self.world.dice.pick(&nodes);
+            if !self.world.machines[node].destroyed {
+                return node;
+            }
+        }
+        let (group, machines) = (self.any_group(), self.standing_machines());
+        let leader = self.world.leader(group).filter(|_| self.world.dice.chance(0.5));
+        leader.unwrap_or_else(|| self.world.dice.pick(&machines))
+    }
+
+    /// The node, and any number of others.
+    fn with_others(&mut self, node: usize) -> Vec<usize> {
+        let (share, mut nodes) = (self.world.dice.pick(&[0.3, 0.6, 1.0]), self.standing_machines());
+        nodes.retain(|other| *other == node || self.world.dice.chance(share));
+        nodes
+    }
+
+    /// If the fault model allows it, does `harm` to each node and starts it again later.
+    fn strike(&mut self, nodes: &[usize], harms: &[Harm<'_>], harm: impl Fn(&mut World, usize)) -> bool {
+        let is_admitted = self.model.admit(self.world, nodes, harms);
+        self.world.count(if is_admitted { "nemesis: admitted" } else { "nemesis: beyond the fault model" });
+        for node in nodes.iter().filter(|_| is_admitted) {
+            harm(self.world, *node);
+            self.later(Sequel::Start(*node));
+        }
+        is_admitted
+    }
+
+    fn deal(&mut self, fault: Fault) {
+        let node = self.aim(fault);
+        let (some, group) = (self.with_others(node), self.any_group());
+        match fault {
+            Fault::Crash => _ = self.strike(&[node], &[Harm::Crash], World::crash),
+            Fault::CrashMany => _ = self.strike(&some, &[Harm::Crash], World::crash),
+            Fault::Stop => _ = self.strike(&[node], &[Harm::Crash], World::stop),
+            Fault::PowerLoss | Fault::FailedSync => {
+                _ = self.strike(&[node], &[Harm::Reboot], World::power_off)
+            }
+            Fault::PowerLossMany => _ = self.strike(&some, &[Harm::Reboot], World::power_off),
+            Fault::Wipe => _ = self.strike(&[node], &[Harm::Loss], World::wipe),
+            Fault::DamageLog => _ = self.strike(&[node], &[Harm::Loss], World::damage_log),
+            Fault::DamageCheckpoint
+                if self.world.machines[node].disk.image.checkpoints.contains_key(&group) =>
+            {
+                let harms = [Harm::Crash, Harm::Damage(group)];
+                self.strike(&[node], &harms, |world, node| world.damage_checkpoint(node, group));
+            }
+            Fault::DamageEntry if self.world.is_on_disk(group) => {
+                self.strike(&[node], &[Harm::Damage(group)], |world, node| world.damage_entry(node, group));
+            }
+            Fault::Rollback | Fault::RollbackAndReboot => {
+                self.roll_back(node, fault == Fault::RollbackAndReboot)
+            }
+            Fault::Destroy => self.destroy(node),
+            Fault::AddNode if self.world.machines.len() < MAX_MACHINES => _ = self.world.add_node(),
+            Fault::Drain => self.drain(node),
+            Fault::RollingRestart => self.follow_up(Sequel::Roll(0)),
+            Fault::Pause => self.pause(node),
+            Fault::Isolate => self.cut(self.world.sides(&[node])),
+            Fault::Split => self.cut(self.world.sides(&some)),
+            Fault::CutLink => {
+                let other = self.world.dice.pick(&some);
+                self.cut((vec![Host::Node(node)], vec![Host::Node(other)]));
+            }
+            Fault::CutWorker => {
+                let worker = Host::Worker(self.world.dice.below(self.world.workers.len()));
+                self.cut((vec![worker], self.world.sides(&some).0));
+            }
+            Fault::HangDisk | Fault::FillDisk => {
+                self.world.set_disk(
+                    node,
+                    if fault == Fault::HangDisk { DiskHealth::Hung } else { DiskHealth::Full },
+                );
+                self.later(Sequel::MendDisk(node));
+            }
+            Fault::LimitMemory => {
+                let used = self.world.report(node).map_or(0, |report| report.row_bytes);
+                let limit = self.world.dice.between(used / 2..=used + used / 4);
+                if self.strike(&[node], &[Harm::Crash], World::crash) {
+                    self.world.set_memory_limit(node, limit);
+                    self.sequels.add(self.world.now, Sequel::Start(node));
+                    self.later(Sequel::LiftMemoryLimit(node));
+                }
+            }
+            Fault::CatalogDown => {
+                let mut voters = self.world.voters(ShardId::CATALOG);
+                voters.truncate(voters.len() / 2 + 1);
+                if !self.strike(&voters, &[Harm::Crash], World::crash) {
+                    voters.into_iter().for_each(|node| self.pause(node));
+                }
+            }
+            Fault::DropTable => {
+                let worker = self.world.dice.below(self.world.workers.len());
+                self.world.run_worker(worker, WorkerEvent::DropScratch);
+            }
+            Fault::ReplaceWorker if self.world.workers.len() < MAX_WORKERS => self.replace_worker(),
+            Fault::DamageCheckpoint | Fault::DamageEntry | Fault::AddNode | Fault::ReplaceWorker => {}
+        }
+    }
+
+    fn pause(&mut self, node: usize) {
+        self.world.pause(node);
+        self.later(Sequel::Resume(node));
+    }
+
+    fn cut(&mut self, (mut from, mut to): (Vec<Host>, Vec<Host>)) {
+        if self.world.dice.chance(0.5) {
+            std::mem::swap(&mut from, &mut to);
+        }
+        let ends = self.world.now + self.outage();
+        let (both_ways, holds) = (self.world.dice.chance(0.6), self.world.dice.chance(0.3));
+        let cut = self.world.cut(&from, &to, both_ways, holds.then_some(ends));
+        self.sequels.add(ends, Sequel::Mend(cut));
+    }
+
+    fn roll_back(&mut self, node: usize, reboots: bool) {
+        let Some(image) = self.snapshots.get(&node).cloned() else { return };
+        self.strike(&[node], &[Harm::Rollback(&image)], |world, node| {
+            world.roll_back(node, image.clone());
+            if reboots {
+                world.power_off(node);
+            }
+        });
+    }
+
+    /// Whether the cluster could do without this node, or could be given another.
+    fn can_spare(&self, node: usize) -> bool {
+        self.world.machines.len() < MAX_MACHINES || self.world.machines[node].draining
+    }
+
+    fn destroy(&mut self, node: usize) {
+        if self.can_spare(node) && self.strike(&[node], &[Harm::Loss], World::destroy) {
+            self.world.replenish();
+        }
+    }
+
+    fn drain(&mut self, node: usize) {
+        let Some(leader) = self.world.leader(ShardId::CATALOG).filter(|_| self.can_spare(node)) else {
+            return;
+        };
+        info!("DRAINS n{node}");
+        self.world.count("fault: drain");
+        self.world.machines[node].draining = true;
+        let op =
+            Op::SetNodeState { node: self.world.machines[node].address.clone(), state: NodeState::Draining };
+        self.world.tell(leader, op);
+        self.world.replenish();
+        if self.world.dice.chance(0.5) {
+            self.sequels.add(self.world.now + ms(3000), Sequel::Retire(node));
+        }
+    }
+
+    fn replace_worker(&mut self) {
+        let old = self.world.dice.below(self.world.workers.len());
+        if self.world.workers[old].as_ref().is_some_and(|worker| !worker.closed) {
+            let crashes = self.world.dice.chance(0.5);
+            self.world.run_worker(old, if crashes { WorkerEvent::End } else { WorkerEvent::Close });
+            self.world.add_worker();
+        }
+    }
+
+    fn follow_up(&mut self, sequel: Sequel) {
+        let machines = &self.world.machines;
+        match sequel {
+            Sequel::Start(node) if machines[node].process.as_ref().is_some_and(|it| it.stopping) => {
+                self.sequels.add(self.world.now + ms(50), sequel);
+            }
+            Sequel::Start(node) => self.world.start(node),
+            Sequel::Resume(node) => self.world.resume(node),
+            Sequel::Mend(cut) => self.world.mend(cut),
+            Sequel::MendDisk(node) => self.world.set_disk(node, DiskHealth::Sound),
+            Sequel::LiftMemoryLimit(node) => _ = lift_memory_limit(self.world, &mut self.model, node),
+            Sequel::Retire(node) => self.destroy(node),
+            Sequel::Roll(node) if node < machines.len() => {
+                if self.strike(&[node], &[Harm::Crash], World::stop) {
+                    self.sequels.add(self.world.now, Sequel::Start(node));
+                }
+                let pause = self.world.dice.span(ms(100)..=ms(1500));
+                self.sequels.add(self.world.now + pause, Sequel::Roll(node + 1));
+            }
+            Sequel::Roll(_) => {}
+        }
+    }
+}
+
+/// Restarts the node without its limit, if the fault model allows a restart. Says whether it has none now.
+fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> bool {
+    let is_limited = world.machines[node].row_bytes != u64::MAX && !world.machines[node].destroyed;
+    if is_limited && !model.admit(world, &[node], &[Harm::Crash]) {
+        return false;
+    }
+    if is_limited {
+        world.crash(node);
+        world.set_memory_limit(node, u64::MAX);
+        world.start(node);
+    }
+    true
+}

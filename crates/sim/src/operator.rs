@@ -1,0 +1,156 @@
+//! The operator: founds the cluster, asks nodes questions over the network, and looks at their reports.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use embedps_admin::Status;
+use embedps_protocol::{
+    Address, Answer, ClusterId, ClusterMap, Decline, NodeReport, NodeState, Op, Phase, ReplicaReport,
+    Request, ShardId,
+};
+use embedps_table::batch;
+
+use crate::dice::ms;
+use crate::ledger::{MAX_WORKERS, ORACLE_DIM};
+use crate::worker::{ORACLE, TABLES};
+use crate::{Host, Plan, World};
+
+/// How long the operator waits for one response.
+const RESPONSE_PATIENCE: Duration = ms(1000);
+/// How long the operator repeats a request that must succeed.
+const PATIENCE: Duration = ms(60_000);
+const RETRY_PAUSE: Duration = ms(50);
+
+impl World {
+    /// A cluster that has been initialized, and whose workers have had service from every shard.
+    pub fn found(plan: Plan) -> Self {
+        let mut world = Self::new(plan);
+        let (nodes, settings) = (world.plan.nodes, world.plan.settings);
+        let init = Op::Init { cluster: ClusterId(world.dice.bits()), nodes: nodes as u32, settings };
+        let asked = world.dice.below(nodes);
+        world.insist("init", |_| Some(asked), &init);
+        let map = world.map().expect("a node has answered with it");
+        for shard in world.shards() {
+            world.ledger.begin_epoch(&map, shard, world.plan.workload.oracle_rows);
+        }
+        // `embedps init` waits likewise. A founder that dies before it has made its replicas has lost them.
+        let weather = std::mem::replace(&mut world.weather, crate::Weather::CALM);
+        world.settle();
+        (0..world.plan.workload.workers).for_each(|_| _ = world.add_worker());
+        world.await_service(&world.shards());
+        world.weather = weather;
+        world
+    }
+
+    /// Every shard, without the catalog.
+    pub fn shards(&self) -> Vec<ShardId> {
+        (0..self.plan.settings.shards).map(ShardId).collect()
+    }
+
+    /// The nodes whose process runs, even if it is paused.
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|node| self.machines[*node].process.is_some()).collect()
+    }
+
+    /// The newest that a running node holds.
+    pub fn map(&self) -> Option<Arc<ClusterMap>> {
+        let maps = self.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
+        maps.max_by_key(|map| map.version).cloned()
+    }
+
+    pub(crate) fn reports(&self) -> BTreeMap<Address, NodeReport> {
+        let reports = (0..self.machines.len()).filter_map(|node| self.report(node));
+        reports.map(|report| (report.address.clone(), report)).collect()
+    }
+
+    /// What `embedps status` would say if it reached every running node.
+    pub fn status(&self) -> Option<Status> {
+        Some(Status::assemble(&*self.map()?, &self.reports()))
+    }
+
+    /// The node's replica of the shard, if the node runs and has one.
+    pub fn replica(&self, node: usize, shard: ShardId) -> Option<ReplicaReport> {
+        self.report(node)?.replicas.into_iter().find(|replica| replica.shard == shard)
+    }
+
+    /// The node that leads the shard in the highest term.
+    pub fn leader(&self, shard: ShardId) -> Option<usize> {
+        let replicas = (0..self.machines.len()).filter_map(|node| Some((node, self.replica(node, shard)?)));
+        let leaders = replicas.filter(|(_, replica)| replica.phase == Phase::Leading);
+        leaders.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
+    }
+
+    /// The nodes of the shard's voters, in the newest membership that a running node knows.
+    pub fn voters(&self, shard: ShardId) -> Vec<usize> {
+        let known = (0..self.machines.len()).filter_map(|node| Some(self.replica(node, shard)?.members));
+        let newest = known.max_by_key(|members| members.index).unwrap_or_default();
+        newest.voters.iter().map(|voter| self.numbers[&voter.node]).collect()
+    }
+
+    /// Sends a request, and does not wait for the response.
+    pub(crate) fn tell(&mut self, node: usize, op: Op) {
+        self.question = (self.question.0 + 1, None);
+        let cluster = self.map().map(|map| map.cluster).filter(|_| !matches!(op, Op::Init { .. }));
+        self.request(Host::Operator, node, Request { cluster, id: self.question.0, op });
+    }
+
+    /// `None` if no response comes.
+    pub fn ask(&mut self, node: usize, op: Op) -> Option<Result<Answer, Decline>> {
+        self.tell(node, op);
+        self.run_until(RESPONSE_PATIENCE, |world| world.question.1.is_some());
+        self.question.1.take().map(|response| response.result)
+    }
+
+    /// Repeats a request until it is answered.
+    pub(crate) fn insist(&mut self, what: &str, whom: impl Fn(&Self) -> Option<usize>, op: &Op) -> Answer {
+        let (deadline, mut last) = (self.now + PATIENCE, None);
+        while self.now < deadline {
+            let node = match &last {
+                Some(Err(Decline::Redirect(address))) => Some(self.numbers[address]),
+                _ => whom(self),
+            };
+            last = node.and_then(|node| self.ask(node, op.clone()));
+            if let Some(Ok(answer)) = last {
+                assert!(!matches!(answer, Answer::Refused(_)), "{what} is refused: {answer:?}");
+                return answer;
+            }
+            self.run_for(RETRY_PAUSE);
+        }
+        panic!("{what} gets no answer: the last response was {last:?}");
+    }
+
+    /// As `embedps drain`, but does not wait for the node to be empty.
+    pub fn drain(&mut self, node: usize) {
+        self.machines[node].draining = true;
+        self.set_node_state(self.machines[node].address.clone(), NodeState::Draining);
+    }
+
+    pub(crate) fn set_node_state(&mut self, node: Address, state: NodeState) {
+        let op = Op::SetNodeState { node, state };
+        self.insist("a change of a node's state", |world| world.leader(ShardId::CATALOG), &op);
+    }
+
+    /// Pulls all the shard's oracle rows from this very node, for the checker. Says whether it got them.
+    pub fn read_from(&mut self, node: usize, shard: ShardId) -> bool {
+        let tables = self.map().expect("a node runs").tables.clone();
+        let table = tables.named(TABLES[ORACLE].0).expect("the oracle table is never dropped");
+        let ids =
+            self.ledger.rows().find(|(it, _)| *it == shard).expect("every shard has an epoch").1.to_vec();
+        let header = batch::header(table.id, 0, ids.len() as u32);
+        let keys: Bytes = header.into_iter().chain(ids.iter().flat_map(|id| id.to_le_bytes())).collect();
+        let began = self.now;
+        match self.ask(node, Op::Pull { shard, min_index: 0, tables_version: table.id.0, keys }) {
+            Some(Ok(Answer::Rows(bytes))) => {
+                let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
+                assert!(values.len() == ids.len() * ORACLE_DIM, "a pull returns too much or too little");
+                let rows = ids.into_iter().zip(values.chunks(ORACLE_DIM));
+                self.ledger.pulled((began, self.now), MAX_WORKERS as u32, rows);
+                true
+            }
+            Some(Ok(answer)) => panic!("a pull gets no rows: {answer:?}"),
+            _ => false,
+        }
+    }
+}

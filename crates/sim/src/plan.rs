@@ -1,0 +1,173 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed turns on only some kinds of fault, and makes only some limits tiny. A run with everything at once
+//! mostly shows a cluster that is down; a run with a few things goes deep into how those few interact.
+
+use std::time::Duration;
+
+use embedps_protocol::{Durability, Settings};
+use embedps_replica::Limits;
+
+use crate::dice::{Dice, ms};
+use crate::{Fault, Weather};
+
+/// Everything about a run that is not left to the dice as it goes.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Of the dice.
+    pub seed: u64,
+    /// At the start.
+    pub nodes: usize,
+    /// The nodes take turns in them. With 0, none is given a zone.
+    pub zones: usize,
+    /// For `embedps init`.
+    pub settings: Settings,
+    /// Of every node.
+    pub limits: Limits,
+    /// Of every worker.
+    pub client_limits: embedps_client::Limits,
+    /// What the workers do.
+    pub workload: Workload,
+    /// Until the final healing.
+    pub weather: Weather,
+    /// Whether messages are encoded and decoded on their way.
+    pub codec: bool,
+    /// What the nemesis picks from. One that is listed twice comes twice as often.
+    pub faults: Vec<Fault>,
+    /// The typical time between two faults.
+    pub fault_gap: Duration,
+    /// How long the nemesis is at work.
+    pub torment: Duration,
+    /// Whether the run goes on to a loss that only `embedps recover` can repair.
+    pub disaster: bool,
+}
+
+/// What the workers do.
+#[derive(Clone, Copy, Debug)]
+pub struct Workload {
+    /// At the start.
+    pub workers: usize,
+    /// The typical time between two steps of a worker. A step is a pull and a push.
+    pub step: Duration,
+    /// Rows of the oracle table in each shard.
+    pub oracle_rows: usize,
+    /// Rows of the Adagrad table, which gives checkpoints and copies their bulk.
+    pub model_rows: u64,
+    /// Whether the steps also use a table that may be dropped at any time.
+    pub scratch: bool,
+}
+
+impl Plan {
+    /// Three nodes and four shards in good weather, for a story to change. Its copies have several pieces.
+    pub fn calm(seed: u64) -> Self {
+        Self {
+            seed,
+            nodes: 3,
+            zones: 0,
+            settings: Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: ms(60_000) },
+            limits: Limits { piece_bytes: 256, ..Limits::default() },
+            client_limits: embedps_client::Limits::default(),
+            workload: Workload { workers: 2, step: ms(40), oracle_rows: 2, model_rows: 400, scratch: false },
+            weather: Weather::CALM,
+            codec: true,
+            faults: Vec::new(),
+            fault_gap: ms(1000),
+            torment: Duration::ZERO,
+            disaster: false,
+        }
+    }
+
+    /// The plan of a seed.
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(seed);
+        let replicas = dice.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]);
+        let durability = if dice.chance(0.2) { Durability::Memory } else { Durability::Disk };
+        let share = dice.pick(&[0.1, 0.25, 0.5, 1.0]);
+        let mut faults = vec![dice.pick(&Fault::ALL), dice.pick(&Fault::ALL)];
+        for fault in Fault::ALL {
+            let weight = if dice.chance(share) { dice.pick(&[1, 1, 2, 5]) } else { 0 };
+            faults.extend(std::iter::repeat_n(fault, weight));
+        }
+        Self {
+            seed,
+            nodes: replicas as usize + dice.pick(&[0, 0, 1, 1, 2, 3]),
+            zones: dice.pick(&[0, 0, 0, 2, 3, 5]),
+            settings: Settings {
+                shards: dice.pick(&[1, 1, 1, 2, 2, 3, 5]),
+                replicas,
+                durability,
+                grace: dice.span(ms(1200)..=ms(8000)),
+            },
+            limits: draw_limits(dice),
+            client_limits: draw_client_limits(dice),
+            workload: Workload {
+                workers: dice.pick(&[1, 2, 2, 3]),
+                step: dice.span(ms(25)..=ms(200)),
+                oracle_rows: dice.pick(&[1, 2, 4]),
+                model_rows: dice.scale(10..=500),
+                scratch: faults.contains(&Fault::DropTable),
+            },
+            weather: Weather::draw(dice),
+            codec: dice.chance(0.25),
+            faults,
+            fault_gap: dice.span(ms(100)..=ms(1600)),
+            torment: ms(dice.between(4_000..=20_000)),
+            disaster: dice.chance(0.1),
+        }
+    }
+
+    /// A node stops taking pushes at its limit. Beyond it lie only those already under way, the small entries
+    /// that it never turns down, and what a restart has brought back.
+    pub(crate) fn most_log_bytes(&self) -> u64 {
+        self.limits.log_bytes + u64::from(self.settings.shards + 1) * (128 << 10)
+    }
+}
+
+fn draw_limits(dice: &mut Dice) -> Limits {
+    let usual = Limits::default();
+    let share = dice.pick(&[0.2, 0.5, 0.9]);
+    let mut tiny =
+        |low: u64, high: u64, usual: u64| if dice.chance(share) { dice.scale(low..=high) } else { usual };
+    let log_bytes = tiny(16 << 10, 256 << 10, usual.log_bytes);
+    Limits {
+        announce: ms(tiny(100, 400, 500)),
+        pull_wait: ms(tiny(2, 200, 50)),
+        disk_patience: ms(tiny(300, 1500, 2000)),
+        peer_patience: ms(tiny(300, 1500, 2000)),
+        election_ticks: tiny(6, 16, 16) as usize,
+        row_bytes: u64::MAX,
+        pending_push_bytes: tiny(300, 20_000, usual.pending_push_bytes as u64) as usize,
+        pending_pull_bytes: tiny(300, 20_000, usual.pending_pull_bytes as u64) as usize,
+        apply_bytes: tiny(100, 10_000, usual.apply_bytes as u64) as usize,
+        replication_bytes: tiny(500, 20_000, usual.replication_bytes as u64) as usize,
+        log_cache_bytes: tiny(1, 20_000, usual.log_cache_bytes as u64) as usize,
+        sessions: tiny(2, 16, usual.sessions.into()) as u32,
+        log_bytes,
+        min_checkpoint_log_bytes: tiny(500, 30_000, usual.min_checkpoint_log_bytes).min(log_bytes / 4),
+        checkpoint_period: ms(tiny(200, 5000, 45_000)),
+        copy_bytes_per_s: tiny(10_000, 1_000_000, usual.copy_bytes_per_s),
+        piece_bytes: dice.scale(128..=8192) as usize,
+        tick: ms(dice.pick(&[20, 25, 25, 40, 50])),
+    }
+}
+
+fn draw_client_limits(dice: &mut Dice) -> embedps_client::Limits {
+    let usual = embedps_client::Limits::default();
+    let share = dice.pick(&[0.0, 0.3, 0.8]);
+    let mut tiny =
+        |low: u64, high: u64, usual: u64| if dice.chance(share) { dice.scale(low..=high) } else { usual };
+    embedps_client::Limits {
+        resend: ms(tiny(100, 800, 1000)),
+        outage: ms(tiny(500, 2000, 2000)),
+        min_hedge: ms(tiny(1, 8, 8)),
+        shun: ms(tiny(10, 1000, 1000)),
+        push_late: ms(tiny(30, 150, 150)),
+        in_flight_bytes: tiny(100, 10_000, usual.in_flight_bytes as u64) as usize,
+        window_span: ms(tiny(200, 2000, 2000)),
+        // The usual floor would hold all the pushes of a run.
+        min_window_bytes: tiny(1, 10_000, 20_000) as usize,
+        window_bytes: tiny(1000, 30_000, usual.window_bytes as u64) as usize,
+        total_window_bytes: tiny(1000, 60_000, usual.total_window_bytes as u64) as usize,
+        ..usual
+    }
+}

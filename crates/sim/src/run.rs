@@ -1,0 +1,84 @@
+//! One seed from start to finish, and what became of it.
+
+use std::cell::Cell;
+use std::panic;
+use std::sync::Once;
+use std::time::Duration;
+
+use crate::nemesis::Nemesis;
+use crate::{Coverage, Host, Plan, World, trace};
+
+/// A seed in which every promise held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Success {
+    /// Equal in every run of the seed.
+    pub fingerprint: u64,
+    /// The true time that it took.
+    pub simulated: Duration,
+    /// What it reached.
+    pub coverage: Coverage,
+}
+
+/// An oracle failed, or the code under test panicked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// The file and line of the panic.
+    pub place: String,
+    /// By convention the kind of failure, a colon, and the evidence.
+    pub message: String,
+    /// The true time.
+    pub at: Duration,
+    /// Whose code ran last.
+    pub host: Host,
+}
+
+impl Failure {
+    /// Equal for failures that probably have one cause.
+    pub fn kind(&self) -> String {
+        let opening = self.message.split([':', '\n']).next().unwrap_or_default();
+        let words: String = opening.chars().filter(|it| !it.is_ascii_digit()).take(100).collect();
+        format!("{words} ({})", self.place)
+    }
+}
+
+thread_local! {
+    static IS_IN_RUN: Cell<bool> = const { Cell::new(false) };
+    static FAILURE: Cell<Option<Failure>> = const { Cell::new(None) };
+}
+
+/// Founds the seed's cluster, deals its faults, and judges the outcome.
+pub fn run(seed: u64) -> Result<Success, Failure> {
+    record_panics();
+    IS_IN_RUN.set(true);
+    let outcome = panic::catch_unwind(|| {
+        let mut world = World::found(Plan::draw(seed));
+        Nemesis::torment(&mut world);
+        if world.plan.disaster {
+            world.suffer_disaster();
+        }
+        world.finish();
+        Success { fingerprint: world.fingerprint(), simulated: world.now, coverage: world.coverage() }
+    });
+    IS_IN_RUN.set(false);
+    outcome.map_err(|_| FAILURE.take().expect("the hook has seen the panic"))
+}
+
+/// Keeps a panic within a run off the terminal, unless a backtrace is wanted.
+fn record_panics() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let usual = panic::take_hook();
+        let wants_backtrace = std::env::var_os("RUST_BACKTRACE").is_some_and(|value| value != "0");
+        panic::set_hook(Box::new(move |info| {
+            let payload = info.payload();
+            let text =
+                payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+            let place = info.location().map(|it| format!("{}:{}", it.file(), it.line())).unwrap_or_default();
+            let (at, host) = trace::scene();
+            FAILURE.set(Some(Failure { place, message: text.unwrap_or_default().into(), at, host }));
+            if wants_backtrace || !IS_IN_RUN.get() {
+                usual(info);
+            }
+        }));
+    });
+}

@@ -1,0 +1,178 @@
+//! Sees every message and every sync, and catches a broken rule at the moment it is broken.
+//!
+//! The checker judges only what workers saw, and a rule can be broken many times before that costs a worker
+//! anything. The witness also tells the nemesis when something delicate is going on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
+use embedps_protocol::{
+    Answer, Command, Durability, MAX_STALENESS, Op, PushTag, ReplicaId, Request, Response, SessionId,
+    Settings, ShardId,
+};
+use embedps_replica::disk::Record;
+
+use crate::Host;
+
+/// A bad time for a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// A leader has just acknowledged a push.
+    Acknowledged,
+    /// A leader has just sent out a change of members.
+    ChangingMembers,
+    /// A replica has just been sent a part of a copy.
+    Copying,
+    /// A recovering replica has just been answered.
+    Recovering,
+    /// A replica has just voted.
+    Voting,
+    /// A leader has just asked another to take over.
+    HandingOver,
+    /// A node has just begun to write to its log.
+    Writing,
+    /// A node is writing or reading a checkpoint.
+    Checkpointing,
+}
+
+impl Moment {
+    pub(crate) const ALL: [Self; 8] = [
+        Self::Acknowledged,
+        Self::ChangingMembers,
+        Self::Copying,
+        Self::Recovering,
+        Self::Voting,
+        Self::HandingOver,
+        Self::Writing,
+        Self::Checkpointing,
+    ];
+}
+
+struct Asked {
+    shard: ShardId,
+    at: Duration,
+    /// `None` for a pull.
+    push: Option<PushTag>,
+}
+
+pub(crate) struct Witness {
+    settings: Settings,
+    /// By shard and term.
+    leaders: BTreeMap<(ShardId, u64), ReplicaId>,
+    /// Pulls and pushes without a response, by node, asker and ID.
+    asked: BTreeMap<(usize, Host, u64), Asked>,
+    /// A bit for each node that has ever synced the push.
+    synced: BTreeMap<(ShardId, SessionId, u64), u64>,
+    /// The fewest that the shard has ever had, if fewer than it should.
+    pub(crate) fewest_voters: BTreeMap<ShardId, usize>,
+    /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
+    pub(crate) confirmers: BTreeSet<ReplicaId>,
+    /// Shards that have lost their majority, and when.
+    pub(crate) doomed: BTreeMap<ShardId, Duration>,
+    pub(crate) awaited: Option<Moment>,
+    /// The sender and the receiver, once the awaited moment has come.
+    pub(crate) caught: Option<[usize; 2]>,
+}
+
+impl Witness {
+    pub(crate) fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            leaders: BTreeMap::new(),
+            asked: BTreeMap::new(),
+            synced: BTreeMap::new(),
+            fewest_voters: BTreeMap::new(),
+            confirmers: BTreeSet::new(),
+            doomed: BTreeMap::new(),
+            awaited: None,
+            caught: None,
+        }
+    }
+
+    pub(crate) fn pass(&mut self, moment: Moment, nodes: [usize; 2]) {
+        if self.awaited.take_if(|awaited| *awaited == moment).is_some() {
+            self.caught = Some(nodes);
+        }
+    }
+
+    pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
+        for note in &frame.notes {
+            let Note::Replica { shard, from, body, .. } = note else { continue };
+            let moment = match body {
+                Body::Raft(message) => self.saw_raft(*shard, *from, message),
+                Body::Parcel { parcel: Some(_), .. } => Some(Moment::Copying),
+                Body::Tell { .. } => Some(Moment::Recovering),
+                _ => None,
+            };
+            if let Some(moment) = moment {
+                self.pass(moment, [sender, receiver]);
+            }
+        }
+    }
+
+    fn saw_raft(&mut self, shard: ShardId, from: ReplicaId, message: &RaftMessage) -> Option<Moment> {
+        match message.kind {
+            RaftKind::Append | RaftKind::Heartbeat => {
+                let term = message.term;
+                let leader = *self.leaders.entry((shard, term)).or_insert(from);
+                assert!(leader == from, "a term has two leaders: shard {shard}, term {term}");
+                let changes = message.entries.iter().any(|it| matches!(it.command, Command::Members { .. }));
+                changes.then_some(Moment::ChangingMembers)
+            }
+            RaftKind::AppendResponse if !message.reject => {
+                self.confirmers.insert(from);
+                None
+            }
+            RaftKind::VoteResponse if !message.reject => Some(Moment::Voting),
+            RaftKind::TimeoutNow => Some(Moment::HandingOver),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn saw_durable(&mut self, node: usize, record: &Record) {
+        let Record::Entry(shard, entry) = record else { return };
+        match &entry.command {
+            Command::Push(tag) => {
+                *self.synced.entry((*shard, tag.session, tag.sequence)).or_default() |= 1 << node
+            }
+            Command::Members { voters, .. } => {
+                let fewest = self.fewest_voters.entry(*shard).or_insert(self.settings.replicas as usize);
+                *fewest = voters.len().min(*fewest);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn saw_request(&mut self, now: Duration, node: usize, from: Host, request: &Request) {
+        let (shard, push) = match request.op {
+            Op::Pull { shard, .. } => (shard, None),
+            Op::Push { shard, tag, .. } => (shard, Some(tag)),
+            _ => return,
+        };
+        self.asked.entry((node, from, request.id)).or_insert(Asked { shard, at: now, push });
+    }
+
+    pub(crate) fn saw_response(&mut self, node: usize, to: Host, response: &Response) {
+        let Some(Asked { shard, at, push }) = self.asked.remove(&(node, to, response.id)) else { return };
+        if !matches!(response.result, Ok(Answer::Rows(_) | Answer::Saved { .. })) {
+            return;
+        }
+        if let Some(doomed) = self.doomed.get(&shard) {
+            assert!(
+                at <= *doomed + MAX_STALENESS,
+                "a shard serves without a majority: shard {shard} lost it at {doomed:?}, and was asked at {at:?}"
+            );
+        }
+        let Some(tag) = push else { return };
+        self.pass(Moment::Acknowledged, [node; 2]);
+        if self.settings.durability == Durability::Disk {
+            let nodes = self.synced.get(&(shard, tag.session, tag.sequence)).copied().unwrap_or(0);
+            let voters = self.fewest_voters.get(&shard).copied().unwrap_or(self.settings.replicas as usize);
+            assert!(
+                nodes.count_ones() as usize > voters / 2,
+                "a push is acknowledged before a majority has synced it: shard {shard}, {tag:?}, nodes {nodes:#b}"
+            );
+        }
+    }
+}

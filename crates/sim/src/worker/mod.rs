@@ -1,0 +1,176 @@
+//! A training process: the real client core under a simulated driver.
+//!
+//! A worker never waits for a call, so its pulls and pushes overlap in every way.
+
+mod steps;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_client::{CallId, Core, Output, TableCall};
+use embedps_protocol::{Response, ShardId};
+use embedps_table::Table;
+use tracing::{info, trace};
+
+pub(crate) use self::steps::{ORACLE, TABLES};
+use self::steps::{OpenPull, SCRATCH};
+use crate::dice::{ms, us};
+use crate::ledger::MAX_WORKERS;
+use crate::time::Clock;
+use crate::world::Event;
+use crate::{Host, World};
+
+const TABLE_TIMEOUT: Duration = ms(3000);
+
+pub(crate) enum WorkerEvent {
+    Response(usize, Response),
+    Disconnect(usize),
+    Wake,
+    Step,
+    DropScratch,
+    Close,
+    End,
+}
+
+pub(crate) struct Worker {
+    number: u32,
+    core: Core,
+    clock: Clock,
+    wakes_at: Option<Duration>,
+    tables: [Option<Table>; 3],
+    /// The open call for a table, and which.
+    opening: Option<(CallId, usize)>,
+    pulls: BTreeMap<CallId, OpenPull>,
+    /// For each shard with oracle rows in the push, its number in the ledger.
+    pushes: BTreeMap<CallId, BTreeMap<ShardId, usize>>,
+    pushes_made: u64,
+    /// It takes no more steps.
+    pub(crate) resting: bool,
+    pub(crate) closed: bool,
+}
+
+impl Worker {
+    pub(crate) fn open_pushes(&self) -> usize {
+        self.pushes.len()
+    }
+
+    pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let stats = self.core.stats();
+        [
+            ("client: hedge", stats.hedges),
+            ("client: pull sent again", stats.pull_retries),
+            ("client: push sent again", stats.push_resends),
+        ]
+        .into_iter()
+    }
+
+    fn table(&self, which: usize) -> &Table {
+        self.tables[which].as_ref().expect("a step uses only the tables that are open")
+    }
+}
+
+impl World {
+    /// Starts a training process, and returns its number.
+    pub fn add_worker(&mut self) -> usize {
+        let number = self.workers.len();
+        assert!(number < MAX_WORKERS, "the oracle table has no columns for another worker");
+        info!("w{number} STARTS");
+        let clock = Clock::new(self.now, &mut self.dice);
+        let limits = self.plan.client_limits.clone();
+        self.workers.push(Some(Box::new(Worker {
+            number: number as u32,
+            core: Core::new(self.contacts(), limits, self.dice.bits(), clock.read(self.now)),
+            clock,
+            wakes_at: None,
+            tables: Default::default(),
+            opening: None,
+            pulls: BTreeMap::new(),
+            pushes: BTreeMap::new(),
+            pushes_made: 0,
+            resting: false,
+            closed: false,
+        })));
+        self.agenda.add(self.now, Event::Worker(number, WorkerEvent::Step));
+        number
+    }
+
+    pub(crate) fn run_worker(&mut self, number: usize, event: WorkerEvent) {
+        let Some(mut worker) = self.workers[number].take() else { return };
+        crate::trace::enter(self.now, Host::Worker(number));
+        let now = worker.clock.read(self.now);
+        match event {
+            WorkerEvent::Response(node, response) => {
+                worker.core.handle_response(now, &self.machines[node].address, response);
+            }
+            WorkerEvent::Disconnect(node) => {
+                worker.core.handle_disconnect(now, &self.machines[node].address, "connection refused");
+            }
+            WorkerEvent::Wake => drop(worker.wakes_at.take_if(|due| *due == self.now)),
+            WorkerEvent::Step if !worker.resting => {
+                self.step(&mut worker);
+                let usual = self.dice.latency(self.plan.workload.step);
+                let pause = if self.dice.chance(0.2) { usual / 50 } else { usual };
+                self.agenda.add(self.now + pause, Event::Worker(number, WorkerEvent::Step));
+            }
+            WorkerEvent::DropScratch if !worker.resting && worker.tables[SCRATCH].is_some() => {
+                self.count("fault: table dropped");
+                worker.core.table(now, TableCall::Drop(TABLES[SCRATCH].0.into()), TABLE_TIMEOUT);
+            }
+            WorkerEvent::Close => {
+                info!("CLOSES");
+                self.count("fault: worker closes");
+                (worker.resting, worker.closed) = (true, true);
+                worker.core.close(now);
+                self.agenda.add(self.now + ms(500), Event::Worker(number, WorkerEvent::End));
+            }
+            WorkerEvent::End => {
+                info!("ENDS");
+                worker.coverage().for_each(|(name, count)| *self.coverage.entry(name).or_default() += count);
+                return;
+            }
+            WorkerEvent::Step | WorkerEvent::DropScratch => {}
+        }
+        self.poll_worker(&mut worker);
+        self.workers[number] = Some(worker);
+    }
+
+    fn poll_worker(&mut self, worker: &mut Worker) {
+        let (number, now) = (worker.number as usize, worker.clock.read(self.now));
+        let mut read_back = false;
+        for output in worker.core.poll(now).collect::<Vec<_>>() {
+            match output {
+                Output::Send(address, request) => {
+                    self.request(Host::Worker(number), self.numbers[&address], request)
+                }
+                Output::Pulled(call, result) => {
+                    self.record_pull(worker, call, result);
+                }
+                Output::Saved { call, shard } => {
+                    trace!(%shard, "{call:?} is saved");
+                    if let Some(push) = worker.pushes[&call].get(&shard) {
+                        self.ledger.settle(self.now, *push, embedps_checker::Outcome::Saved);
+                        read_back |= self.dice.chance(0.1);
+                    }
+                }
+                Output::Pushed(call, report) => self.record_push(worker, call, &report),
+                Output::Tables(call, result) => {
+                    if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {
+                        worker.tables[which] = result.ok().and_then(|mut tables| tables.pop());
+                    }
+                }
+            }
+        }
+        // Straight after an acknowledgement is when a replica is most likely to lack the push.
+        if read_back && !worker.resting {
+            self.pull(worker);
+            return self.poll_worker(worker);
+        }
+        if let Some(tick) = worker.core.next_tick() {
+            let due = worker.clock.when(tick).max(self.now + us(1));
+            if worker.wakes_at.is_none_or(|planned| due < planned) {
+                worker.wakes_at = Some(due);
+                self.agenda.add(due, Event::Worker(number, WorkerEvent::Wake));
+            }
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Everything in a run, and the loop that moves it through true time, one event after another.
+//!
+//! Nothing here depends on anything but the [`Plan`] and the calls made on the [`World`], so the same plan and
+//! calls give the same run. Every oracle is an assertion: a broken promise is a panic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embedps_protocol::codec::{self, Message};
+use embedps_protocol::peer::Lane;
+use embedps_protocol::{Address, Response, ShardId};
+use embedps_table::mix;
+
+use crate::dice::{Dice, ms};
+use crate::disk::Stream;
+use crate::ledger::Ledger;
+use crate::machine::{Input, Machine};
+use crate::network::Network;
+use crate::time::Agenda;
+use crate::witness::Witness;
+use crate::worker::{Worker, WorkerEvent};
+use crate::{Host, Plan, Weather, trace};
+
+/// More events than this waiting, or run within [`STORM_WINDOW`], mean that something feeds on itself.
+const MAX_EVENTS: usize = 300_000;
+const STORM_WINDOW: Duration = ms(100);
+
+/// How often each rare path was taken, and each fault dealt.
+pub type Coverage = BTreeMap<&'static str, u64>;
+
+/// One process of a machine. What is addressed to it is lost if it has died, as under TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Life {
+    pub(crate) node: usize,
+    pub(crate) number: u64,
+}
+
+pub(crate) enum Event {
+    Input(Life, Input),
+    Wake(Life),
+    /// The disk finishes this many requests.
+    Disk(Life, Stream, usize),
+    /// A graceful stop ends.
+    Exit(Life),
+    Worker(usize, WorkerEvent),
+    Operator(Response),
+}
+
+/// A cluster, its workers and an operator.
+pub struct World {
+    /// The weather from now on.
+    pub weather: Weather,
+    pub(crate) plan: Plan,
+    pub(crate) now: Duration,
+    pub(crate) dice: Dice,
+    pub(crate) agenda: Agenda<Event>,
+    pub(crate) network: Network,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) numbers: BTreeMap<Address, usize>,
+    /// `None` once its process has ended.
+    pub(crate) workers: Vec<Option<Box<Worker>>>,
+    pub(crate) ledger: Ledger,
+    pub(crate) witness: Witness,
+    /// The groups that the operator has started anew.
+    pub(crate) recovered: BTreeSet<ShardId>,
+    pub(crate) coverage: Coverage,
+    /// The operator's latest request, and its response.
+    pub(crate) question: (u64, Option<Response>),
+    fingerprint: u64,
+    /// The start of the present [`STORM_WINDOW`], and the events in it.
+    storm: (Duration, usize),
+}
+
+impl World {
+    /// Nodes that run, and know nothing of each other yet.
+    pub(crate) fn new(plan: Plan) -> Self {
+        let mut world = Self {
+            weather: plan.weather,
+            now: Duration::ZERO,
+            dice: Dice::new(mix(plan.seed)),
+            agenda: Agenda::default(),
+            network: Network::default(),
+            machines: Vec::new(),
+            numbers: BTreeMap::new(),
+            workers: Vec::new(),
+            ledger: Ledger::default(),
+            witness: Witness::new(plan.settings),
+            recovered: BTreeSet::new(),
+            coverage: Coverage::new(),
+            question: (0, None),
+            fingerprint: 0,
+            storm: (Duration::ZERO, 0),
+            plan,
+        };
+        trace::enter(world.now, Host::Operator);
+        tracing::info!("{:?}", world.plan);
+        (0..world.plan.nodes).for_each(|_| world.install_machine());
+        (0..world.plan.nodes).for_each(|node| world.start(node));
+        world
+    }
+
+    /// True time.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Of the time of every message so far, and of its bytes if the plan uses the codec.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
+    /// Of the simulator and of every process so far.
+    pub fn coverage(&self) -> Coverage {
+        let mut coverage = self.coverage.clone();
+        let mut add = |(name, count): (&'static str, u64)| *coverage.entry(name).or_default() += count;
+        self.machines.iter().flat_map(Machine::coverage).for_each(&mut add);
+        self.workers.iter().flatten().flat_map(|worker| worker.coverage()).for_each(&mut add);
+        coverage
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Lets time pass until `done`, which is asked after every event, or for `patience`. Says whether `done`.
+    pub fn run_until(&mut self, patience: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let deadline = self.now + patience;
+        let mut is_done = done(self);
+        while !is_done {
+            let Some((due, event)) = self.agenda.take(deadline) else {
+                self.now = deadline;
+                break;
+            };
+            self.now = due;
+            self.watch_for_storm();
+            self.dispatch(event);
+            is_done = done(self);
+        }
+        trace::enter(self.now, Host::Operator);
+        is_done
+    }
+
+    fn watch_for_storm(&mut self) {
+        if self.now > self.storm.0 + STORM_WINDOW {
+            self.storm = (self.now, 0);
+        }
+        self.storm.1 += 1;
+        let (run, waiting) = (self.storm.1, self.agenda.len());
+        assert!(run.max(waiting) < MAX_EVENTS, "a storm of events: {run} just run, and {waiting} waiting");
+    }
+
+    fn dispatch(&mut self, event: Event) {
+        match event {
+            Event::Input(life, input) if self.is_alive(life) => self.deliver(life.node, input),
+            Event::Wake(life) if self.is_alive(life) => self.wake(life.node),
+            Event::Disk(life, stream, count) if self.is_alive(life) => {
+                self.step_disk(life.node, stream, count)
+            }
+            Event::Exit(life) if self.is_alive(life) => self.crash(life.node),
+            Event::Worker(worker, event) => self.run_worker(worker, event),
+            Event::Operator(response) if response.id == self.question.0 => self.question.1 = Some(response),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn count(&mut self, name: &'static str) {
+        *self.coverage.entry(name).or_default() += 1;
+    }
+
+    /// Sends a message, which becomes an event each time that it arrives.
+    pub(crate) fn transmit<M: Message + Clone>(
+        &mut self,
+        route: (Host, Host, Lane),
+        mut message: M,
+        arrival: impl Fn(M) -> Event,
+    ) {
+        let Some((arrives, again)) = self.network.route(self.now, route, &self.weather, &mut self.dice)
+        else {
+            tracing::trace!("(what was just sent to {} is lost)", route.1);
+            return;
+        };
+        self.fingerprint = mix(self.fingerprint ^ arrives.as_nanos() as u64);
+        if self.plan.codec {
+            let bytes = codec::encode(message).to_bytes();
+            let word = |bytes: &[u8]| bytes.iter().fold(0, |word, byte| word << 8 | u64::from(*byte));
+            self.fingerprint = bytes.chunks(8).fold(self.fingerprint, |hash, bytes| mix(hash ^ word(bytes)));
+            message = codec::decode(bytes).expect("what was encoded decodes");
+        }
+        if let Some(again) = again {
+            self.agenda.add(again, arrival(message.clone()));
+        }
+        self.agenda.add(arrives, arrival(message));
+    }
+}

@@ -1,0 +1,90 @@
+//! More is lost than the cluster promises to survive. It must say so, and make nothing up.
+
+use embedps_protocol::{Durability, MAX_STALENESS, ShardId};
+use embedps_sim::{Plan, World, ms};
+
+use crate::{SHARD, cast, short_log, tell};
+
+/// Enough nodes for some shard to share none with [`SHARD`], and so short a grace that a rebuild would start.
+fn wide(plan: &mut Plan) {
+    short_log(plan);
+    (plan.nodes, plan.settings.shards, plan.settings.grace) = (6, 4, ms(2000));
+}
+
+/// Starts what can be started. The shard must refuse, and others serve, until the operator steps in.
+fn refuses_until_recovered(world: &mut World) {
+    let doomed = world.expect_refusal();
+    assert!(doomed.contains(&SHARD));
+    (0..6).for_each(|node| world.start(node));
+    world.run_for(MAX_STALENESS);
+    let since = world.now();
+    world.run_for(ms(10_000));
+    let service = world.service(SHARD, since);
+    assert!(
+        service.pulls_failed > 0 && service.pulls_served == 0 && service.pushes_saved == 0,
+        "{service:?}"
+    );
+    assert!(!world.status().unwrap().healthy);
+
+    let spared: Vec<ShardId> = world.shards().into_iter().filter(|shard| !doomed.contains(shard)).collect();
+    assert!(!spared.is_empty());
+    world.await_service(&spared);
+
+    world.recover();
+    world.await_service(&world.shards());
+}
+
+#[test]
+fn a_majority_is_destroyed() {
+    tell(wide, |world| {
+        let [a, b, _] = cast(world);
+        world.destroy(a);
+        world.destroy(b);
+        refuses_until_recovered(world);
+    });
+}
+
+#[test]
+fn every_replica_comes_back_empty() {
+    tell(wide, |world| {
+        cast(world).into_iter().for_each(|node| world.wipe(node));
+        refuses_until_recovered(world);
+    });
+}
+
+#[test]
+fn one_is_destroyed_while_another_reboots() {
+    tell(wide, |world| {
+        let [a, b, _] = cast(world);
+        world.destroy(a);
+        world.power_off(b);
+        refuses_until_recovered(world);
+    });
+}
+
+#[test]
+fn a_majority_comes_back_on_old_disks() {
+    tell(wide, |world| {
+        let [a, b, _] = cast(world);
+        let old = [a, b].map(|node| (node, world.snapshot(node)));
+        world.await_service(&world.shards());
+        old.into_iter().for_each(|(node, image)| world.roll_back(node, image));
+        refuses_until_recovered(world);
+    });
+}
+
+#[test]
+fn a_majority_loses_its_memory() {
+    for lost in [2, 3] {
+        tell(
+            |plan| {
+                wide(plan);
+                plan.settings.durability = Durability::Memory;
+            },
+            |world| {
+                cast(world).into_iter().take(lost).for_each(|node| world.crash(node));
+                refuses_until_recovered(world);
+            },
+        );
+    }
+}

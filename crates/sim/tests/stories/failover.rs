@@ -1,0 +1,154 @@
+//! A node goes quiet, or its disk does.
+
+use embedps_protocol::{MAX_STALENESS, ShardId};
+use embedps_sim::{DiskHealth, Moment, ms};
+
+use crate::{SHARD, assert_no_errors, cast, tell};
+
+#[test]
+fn pulls_go_on_while_the_leader_is_paused() {
+    // No election comes to the rescue.
+    tell(
+        |plan| plan.limits.election_ticks = 400,
+        |world| {
+            let [leader, ..] = cast(world);
+            world.await_moment(Moment::Acknowledged, ms(1000)).unwrap();
+            world.pause(leader);
+            let since = world.now();
+            world.run_for(ms(1500));
+            assert_eq!(world.leader(SHARD), Some(leader));
+            let service = world.service(SHARD, since);
+            assert!(service.pulls_served > 10 && service.pulls_failed == 0, "{service:?}");
+            assert_eq!(service.pushes_saved, 0);
+        },
+    );
+}
+
+#[test]
+fn a_killed_leader_costs_the_workers_no_error() {
+    tell(
+        |_| (),
+        |world| {
+            let [leader, _] = world.await_moment(Moment::Acknowledged, ms(1000)).unwrap();
+            assert_no_errors(world, |world| world.crash(leader));
+        },
+    );
+}
+
+#[test]
+fn a_replica_that_is_cut_off_stops_serving_within_200_ms() {
+    for role in [0, 1] {
+        tell(
+            |_| (),
+            |world| {
+                let node = cast(world)[role];
+                assert!(world.read_from(node, SHARD));
+                let cut = world.isolate(&[node]);
+                world.run_for(MAX_STALENESS);
+                assert!((0..20).all(|_| !world.read_from(node, SHARD)));
+                world.await_service(&[SHARD]);
+                world.mend(cut);
+                world.settle();
+                assert!(world.read_from(node, SHARD));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_leader_that_wakes_from_a_pause_serves_nothing_old() {
+    tell(
+        |_| (),
+        |world| {
+            let [leader, ..] = cast(world);
+            world.pause(leader);
+            world.await_service(&[SHARD]);
+            world.run_for(ms(500));
+            // All it has to go on are the answers that were waiting for it.
+            world.isolate(&[leader]);
+            world.resume(leader);
+            assert!(!world.read_from(leader, SHARD));
+        },
+    );
+}
+
+#[test]
+fn shards_elect_leaders_while_the_catalog_is_down() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (7, 8),
+        |world| {
+            let catalog = world.voters(ShardId::CATALOG);
+            let pairs = [[0, 1], [0, 2], [1, 2]].map(|pair| pair.map(|nth| catalog[nth]));
+            let spares =
+                |pair: &[usize; 2], shard| world.voters(shard).iter().all(|node| !pair.contains(node));
+            let mut choices =
+                pairs.iter().flat_map(|pair| world.shards().into_iter().map(move |it| (*pair, it)));
+            let (pair, shard) = choices.find(|(pair, shard)| spares(pair, *shard)).unwrap();
+            pair.into_iter().for_each(|node| world.crash(node));
+            world.run_for(ms(2000));
+            for _ in 0..3 {
+                let leader = world.leader(shard).unwrap();
+                world.crash(leader);
+                world.await_service(&[shard]);
+                world.start(leader);
+                world.run_for(ms(2000));
+                assert_eq!(world.leader(ShardId::CATALOG), None);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_or_fills_gives_way() {
+    for health in [DiskHealth::Hung, DiskHealth::Full] {
+        tell(
+            |_| (),
+            |world| {
+                let [leader, ..] = cast(world);
+                world.set_disk(leader, health);
+                world.await_service(&world.shards());
+                assert_ne!(world.leader(SHARD), Some(leader));
+                world.run_for(ms(3000));
+                assert!(world.report(leader).unwrap().disk_trouble);
+                assert_no_errors(world, |_| ());
+            },
+        );
+    }
+}
+
+#[test]
+fn pushes_wait_while_every_disk_is_full() {
+    tell(
+        |_| (),
+        |world| {
+            (0..3).for_each(|node| world.set_disk(node, DiskHealth::Full));
+            let since = world.now();
+            world.run_for(ms(5000));
+            assert_eq!(world.service(SHARD, since).pushes_saved, 0);
+        },
+    );
+}
+
+#[test]
+fn a_node_at_its_memory_limit_has_pushes_refused_until_it_is_raised() {
+    tell(
+        |_| (),
+        |world| {
+            let [_, follower, _] = cast(world);
+            let restart_with = |world: &mut embedps_sim::World, row_bytes| {
+                world.crash(follower);
+                world.set_memory_limit(follower, row_bytes);
+                world.start(follower);
+                world.run_for(ms(2000));
+            };
+            restart_with(world, 1);
+            let since = world.now();
+            world.run_for(ms(1000));
+            let service = world.service(SHARD, since);
+            assert!(service.pushes_failed > 0 && service.pushes_saved == 0, "{service:?}");
+            assert!(service.pulls_served > 0 && service.pulls_failed == 0, "{service:?}");
+            restart_with(world, u64::MAX);
+            assert_no_errors(world, |_| ());
+        },
+    );
+}

@@ -1,0 +1,61 @@
+//! Faults dealt by hand, and what must follow. Each story is told with several seeds, and ends with the same
+//! healing and judgement as a random run.
+//!
+//! To watch one: `EMBEDPS_TRACE=1 cargo test -p embedps-sim NAME -- --nocapture`, or `EMBEDPS_TRACE=messages`.
+
+mod disasters;
+mod failover;
+mod placement;
+mod restarts;
+
+use std::time::Duration;
+
+use embedps_protocol::ShardId;
+use embedps_sim::{Plan, Trace, World};
+
+/// The shard that a story is about.
+const SHARD: ShardId = ShardId(0);
+const SEEDS: u64 = 4;
+
+/// Tells the story of a cluster that `stage` has shaped.
+fn tell(stage: impl Fn(&mut Plan), story: impl Fn(&mut World)) {
+    let trace = std::env::var("EMBEDPS_TRACE").ok();
+    let _guard = trace.map(|what| Trace { messages: what == "messages", shard: None }.start());
+    for seed in 0..SEEDS {
+        println!("with seed {seed}");
+        let mut plan = Plan::calm(seed);
+        stage(&mut plan);
+        let mut world = World::found(plan);
+        world.run_for(Duration::from_secs(1));
+        story(&mut world);
+        world.finish();
+    }
+}
+
+/// The leader of [`SHARD`], and then its two followers.
+fn cast(world: &World) -> [usize; 3] {
+    let leader = world.leader(SHARD).expect("a healthy shard has a leader");
+    let mut voters = world.voters(SHARD);
+    voters.sort_by_key(|node| *node != leader);
+    voters.try_into().expect("the story is about three replicas")
+}
+
+/// A log so short that a replica that is away for two seconds can only catch up by a copy.
+fn short_log(plan: &mut Plan) {
+    plan.limits.log_bytes = 32 << 10;
+    plan.limits.min_checkpoint_log_bytes = 4 << 10;
+    plan.limits.log_cache_bytes = 1 << 10;
+    plan.limits.checkpoint_period = Duration::from_millis(300);
+}
+
+/// Lets the workers run, and requires that none of the calls they begin fails.
+fn assert_no_errors(world: &mut World, during: impl FnOnce(&mut World)) {
+    let since = world.now();
+    during(world);
+    world.run_for(Duration::from_millis(2100));
+    for shard in world.shards() {
+        let service = world.service(shard, since);
+        assert!(service.pulls_served > 0 && service.pushes_saved > 0, "shard {shard}: {service:?}");
+        assert!(service.pulls_failed == 0 && service.pushes_failed == 0, "shard {shard}: {service:?}");
+    }
+}

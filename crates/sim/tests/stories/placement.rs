@@ -1,0 +1,123 @@
+//! Replicas move: to replace a dead node, to fill a new one, or to empty an old one.
+
+use embedps_protocol::Phase;
+use embedps_sim::{Moment, Plan, World, ms};
+
+use crate::{SHARD, assert_no_errors, cast, short_log, tell};
+
+/// One shard with spare nodes, whose copy takes about a second.
+fn slow_rebuild(plan: &mut Plan) {
+    short_log(plan);
+    (plan.nodes, plan.settings.shards, plan.settings.grace) = (6, 1, ms(2000));
+    plan.limits.copy_bytes_per_s = 8000;
+}
+
+/// Destroys a follower, and runs until its replacement is half way through its copy. Returns source and target.
+fn begin_rebuild(world: &mut World) -> [usize; 2] {
+    let [_, follower, _] = cast(world);
+    world.destroy(follower);
+    loop {
+        let [source, target] = world.await_moment(Moment::Copying, ms(10_000)).expect("a rebuild begins");
+        if world.replica(target, SHARD).is_some_and(|it| it.phase == Phase::Copying && it.row_bytes > 0) {
+            return [source, target];
+        }
+    }
+}
+
+fn restart(world: &mut World, node: usize) {
+    world.crash(node);
+    world.run_for(ms(1000));
+    world.start(node);
+}
+
+fn replicas_on(world: &World, node: usize) -> usize {
+    world.shards().into_iter().filter(|shard| world.replica(node, *shard).is_some()).count()
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_under_load() {
+    tell(slow_rebuild, |world| {
+        assert_no_errors(world, |world| {
+            begin_rebuild(world);
+            world.settle();
+        });
+    });
+}
+
+#[test]
+fn a_rebuild_survives_the_loss_of_its_source() {
+    tell(slow_rebuild, |world| {
+        let [source, _] = begin_rebuild(world);
+        restart(world, source);
+    });
+}
+
+#[test]
+fn a_rebuild_survives_the_loss_of_its_leader() {
+    tell(slow_rebuild, |world| {
+        begin_rebuild(world);
+        restart(world, world.leader(SHARD).unwrap());
+    });
+}
+
+#[test]
+fn a_rebuild_survives_the_loss_of_its_target() {
+    tell(slow_rebuild, |world| {
+        let [_, target] = begin_rebuild(world);
+        restart(world, target);
+    });
+}
+
+#[test]
+fn a_rebuild_whose_target_stays_away_goes_elsewhere() {
+    tell(slow_rebuild, |world| {
+        let [_, target] = begin_rebuild(world);
+        world.crash(target);
+        world.eventually(|world| {
+            let (voters, running) = (world.voters(SHARD), world.running());
+            let is_whole = voters.len() == 3 && voters.iter().all(|node| running.contains(node));
+            is_whole.then_some(()).ok_or(format!("the voters stay as they are: {voters:?}"))
+        });
+    });
+}
+
+#[test]
+fn a_new_node_takes_its_share() {
+    tell(
+        |plan| plan.settings.shards = 8,
+        |world| {
+            assert_no_errors(world, |world| {
+                let node = world.add_node();
+                world.eventually(|world| match replicas_on(world, node) {
+                    5..=7 => Ok(()),
+                    count => Err(format!("a new node gets no fair share: {count} of 24 replicas")),
+                });
+                world.settle();
+            });
+        },
+    );
+}
+
+#[test]
+fn a_drained_node_can_be_taken_away() {
+    tell(
+        |plan| plan.nodes = 4,
+        |world| {
+            let [leader, ..] = cast(world);
+            assert_no_errors(world, |world| {
+                world.drain(leader);
+                world.settle();
+                assert!(world.report(leader).unwrap().replicas.is_empty());
+                world.destroy(leader);
+            });
+        },
+    );
+}
+
+#[test]
+fn the_loss_of_a_zone_stops_no_shard() {
+    tell(
+        |plan| (plan.nodes, plan.zones, plan.settings.shards) = (7, 3, 8),
+        |world| assert_no_errors(world, |world| [0, 3, 6].into_iter().for_each(|node| world.power_off(node))),
+    );
+}

@@ -1,0 +1,157 @@
+//! A node comes back, with the disk it had or with a worse one.
+
+use embedps_protocol::{Durability, MAX_STALENESS};
+use embedps_sim::{Image, Moment, World, ms};
+
+use crate::{SHARD, assert_no_errors, cast, short_log, tell};
+
+/// Only A and B hold some pushes. B comes back without them while A is cut off.
+fn the_hard_case(forget: impl Fn(&mut World, usize, Image)) {
+    tell(
+        |_| (),
+        |world| {
+            let [a, b, c] = cast(world);
+            let without_c = world.isolate(&[c]);
+            let old = world.snapshot(b);
+            world.await_service(&[SHARD]);
+
+            let without_a = world.isolate(&[a]);
+            forget(world, b, old);
+            world.start(b);
+            world.mend(without_c);
+            world.run_for(MAX_STALENESS);
+            let since = world.now();
+            for _ in 0..20 {
+                world.run_for(ms(400));
+                assert!(!world.read_from(b, SHARD) && !world.read_from(c, SHARD));
+            }
+            let service = world.service(SHARD, since);
+            assert!(service.pulls_served == 0 && service.pushes_saved == 0, "{service:?}");
+
+            world.mend(without_a);
+            world.await_service(&[SHARD]);
+        },
+    );
+}
+
+#[test]
+fn two_that_lack_a_push_refuse_after_an_empty_disk() {
+    the_hard_case(|world, b, _| world.wipe(b));
+}
+
+#[test]
+fn two_that_lack_a_push_refuse_after_a_damaged_log() {
+    the_hard_case(|world, b, _| world.damage_log(b));
+}
+
+#[test]
+fn two_that_lack_a_push_refuse_after_an_old_disk() {
+    the_hard_case(World::roll_back);
+}
+
+#[test]
+fn two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot() {
+    the_hard_case(|world, b, old| {
+        world.roll_back(b, old);
+        world.power_off(b);
+    });
+}
+
+#[test]
+fn the_whole_cluster_comes_back_from_a_power_cut() {
+    for replicas in [1, 3, 5] {
+        tell(
+            |plan| {
+                short_log(plan);
+                (plan.nodes, plan.settings.replicas) = (replicas, replicas as u32);
+            },
+            |world| {
+                world.await_moment(Moment::Acknowledged, ms(1000)).unwrap();
+                (0..replicas).for_each(|node| world.power_off(node));
+                for node in 0..replicas {
+                    world.run_for(ms(700));
+                    world.start(node);
+                }
+                world.await_service(&world.shards());
+            },
+        );
+    }
+}
+
+#[test]
+fn two_of_three_are_killed_and_one_restart_is_enough() {
+    tell(
+        |_| (),
+        |world| {
+            let [a, b, _] = cast(world);
+            world.crash(a);
+            world.crash(b);
+            world.run_for(ms(3000));
+            world.start(b);
+            world.await_service(&world.shards());
+            assert_eq!(world.report(b).unwrap().counters.full_recoveries, 0);
+        },
+    );
+}
+
+#[test]
+fn one_restart_is_enough_even_if_the_log_has_moved_on() {
+    tell(short_log, |world| {
+        let [a, b, _] = cast(world);
+        world.crash(b);
+        world.run_for(ms(8000));
+        world.crash(a);
+        world.run_for(ms(1000));
+        world.start(b);
+        world.await_service(&world.shards());
+        assert!(world.report(b).unwrap().counters.copies > 0);
+    });
+}
+
+#[test]
+fn a_damaged_checkpoint_is_replaced_from_the_others() {
+    tell(short_log, |world| {
+        let [leader, ..] = cast(world);
+        world.run_for(ms(3000));
+        world.damage_checkpoint(leader, SHARD);
+        world.start(leader);
+        world.settle();
+        assert!(world.report(leader).unwrap().counters.copies > 0);
+    });
+}
+
+#[test]
+fn a_rolling_restart_costs_the_workers_no_error() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        tell(
+            |plan| plan.settings.durability = durability,
+            |world| {
+                assert_no_errors(world, |world| {
+                    for node in 0..3 {
+                        world.stop(node);
+                        assert!(world.run_until(ms(1000), |world| !world.running().contains(&node)));
+                        // It has handed over, so no shard waits for an election.
+                        world.run_for(ms(20));
+                        assert!(world.shards().into_iter().all(|shard| world.leader(shard).is_some()));
+                        world.start(node);
+                        world.settle();
+                    }
+                });
+            },
+        );
+    }
+}
+
+#[test]
+fn in_memory_any_two_of_five_may_crash() {
+    tell(
+        |plan| (plan.nodes, plan.settings.replicas, plan.settings.durability) = (5, 5, Durability::Memory),
+        |world| {
+            let [leader, _] = world.await_moment(Moment::Acknowledged, ms(1000)).unwrap();
+            assert_no_errors(world, |world| {
+                world.power_off(leader);
+                world.power_off((leader + 1) % 5);
+            });
+        },
+    );
+}

@@ -155,7 +155,8 @@ impl World {
                 return complain("a group does not reach its target");
             }
             let wanted = match shard {
-                ShardId::CATALOG => self.catalog_size().min(active.clone().count()),
+                ShardId::CATALOG if active.clone().count() < self.catalog_size() => 1,
+                ShardId::CATALOG => self.catalog_size(),
                 _ => map.settings.replicas as usize,
             };
             if voters.len() != wanted || voters.iter().any(|node| map.nodes[*node].state != NodeState::Active)

@@ -63,12 +63,11 @@ pub fn run(seed: u64) -> Result<Success, Failure> {
     outcome.map_err(|_| FAILURE.take().expect("the hook has seen the panic"))
 }
 
-/// Keeps a panic within a run off the terminal, unless a backtrace is wanted.
+/// Keeps a panic within a run off the terminal, unless the run is being traced.
 fn record_panics() {
     static INSTALLED: Once = Once::new();
     INSTALLED.call_once(|| {
         let usual = panic::take_hook();
-        let wants_backtrace = std::env::var_os("RUST_BACKTRACE").is_some_and(|value| value != "0");
         panic::set_hook(Box::new(move |info| {
             let payload = info.payload();
             let text =
@@ -76,7 +75,7 @@ fn record_panics() {
             let place = info.location().map(|it| format!("{}:{}", it.file(), it.line())).unwrap_or_default();
             let (at, host) = trace::scene();
             FAILURE.set(Some(Failure { place, message: text.unwrap_or_default().into(), at, host }));
-            if wants_backtrace || !IS_IN_RUN.get() {
+            if tracing::enabled!(tracing::Level::INFO) || !IS_IN_RUN.get() {
                 usual(info);
             }
         }));

@@ -290,7 +290,7 @@ impl Node {
         let refuse = |why: String| Ok(Answer::Refused(Refusal::Invalid(why)));
         match &self.cx.map {
             Some(map) if map.cluster == cluster => return Ok(Answer::Map(MapUpdate::Whole(map.clone()))),
-            Some(map) => return refuse(format!("the cluster is already initialized, as {}", map.cluster)),
+            Some(map) => return Err(Decline::WrongCluster(map.cluster)),
             None => {}
         }
         if ![1, 3, 5].contains(&settings.replicas) || nodes < settings.replicas {

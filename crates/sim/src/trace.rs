@@ -59,7 +59,7 @@ impl Visit for Line {
 
 impl Subscriber for Trace {
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && (self.messages || *metadata.level() <= Level::DEBUG)
+        !metadata.is_span() && (self.messages || *metadata.level() <= Level::DEBUG)
     }
 
     fn event(&self, event: &Event<'_>) {

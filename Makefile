@@ -1,0 +1,61 @@
+# Needs Rust, Python 3.10 or later, and a C compiler. Everything else goes into .venv and target.
+
+PYTHON ?= python3
+# Seeds that `make test` runs in the simulator.
+SEEDS ?= 2000
+# Python tests that run at once. Each starts a cluster, so each gets a few cores.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+BIN := .venv/bin
+NATIVE := python/embedps/_native.abi3.so
+PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
+
+.PHONY: build demo test test-rust test-sim test-python lint fmt clean
+.NOTPARALLEL:
+
+# One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
+build: .venv/.run
+	cargo build --release --locked --workspace
+	@cmp -s target/release/libembedps_native.so $(NATIVE) || install target/release/libembedps_native.so $(NATIVE)
+
+demo: build
+	target/release/embedps demo
+
+test: lint test-rust test-sim test-python
+
+test-rust:
+	cargo test --locked --workspace
+
+test-sim: build
+	target/release/embedps-sim --seeds $(SEEDS)
+
+test-python: build .venv/.test
+	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
+
+lint: .venv/.test
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+fmt: .venv/.test
+	cargo fmt --all
+	$(BIN)/ruff check --fix-only
+	$(BIN)/ruff format
+
+clean:
+	rm -rf target .venv $(NATIVE) .mypy_cache .pytest_cache .ruff_cache
+
+# The environment imports the package from where it lies, and its `embedps` is the stand-alone program.
+.venv/.run: pyproject.toml
+	$(PYTHON) -m venv .venv
+	$(PIP) install 'pip>=25.1'
+	$(PIP) install --group run
+	echo ../../../../python > "$$($(BIN)/python -c 'import site; print(site.getsitepackages()[0])')/embedps.pth"
+	ln -sf ../../target/release/embedps $(BIN)/embedps
+	@touch $@
+
+.venv/.test: .venv/.run
+	$(PIP) install --group test
+	@touch $@

@@ -1,0 +1,137 @@
+//! The client's calls, blocking. Arrays are contiguous and of the right type, and timeouts are in seconds.
+
+use std::collections::BTreeMap;
+
+use embedps_client::{Config, Gradients, Keys, Skip};
+use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
+use pyo3::prelude::*;
+
+use crate::errors::{self, exception};
+use crate::handles::{Ack, Pull};
+use crate::process::{Local, block_on, seconds};
+use crate::table::{self, Choice, Table};
+
+#[pyclass(frozen, module = "embedps._native")]
+pub(crate) struct Client {
+    client: Local<embedps_client::Client>,
+    /// With the nodes of the first map after the addresses given.
+    config: Config,
+    cluster: embedps_protocol::ClusterId,
+}
+
+impl Client {
+    fn connect(py: Python, mut config: Config, timeout: f64) -> PyResult<Self> {
+        let client = block_on(py, embedps_client::Client::connect(config.clone(), seconds(timeout)))?;
+        let client = client.map_err(exception)?;
+        let map = client.map();
+        let others: Vec<_> = map.nodes.keys().filter(|node| !config.addresses.contains(node)).collect();
+        config.addresses.extend(others.into_iter().cloned());
+        Ok(Self { client: Local::new(client), config, cluster: map.cluster })
+    }
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(py: Python, addresses: Vec<String>, timeout: f64) -> PyResult<Self> {
+        Self::connect(py, Config::new(addresses.iter().map(|text| text.as_str().into()).collect()), timeout)
+    }
+
+    /// A new client of the same cluster. It is the one method that a forked child may call.
+    fn reconnect(&self, py: Python, timeout: f64) -> PyResult<Self> {
+        let new = Self::connect(py, self.config.clone(), timeout)?;
+        if new.cluster == self.cluster { Ok(new) } else { Err(errors::other_cluster()) }
+    }
+
+    fn create_table(
+        &self,
+        py: Python,
+        name: &str,
+        definition: (u32, Choice, Choice, u64),
+        timeout: f64,
+    ) -> PyResult<Table> {
+        let (dim, optimizer, init, seed) = definition;
+        let spec = table::spec(dim, &optimizer, &init, seed)?;
+        block_on(py, self.client.get()?.create_table(name, spec, seconds(timeout)))?
+            .map(Table)
+            .map_err(exception)
+    }
+
+    fn open_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<Table> {
+        block_on(py, self.client.get()?.open_table(name, seconds(timeout)))?.map(Table).map_err(exception)
+    }
+
+    fn tables(&self, py: Python, timeout: f64) -> PyResult<Vec<Table>> {
+        let tables = block_on(py, self.client.get()?.tables(seconds(timeout)))?.map_err(exception)?;
+        Ok(tables.into_iter().map(Table).collect())
+    }
+
+    fn drop_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.drop_table(name, seconds(timeout)))?.map_err(exception)
+    }
+
+    fn shard_of<'py>(
+        &self,
+        py: Python<'py>,
+        ids: PyReadonlyArray1<u64>,
+    ) -> PyResult<Bound<'py, PyArray1<i64>>> {
+        let (map, ids) = (self.client.get()?.map(), ids.as_slice()?);
+        Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
+    }
+
+    fn pull(
+        &self,
+        py: Python,
+        batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>)>,
+        partial: bool,
+        timeout: f64,
+    ) -> PyResult<Pull> {
+        let keys =
+            batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
+        let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
+        let skip = if partial { Skip::Unavailable } else { Skip::Nothing };
+        py.detach(|| client.prefetch(&keys, skip, seconds(timeout))).map(Pull::new).map_err(exception)
+    }
+
+    /// Also returns the shards that were left out.
+    fn push(
+        &self,
+        py: Python,
+        batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>, PyReadonlyArray2<f32>)>,
+        partial: bool,
+        timeout: f64,
+    ) -> PyResult<(Ack, Vec<u32>)> {
+        let gradients = batches.iter().map(|(table, ids, values)| {
+            Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
+        });
+        let (client, gradients) = (self.client.get()?, gradients.collect::<PyResult<Vec<_>>>()?);
+        let pushed = if partial {
+            block_on(py, client.push_available(&gradients, seconds(timeout)))?
+        } else {
+            block_on(py, client.push_many(&gradients, seconds(timeout)))?.map(|ack| (ack, Vec::new()))
+        };
+        pushed.map(|(ack, skipped)| (Ack::new(ack), errors::shards(&skipped))).map_err(exception)
+    }
+
+    fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.flush(seconds(timeout)))?.map_err(exception)
+    }
+
+    fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.close(seconds(timeout)))?.map_err(exception)
+    }
+
+    fn stats(&self) -> PyResult<BTreeMap<&'static str, u64>> {
+        let stats = self.client.get()?.stats();
+        Ok(BTreeMap::from([
+            ("pulls", stats.pulls),
+            ("hedges", stats.hedges),
+            ("pull_retries", stats.pull_retries),
+            ("pushes", stats.pushes),
+            ("push_resends", stats.push_resends),
+            ("bytes_sent", stats.bytes_sent),
+            ("bytes_received", stats.bytes_received),
+            ("window_bytes", stats.window_bytes),
+        ]))
+    }
+}

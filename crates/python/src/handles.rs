@@ -1,0 +1,90 @@
+//! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
+
+use embedps_client::{Error, Prefetch, Rows};
+use numpy::{PyArray1, PyReadwriteArray2};
+use pyo3::prelude::*;
+use tokio::sync::{Mutex, OnceCell};
+
+use crate::errors::exception;
+use crate::process::{Local, block_on, seconds};
+
+#[pyclass(frozen, module = "embedps._native")]
+pub(crate) struct Pull(Local<Pulling>);
+
+struct Pulling {
+    prefetch: Mutex<Prefetch>,
+    result: OnceCell<Result<Rows, Error>>,
+}
+
+impl Pulling {
+    async fn result(&self) -> &Result<Rows, Error> {
+        self.result.get_or_init(async || (&mut *self.prefetch.lock().await).await).await
+    }
+}
+
+impl Pull {
+    pub(crate) fn new(prefetch: Prefetch) -> Self {
+        Self(Local::new(Pulling { prefetch: Mutex::new(prefetch), result: OnceCell::new() }))
+    }
+
+    fn rows(&self, py: Python) -> PyResult<&Rows> {
+        block_on(py, self.0.get()?.result())?.as_ref().map_err(|error| exception(error.clone()))
+    }
+}
+
+#[pymethods]
+impl Pull {
+    /// Says whether it has ended.
+    fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
+        ends_within(py, timeout, self.0.get()?.result())
+    }
+
+    /// Waits, and raises if it has failed.
+    fn check(&self, py: Python) -> PyResult<()> {
+        self.rows(py).map(drop)
+    }
+
+    fn write(&self, py: Python, nth: usize, mut out: PyReadwriteArray2<f32>) -> PyResult<()> {
+        let (rows, out) = (self.rows(py)?, out.as_slice_mut()?);
+        py.detach(|| rows.write(nth, out));
+        Ok(())
+    }
+
+    fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
+        Ok(PyArray1::from_vec(py, self.rows(py)?.available(nth)))
+    }
+}
+
+#[pyclass(frozen, module = "embedps._native")]
+pub(crate) struct Ack(Local<embedps_client::Ack>);
+
+impl Ack {
+    pub(crate) fn new(ack: embedps_client::Ack) -> Self {
+        Self(Local::new(ack))
+    }
+}
+
+#[pymethods]
+impl Ack {
+    /// Says whether it has ended.
+    fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
+        ends_within(py, timeout, self.0.get()?.wait())
+    }
+
+    /// Waits, and raises if it has failed.
+    fn check(&self, py: Python) -> PyResult<()> {
+        let report = block_on(py, self.0.get()?.wait())?;
+        if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
+    }
+}
+
+fn ends_within(py: Python, timeout: f64, future: impl Future + Send) -> PyResult<bool> {
+    block_on(py, async {
+        tokio::select! {
+            biased;
+            _ = future => true,
+            // Even a sleep of zero lasts until the timer's next millisecond.
+            () = async { if timeout > 0.0 { tokio::time::sleep(seconds(timeout)).await } } => false,
+        }
+    })
+}

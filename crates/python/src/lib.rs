@@ -1,0 +1,23 @@
+//! `embedps._native`: the Rust client, as far as the Python package needs it.
+//!
+//! The package checks and converts the arguments, and holds the documentation. Here every call lets go of the
+//! GIL while it works or waits.
+
+mod client;
+mod errors;
+mod handles;
+mod process;
+mod table;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::client::Client;
+    #[pymodule_export]
+    use crate::handles::{Ack, Pull};
+    #[pymodule_export]
+    use crate::table::Table;
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

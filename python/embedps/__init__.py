@@ -1,0 +1,35 @@
+"""The client of embedps, a replicated parameter server for embedding tables.
+
+with embedps.connect("host-a:7400") as client:
+    videos = client.table("videos", dim=64, optimizer=embedps.RowwiseAdagrad(lr=0.05))
+    rows = videos.pull(ids)
+    videos.push(ids, gradients)
+"""
+
+from embedps._client import Client, connect
+from embedps._definitions import SGD, Initializer, Normal, Optimizer, RowwiseAdagrad, Uniform, Zeros
+from embedps._errors import ConnectError, Error, PushError, ShardUnavailable, TableConflict, TableNotFound
+from embedps._handles import Handle
+from embedps._native import VERSION as __version__
+from embedps._table import Table
+
+__all__ = [
+    "SGD",
+    "Client",
+    "ConnectError",
+    "Error",
+    "Handle",
+    "Initializer",
+    "Normal",
+    "Optimizer",
+    "PushError",
+    "RowwiseAdagrad",
+    "ShardUnavailable",
+    "Table",
+    "TableConflict",
+    "TableNotFound",
+    "Uniform",
+    "Zeros",
+    "__version__",
+    "connect",
+]

@@ -1,0 +1,70 @@
+"""Checks arguments, and puts them in the one form that the native module takes.
+
+An array that is in that form already is not copied, and no conversion loses anything.
+"""
+
+import operator
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+DEFAULT_TIMEOUT_S = 30.0
+
+Ids = NDArray[np.uint64]
+Rows = NDArray[np.float32]
+Mask = NDArray[np.bool_]
+
+
+def as_ids(ids: ArrayLike) -> Ids:
+    """Negative IDs are read as the bits of an int64."""
+    array = _from_integers(ids) if isinstance(ids, list | tuple | range) else np.asarray(ids)
+    if array.dtype.kind not in "iu":
+        raise TypeError(f"IDs must be integers, not {array.dtype}")
+    if array.ndim != 1:
+        raise ValueError(f"IDs must have one dimension, not the shape {array.shape}; flatten them")
+    wide = np.int64 if array.dtype.kind == "i" else np.uint64
+    return np.require(array, wide, ["C", "A", "E"]).view(np.uint64)
+
+
+def _from_integers(values: Any) -> Ids:
+    # NumPy would make floats of a list that has both small and very large integers.
+    try:
+        integers = [operator.index(value) for value in values]
+    except TypeError as error:
+        raise TypeError(f"IDs must be a flat sequence of integers: {error}") from None
+    if integers and not -(2**63) <= min(integers) <= max(integers) < 2**64:
+        raise ValueError("IDs must fit in 64 bits")
+    return np.array([integer % 2**64 for integer in integers], dtype=np.uint64)
+
+
+def as_gradients(gradients: ArrayLike, count: int, dim: int) -> Rows:
+    array = np.asarray(gradients)
+    if array.dtype != np.float32:
+        raise TypeError(
+            f"gradients must be float32, not {array.dtype}; convert them with .astype(np.float32)"
+        )
+    if array.shape != (count, dim):
+        raise ValueError(
+            f"gradients must have the shape {(count, dim)}, a row for each ID, not {array.shape}"
+        )
+    return np.require(array, np.float32, ["C", "A", "E"])
+
+
+def as_seconds(timeout: float | None, default: float = DEFAULT_TIMEOUT_S) -> float:
+    if timeout is None:
+        return default
+    if not timeout >= 0:
+        raise ValueError(f"timeout must be a number of seconds, at least 0, not {timeout}")
+    return float(timeout)
+
+
+def as_addresses(text: str) -> list[str]:
+    addresses = [address.strip() for address in text.split(",") if address.strip()]
+    if not addresses:
+        raise ValueError("no address: pass 'host:port,...' to connect(), or set EMBEDPS_ADDRESS")
+    for address in addresses:
+        host, _, port = address.rpartition(":")
+        if not (host and port.isdecimal() and 0 < int(port) < 2**16):
+            raise ValueError(f"the address {address!r} is not of the form host:port")
+    return addresses

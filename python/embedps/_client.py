@@ -1,0 +1,185 @@
+"""A worker's connection to a cluster."""
+
+import hashlib
+import math
+import operator
+import os
+from collections.abc import Mapping, Sequence
+from types import TracebackType
+
+from numpy.typing import ArrayLike
+
+from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
+from embedps._connection import Connection, warn
+from embedps._definitions import SGD, Initializer, Optimizer, Zeros, to_native
+from embedps._errors import Error, TableConflict
+from embedps._handles import Handle
+from embedps._table import Pull, Table, push
+
+MAX_DIM = 1024
+# How long a `with` block that Ctrl-C has ended still waits for its pushes.
+INTERRUPTED_CLOSE_S = 1.0
+
+
+def connect(address: str | Sequence[str] | None = None, timeout: float = 10.0) -> "Client":
+    """Connects to a cluster. Its secret, if it has one, is read from `$EMBEDPS_TOKEN`.
+
+    Args:
+        address: Any of its nodes, as "host:port,host:port" or a list. The default is `$EMBEDPS_ADDRESS`.
+        timeout: How many seconds to keep trying nodes that cannot be reached.
+
+    Raises:
+        ConnectError: With what went wrong at each address.
+    """
+    if address is None:
+        address = os.environ.get("EMBEDPS_ADDRESS", "")
+    addresses = as_addresses(address if isinstance(address, str) else ",".join(address))
+    return Client(Connection(addresses, as_seconds(timeout)))
+
+
+class Client:
+    """One worker. Get one from `connect`, and close it or use it in a `with` block.
+
+    Threads may share it and its tables. In a forked child they work on, as those of a new worker.
+    """
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+
+    def table(
+        self,
+        name: str,
+        dim: int | None = None,
+        *,
+        optimizer: Optimizer | None = None,
+        init: Initializer | None = None,
+        seed: int | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+    ) -> Table:
+        """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
+
+        What you give must match an existing table. What you leave out is not compared.
+
+        Args:
+            dim: Floats in a row, from 1 to 1024.
+            optimizer: For a new table the default is `SGD(lr=1.0)`.
+            init: For a new table the default is `Zeros()`.
+            seed: With a row's ID, decides its initial value. The default is a hash of `name`.
+
+        Raises:
+            TableNotFound: There is no such table, and `dim` is not given.
+            TableConflict: The table has another definition.
+        """
+        native, timeout = self._connection.native, as_seconds(timeout)
+        _check_definition(name, dim, optimizer, init, seed)
+
+        def create(dim: int, or_optimizer: Optimizer, or_init: Initializer, or_seed: int) -> Table:
+            choices = to_native(optimizer or or_optimizer), to_native(init or or_init)
+            definition = (dim, *choices, or_seed if seed is None else seed)
+            return Table(self._connection, native.create_table(name, definition, timeout))
+
+        if dim is not None:
+            try:
+                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name))
+            except TableConflict:
+                pass  # The difference may be in what was left out.
+        existing = Table(self._connection, native.open_table(name, timeout))
+        if (dim, optimizer, init, seed) == (None, None, None, None):
+            return existing
+        return create(dim or existing.dim, existing.optimizer, existing.init, existing.seed)
+
+    def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
+        """Returns all tables by name, oldest first."""
+        tables = self._connection.native.tables(as_seconds(timeout))
+        return {table.name: Table(self._connection, table) for table in tables}
+
+    def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Deletes a table and its rows. A new table of the same name receives none of its pushes."""
+        self._connection.native.drop_table(name, as_seconds(timeout))
+
+    def pull_many(
+        self, ids: Mapping[Table, ArrayLike], timeout: float = DEFAULT_TIMEOUT_S
+    ) -> dict[Table, Rows]:
+        """As `Table.pull` for several tables, with one request to each shard.
+
+        rows = client.pull_many({users: user_ids, videos: video_ids})
+        rows[users].shape  # (len(user_ids), users.dim)
+        """
+        return Pull(self._connection, ids, as_seconds(timeout)).rows()
+
+    def prefetch_many(
+        self, ids: Mapping[Table, ArrayLike], timeout: float | None = None
+    ) -> Handle[dict[Table, Rows]]:
+        """As `Table.prefetch` for several tables, with one request to each shard."""
+        pull = Pull(self._connection, ids, as_seconds(timeout, math.inf))
+        return Handle(self._connection, pull.native, pull.rows)
+
+    def push_many(
+        self, gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]], timeout: float = DEFAULT_TIMEOUT_S
+    ) -> Handle[None]:
+        """As `Table.push` for several tables. Each shard applies its part of all of them, or of none.
+
+        client.push_many({users: (user_ids, user_gradients), videos: (video_ids, video_gradients)})
+        """
+        return push(self._connection, gradients, as_seconds(timeout))[0]
+
+    def flush(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Waits until every push so far is saved.
+
+        Raises:
+            PushError: Pushes have failed since the last flush.
+            ShardUnavailable: Some are still unanswered after `timeout` seconds. The client keeps trying.
+        """
+        self._connection.native.flush(as_seconds(timeout))
+
+    def close(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Flushes and disconnects. It is closed even if this raises, and closing it again does nothing.
+
+        Raises:
+            PushError: As `flush`. If `timeout` ran out, the unanswered pushes are given up, and the exception
+                is a `ShardUnavailable` as well.
+        """
+        self._connection.close(as_seconds(timeout))
+
+    def stats(self) -> dict[str, int]:
+        """Returns this client's counters. A call counts once for each shard that it touches.
+
+        They are `pulls`, `hedges`, `pull_retries`, `pushes`, `push_resends`, `bytes_sent`, `bytes_received`,
+        and `window_bytes`, the size of the pushes that are unanswered now.
+        """
+        return self._connection.native.stats()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, value: BaseException | None, traceback: TracebackType | None
+    ) -> None:
+        try:
+            self.close(INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S)
+        except Error as error:
+            if kind is None:
+                raise
+            # The exception that ended the block is the one that its caller must see.
+            warn(error)
+
+
+def _check_definition(
+    name: object, dim: int | None, optimizer: object, init: object, seed: int | None
+) -> None:
+    if not isinstance(name, str):
+        raise TypeError(f"a table's name must be a string, not {name!r}")
+    if dim is not None and not 1 <= operator.index(dim) <= MAX_DIM:
+        raise ValueError(f"dim must be from 1 to {MAX_DIM}, not {dim}")
+    if not isinstance(optimizer, Optimizer | None):
+        raise TypeError(
+            f"optimizer must be embedps.SGD(...) or embedps.RowwiseAdagrad(...), not {optimizer!r}"
+        )
+    if not isinstance(init, Initializer | None):
+        raise TypeError(f"init must be embedps.Zeros(), .Uniform(...) or .Normal(...), not {init!r}")
+    if seed is not None and not 0 <= operator.index(seed) < 2**64:
+        raise ValueError(f"seed must be from 0 to 2**64 - 1, not {seed}")
+
+
+def _seed_of(name: str) -> int:
+    return int.from_bytes(hashlib.blake2b(name.encode(), digest_size=8).digest(), "little")

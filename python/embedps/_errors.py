@@ -1,0 +1,71 @@
+"""The exceptions. Each can be pickled, so it survives the way back from a worker process."""
+
+from collections.abc import Sequence
+
+
+class Error(Exception):
+    """Any failure other than a bad argument."""
+
+    __module__ = "embedps"
+
+
+class ConnectError(Error):
+    """No node could be reached, the secret or the version is wrong, or the cluster is not initialized."""
+
+    __module__ = "embedps"
+
+
+class TableNotFound(Error):
+    """There is no table of that name, or the table has been dropped since it was opened."""
+
+    __module__ = "embedps"
+
+
+class TableConflict(Error):
+    """The table exists with another definition."""
+
+    __module__ = "embedps"
+
+
+class ShardUnavailable(Error):
+    """Some shards did not answer in time, or their windows of pushes stayed full.
+
+    Attributes:
+        shards: Their numbers. It is empty if what is unavailable is the catalog of tables.
+    """
+
+    __module__ = "embedps"
+
+    def __init__(self, message: str, shards: Sequence[int] = ()) -> None:
+        Error.__init__(self, message)
+        self.shards = list(shards)
+
+
+class PushError(Error):
+    """A push was not saved on every shard. From `flush` or `close`, it sums up all pushes that failed.
+
+    Attributes:
+        saved: The shards that applied their part, exactly once.
+        refused: The shards that did not, and never will. The message says why.
+        in_doubt: The shards that may or may not have. Pushing that part again may apply it twice.
+    """
+
+    __module__ = "embedps"
+
+    def __init__(
+        self,
+        message: str,
+        saved: Sequence[int] = (),
+        refused: Sequence[int] = (),
+        in_doubt: Sequence[int] = (),
+    ) -> None:
+        Error.__init__(self, message)
+        self.saved, self.refused, self.in_doubt = list(saved), list(refused), list(in_doubt)
+
+
+class ClosedTooSoon(ShardUnavailable, PushError):
+    """`close` ran out of time, and gave up the pushes that were waiting for these shards."""
+
+    def __init__(self, message: str, shards: Sequence[int] = (), *outcomes: Sequence[int]) -> None:
+        ShardUnavailable.__init__(self, message, shards)
+        PushError.__init__(self, message, *outcomes)

@@ -1,0 +1,146 @@
+"""A table: pull its rows, and push their gradients."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from embedps import _native
+from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
+from embedps._connection import Connection
+from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Optimizer
+from embedps._handles import Handle
+
+
+class Table:
+    """Rows of `dim` float32, one for every 64-bit ID. Get one from `Client.table`.
+
+    `ids` is always a flat array of uint64 or int64 (read as its bits), or other integers. IDs may repeat, and
+    there may be none. Arrays may be reused as soon as a call returns.
+    """
+
+    def __init__(self, connection: Connection, native: _native.Table) -> None:
+        self._connection = connection
+        self._native = native
+
+    @property
+    def name(self) -> str:
+        return self._native.name
+
+    @property
+    def dim(self) -> int:
+        return self._native.dim
+
+    @property
+    def optimizer(self) -> Optimizer:
+        kind, fields = self._native.optimizer
+        return OPTIMIZERS[kind](*fields)
+
+    @property
+    def init(self) -> Initializer:
+        kind, fields = self._native.init
+        return INITIALIZERS[kind](*fields)
+
+    @property
+    def seed(self) -> int:
+        return self._native.seed
+
+    def __repr__(self) -> str:
+        return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer}, init={self.init})"
+
+    def pull(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Rows:
+        """Returns float32 `[len(ids), dim]`, in the order asked.
+
+        The rows hold every acknowledged push of this client, and all others' acknowledged more than 200 ms
+        before the call. A row that was never pushed has its initial value.
+
+        Raises:
+            ShardUnavailable: Some shards did not answer within `timeout` seconds.
+        """
+        return Pull(self._connection, {self: ids}, as_seconds(timeout)).rows()[self]
+
+    def prefetch(self, ids: ArrayLike, timeout: float | None = None) -> Handle[Rows]:
+        """Starts a `pull` in the background. The rows are as fresh as of this call, not of `result`.
+
+        Without a `timeout` it keeps trying for as long as you keep the handle.
+        """
+        pull = Pull(self._connection, {self: ids}, as_seconds(timeout, math.inf))
+        return Handle(self._connection, pull.native, lambda: pull.rows()[self])
+
+    def pull_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
+        """As `pull`, but returns `(rows, ok)`. Where `ok`, bool `[len(ids)]`, is false, the row is NaN.
+
+        A shard is left out once it has been failing for two seconds, or when `timeout` is over. From then on
+        it delays no call, and it is back as soon as it serves again.
+        """
+        pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True)
+        return pull.rows()[self], pull.native.available(0)
+
+    def push(self, ids: ArrayLike, gradients: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Handle[None]:
+        """Sends `gradients`, float32 `[len(ids), dim]`, to the table's optimizer, and returns at once.
+
+        The gradients of a repeated ID are summed. Each shard applies this client's pushes in order and
+        exactly once. The call waits only while some shard is about two seconds behind. If it raises an error,
+        it has sent nothing.
+
+        Raises:
+            ValueError: The shape is wrong, or a gradient is NaN or infinite.
+            ShardUnavailable: Some shards were still that far behind after `timeout` seconds.
+        """
+        return push(self._connection, {self: (ids, gradients)}, as_seconds(timeout))[0]
+
+    def push_available(
+        self, ids: ArrayLike, gradients: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S
+    ) -> tuple[Handle[None], Mask]:
+        """As `push`, but returns `(ack, ok)`. Where `ok`, bool `[len(ids)]`, is false, nothing was sent.
+
+        It leaves out the shards that have been failing for two seconds, or are still full after `timeout`.
+        """
+        ids = as_ids(ids)
+        ack, skipped = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
+        return ack, ~np.isin(self.shard_of(ids), skipped) if skipped else np.ones(len(ids), dtype=np.bool_)
+
+    def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
+        """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
+        return self._connection.native.shard_of(as_ids(ids))
+
+
+class Pull:
+    """A pull from one or more tables that has been started."""
+
+    def __init__(
+        self, connection: Connection, ids: Mapping[Table, ArrayLike], timeout: float, partial: bool = False
+    ) -> None:
+        batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
+        self._counts = [(table, len(keys)) for table, (_, keys) in zip(ids, batches, strict=True)]
+        self.native = connection.native.pull(batches, partial, timeout)
+
+    def rows(self) -> dict[Table, Rows]:
+        rows = {table: np.empty((count, table.dim), dtype=np.float32) for table, count in self._counts}
+        for nth, out in enumerate(rows.values()):
+            self.native.write(nth, out)
+        return rows
+
+
+def push(
+    connection: Connection,
+    gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]],
+    timeout: float,
+    partial: bool = False,
+) -> tuple[Handle[None], list[int]]:
+    """Also returns the shards that were left out."""
+    batches = []
+    for table, (ids, values) in gradients.items():
+        native, keys = _native_table(connection, table), as_ids(ids)
+        batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
+    ack, skipped = connection.native.push(batches, partial, timeout)
+    return Handle(connection, ack, lambda: None), skipped
+
+
+def _native_table(connection: Connection, table: Table) -> _native.Table:
+    if not isinstance(table, Table):
+        raise TypeError(f"expected a table from Client.table(), not {table!r}")
+    if table._connection is not connection:
+        raise ValueError(f"table {table.name!r} was opened by another client")
+    return table._native

@@ -66,13 +66,13 @@ impl<'a> Group<'a> {
 
     /// The nodes of the voters that are not.
     pub(crate) fn missing(&self) -> Vec<&'a Address> {
-        let voters = self.members.voters.iter();
-        voters.filter(|member| self.report_of(member).is_none()).map(|member| &member.node).collect()
+        let missing = self.members.voters.iter().filter(|member| self.report_of(member).is_none());
+        sorted(missing.map(|member| &member.node))
     }
 
     /// The nodes of the voters in this phase.
     pub(crate) fn in_phase(&self, phase: Phase) -> Vec<&'a Address> {
-        self.voters().filter(|(_, replica)| replica.phase == phase).map(|(node, _)| node).collect()
+        sorted(self.voters().filter(|(_, replica)| replica.phase == phase).map(|(node, _)| node))
     }
 
     /// A deposed leader may not know it yet, so the highest term decides.
@@ -111,4 +111,11 @@ impl<'a> Group<'a> {
         let whole = self.voters().map(|(_, replica)| replica).filter(|replica| replica.whole);
         whole.max_by_key(|replica| replica.applied)
     }
+}
+
+/// So that groups that suffer from the same nodes say so in the same words.
+pub(crate) fn sorted<'a>(nodes: impl Iterator<Item = &'a Address>) -> Vec<&'a Address> {
+    let mut nodes: Vec<_> = nodes.collect();
+    nodes.sort();
+    nodes
 }

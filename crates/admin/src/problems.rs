@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use embedps_protocol::{NodeState, Phase, Settings, ShardId};
 
 use crate::NodeStatus;
-use crate::group::Group;
+use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
 const RECOVER: &str = "Bring back what is missing; only if it is gone for good, run `embedps recover`";
@@ -73,7 +73,7 @@ fn cause(group: &Group) -> String {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()
         };
     }
-    let behind: Vec<_> = group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node).collect();
+    let behind = sorted(group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node));
     let learners: Vec<_> = group.members.learners.iter().map(|learner| &learner.node).collect();
     if !missing.is_empty() {
         format!("going on without the replica on {}", listed(&missing))

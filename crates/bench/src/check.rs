@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use embedps_checker::History;
 
-/// Judges recorded pulls and pushes against the promises; exits with 1 if any was broken.
+/// The options of `embedps check`.
 #[derive(Args, Debug)]
 pub struct CheckOptions {
     /// Histories of one oracle table, as JSON lines; each worker's pushes must be in one file

@@ -10,7 +10,6 @@ use embedps_client::{Client, Config};
 use embedps_local::{Launch, LocalCluster};
 use embedps_net::Secret;
 use embedps_protocol::{Address, Durability, Settings};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -60,9 +59,6 @@ impl Cluster {
     }
 
     fn at(addresses: Vec<Address>, cores_per_node: Option<usize>) -> Result<Cluster> {
-        // Every worker has a connection to every node.
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         Ok(Cluster {
             runtime,

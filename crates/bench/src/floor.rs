@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use embedps_protocol::Durability;
+use embedps_table::cpu::{prefetch, vectorized};
 use embedps_table::mix;
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{Mode, OFlags};
@@ -121,19 +122,6 @@ fn memory(bytes: usize) -> io::Result<MmapMut> {
     Ok(memory)
 }
 
-#[inline]
-fn prefetch<T>(place: &T) {
-    #[cfg(target_arch = "x86_64")]
-    #[allow(unsafe_code)]
-    // SAFETY: a prefetch touches no memory that the program can see, and every x86-64 has the instruction.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(place).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = place;
-}
-
 /// A slot of the hash index: the ID (0 if empty) in two halves, the row's number, and its Adagrad state.
 type Slot = [u32; 4];
 
@@ -169,11 +157,11 @@ fn measure_rows() -> io::Result<(f64, f64)> {
             }
             for (at, wire) in wire.iter_mut().enumerate() {
                 if let Some(ahead) = found.get(at + PREFETCH_AHEAD) {
-                    rows[slots[*ahead][2] as usize].iter().step_by(16).for_each(prefetch);
+                    prefetch(&rows[slots[*ahead][2] as usize]);
                 }
                 let [_, _, row, squares] = &mut slots[found[at]];
                 if update {
-                    adagrad(&mut rows[*row as usize], squares, wire)
+                    vectorized(|| adagrad(&mut rows[*row as usize], squares, wire))
                 } else {
                     *wire = rows[*row as usize]
                 }
@@ -185,7 +173,7 @@ fn measure_rows() -> io::Result<(f64, f64)> {
     Ok((ns_per_row(false), ns_per_row(true)))
 }
 
-#[inline]
+#[inline(always)]
 fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: &[f32; DIM]) {
     // Separate sums, so that the compiler may use vector instructions.
     let mut sums = [0.0; 8];

@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, ValueEnum, value_parser};
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
-/// Runs the training job on a cluster, checks the promises, and reports speed and step wait.
+/// The options of `embedps bench`.
 #[derive(Args, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Options {

@@ -57,6 +57,12 @@ pub(crate) enum Command {
     /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
     /// again with their disks, do that instead: nothing is lost then.
     Recover(Recover),
+    /// Train on a small local cluster for 20 seconds, and kill a server on the way
+    Demo,
+    /// Run the training job on a cluster, check the promises, and report speed and step wait
+    Bench(Box<embedps_bench::Options>),
+    /// Judge recorded pulls and pushes against the promises; exit with 0 only if they held
+    Check(embedps_bench::CheckOptions),
 }
 
 #[derive(Args)]

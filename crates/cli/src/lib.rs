@@ -24,7 +24,7 @@ type Outcome<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
 /// Runs a command line, without the program's name, and returns the exit code.
 ///
-/// `this` is how to run this same program again: `up` starts its nodes with it.
+/// `this` is how to run this same program again: `up`, `bench` and `demo` start their nodes with it.
 pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32 {
     let cli = match Cli::try_parse_from([OsString::from("embedps")].into_iter().chain(args)) {
         Ok(cli) => cli,
@@ -44,6 +44,9 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Tables(args) => block_on(admin::tables(args)),
         Command::Drain(args) => block_on(admin::drain(args)),
         Command::Recover(args) => block_on(admin::recover(args)),
+        Command::Demo => passed(embedps_bench::demo(&this)),
+        Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),
+        Command::Check(args) => passed(embedps_bench::check(&args)),
     };
     match outcome {
         Ok(()) => 0,
@@ -68,6 +71,15 @@ fn block_on(command: impl Future<Output = Outcome>) -> Outcome {
     // The lookup of a name may still hang in a thread.
     runtime.shutdown_background();
     outcome
+}
+
+/// For a command that has printed a verdict, and says whether it was good.
+fn passed(verdict: Result<bool, impl std::fmt::Display>) -> Outcome {
+    match verdict {
+        Ok(true) => Ok(()),
+        Ok(false) => Err("the checks did not pass".into()),
+        Err(error) => Err(format!("{error:#}").into()),
+    }
 }
 
 /// Prints a result. Unlike `print!`, it takes no offence at a reader like `head` that has had enough.

@@ -9,7 +9,7 @@ const MAX_PREFETCH_BYTES: usize = 512;
 
 /// Starts loading `values` into the cache.
 #[inline(always)]
-pub(crate) fn prefetch<T>(values: &[T]) {
+pub fn prefetch<T>(values: &[T]) {
     for offset in (0..size_of_val(values).min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
         prefetch_line(values.as_ptr().cast::<i8>().wrapping_add(offset));
     }
@@ -30,7 +30,7 @@ fn prefetch_line(_: *const i8) {}
 ///
 /// Rust neither reorders nor fuses floating-point operations, so the width of a vector changes no bit.
 #[inline(always)]
-pub(crate) fn vectorized<R>(work: impl FnOnce() -> R) -> R {
+pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") {
         #[target_feature(enable = "avx2")]

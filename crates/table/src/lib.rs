@@ -9,7 +9,7 @@
 compile_error!("rows are sent and saved as they lie in memory, which must be little-endian");
 
 pub mod batch;
-mod cpu;
+pub mod cpu;
 mod hash;
 mod index;
 mod init;

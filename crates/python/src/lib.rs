@@ -4,6 +4,7 @@
 //! GIL while it works or waits.
 
 mod client;
+mod command;
 mod errors;
 mod handles;
 mod process;
@@ -13,6 +14,8 @@ mod table;
 mod _native {
     #[pymodule_export]
     use crate::client::Client;
+    #[pymodule_export]
+    use crate::command::run_command;
     #[pymodule_export]
     use crate::handles::{Ack, Pull};
     #[pymodule_export]

@@ -22,8 +22,8 @@ pub(super) struct MapState {
     seeds: Vec<Address>,
     seeds_asked: usize,
     wanted: bool,
-    /// A node that has shown a newer version.
-    source: Option<Address>,
+    /// The newest version that a node has shown, and that node.
+    shown: Option<(u64, Address)>,
     /// Deltas did not fit, so only a whole map will do.
     broken: bool,
     not_before: Time,
@@ -55,15 +55,17 @@ impl Context {
     }
 
     pub(super) fn saw_map_version(&mut self, node: &Address, version: u64) {
-        if self.map.current.as_ref().is_some_and(|map| map.version < version) {
-            self.map.source = Some(node.clone());
-            self.doubt_map();
+        let known = self.map.current.as_ref().map_or(u64::MAX, |map| map.version);
+        if known < version && self.map.shown.as_ref().is_none_or(|(shown, _)| *shown < version) {
+            self.map.shown = Some((version, node.clone()));
+            self.wake(Task::Map);
         }
     }
 
     pub(super) fn refresh_map(&mut self) -> Option<Time> {
         let Some(map) = self.map.current.clone() else { return self.ask_next_seed() };
-        if !self.map.wanted {
+        self.map.shown.take_if(|(version, _)| *version <= map.version);
+        if !self.map.wanted && self.map.shown.is_none() {
             return None;
         }
         if self.now < self.map.not_before {
@@ -72,7 +74,7 @@ impl Context {
         // Silent nodes are drawn too: after a long outage they may be the only ones left.
         let known: Vec<_> = map.nodes.keys().chain(&self.map.seeds).collect();
         let drawn = known.choose_multiple(&mut self.rng, 2).min_by_key(|node| self.nodes.is_doubted(node));
-        let node = self.map.source.take().or(drawn.map(|node| (*node).clone()))?;
+        let node = self.map.shown.take().map(|(_, node)| node).or(drawn.map(|node| (*node).clone()))?;
         self.send(&node, Topic::Map, 0, Op::Map { have: self.map.have() });
         self.map.wanted = false;
         self.map.not_before = self.jittered(2 * self.limits.map_period);

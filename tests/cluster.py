@@ -1,0 +1,230 @@
+"""Runs a cluster of real `embedps serve` processes on loopback, for a test to use and to break.
+
+Each node has its own port, folder, log and crash mark. No process outlives the test run, however that ends.
+"""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import embedps
+
+ROOT = Path(__file__).resolve().parent.parent
+PROGRAM = os.environ.get("EMBEDPS_PROGRAM", str(ROOT / "target/release/embedps"))
+# For whatever must happen in the end. It is long enough for a loaded machine, and says nothing about speed.
+PATIENCE_S = 90.0
+
+T = TypeVar("T")
+
+
+def eventually(check: Callable[[], T], what: str, timeout: float = PATIENCE_S) -> T:
+    """Returns the first result of `check` that is true."""
+    deadline = time.monotonic() + timeout
+    while not (result := check()):
+        assert time.monotonic() < deadline, f"gave up after {timeout} s of waiting for {what}"
+        time.sleep(0.05)
+    return result
+
+
+def let_clients_idle() -> None:
+    """Outlasts any refresh of the map that is due, after which a client hears nothing until its next call."""
+    time.sleep(1.0)
+
+
+def reserve_port() -> socket.socket:
+    """A bound socket that does not listen. A node can share its port, but nobody else is given it."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation
+
+
+class Node:
+    """One server. Change `arguments` or `wrapper` (such as `ip netns exec ...`) before starting it."""
+
+    def __init__(self, cluster: "Cluster", folder: Path) -> None:
+        self.cluster = cluster
+        self.reservation = reserve_port()
+        self.address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
+        self.data, self.marks, self.log = folder / "data", folder / "marks", folder / "log"
+        self.marks.mkdir(parents=True)
+        self.log.touch()
+        self.arguments = list(cluster.serve_arguments)
+        self.wrapper: list[str] = []
+        self.process: subprocess.Popen[bytes] | None = None
+
+    def __repr__(self) -> str:
+        return self.address
+
+    def command(self) -> list[str]:
+        serve = ["serve", "--listen", self.address, "--data", str(self.data), "--join", self.cluster.address]
+        return [*self.wrapper, PROGRAM, *serve, "--threads", "2", *self.arguments]
+
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def start(self) -> None:
+        """Returns once the node listens."""
+        assert not self.is_running()
+        environment = {**self.cluster.environment, "EMBEDPS_MARK_DIR": str(self.marks)}
+        with self.log.open("ab") as log:
+            command = [*self.command(), "--exit-with-stdin"]
+            self.process = subprocess.Popen(
+                command, env=environment, stdin=subprocess.PIPE, stdout=log, stderr=log
+            )
+        eventually(self._is_listening, f"{self} to listen")
+
+    def kill(self) -> None:
+        """A crash of the process alone."""
+        self._end(signal.SIGKILL)
+
+    def stop(self) -> int | None:
+        """A graceful stop. Returns the exit code."""
+        return self._end(signal.SIGTERM)
+
+    def power_off(self) -> None:
+        """Kills the node, and erases what a reboot would."""
+        self.kill()
+        shutil.rmtree(self.marks)
+        self.marks.mkdir()
+
+    def wipe(self) -> None:
+        """Kills the node, and erases its disk too."""
+        self.power_off()
+        shutil.rmtree(self.data, ignore_errors=True)
+
+    def restart(self) -> None:
+        self.kill()
+        self.start()
+
+    def pause(self) -> None:
+        """Returns once every thread has stopped."""
+        assert self.process is not None
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def resume(self) -> None:
+        assert self.process is not None
+        self.process.send_signal(signal.SIGCONT)
+
+    def dial(self) -> socket.socket:
+        host, port = self.address.rsplit(":", 1)
+        return socket.create_connection((host, int(port)), timeout=PATIENCE_S)
+
+    def _is_listening(self) -> bool:
+        assert self.is_running(), f"{self} has exited:\n{self.log.read_text()}"
+        try:
+            self.dial().close()
+        except ConnectionError:
+            return False
+        return True
+
+    def _end(self, signal_number: int) -> int | None:
+        process, self.process = self.process, None
+        if process is None:
+            return None
+        process.send_signal(signal_number)
+        try:
+            return process.wait(PATIENCE_S)
+        finally:
+            process.kill()
+            assert process.stdin is not None
+            process.stdin.close()
+
+
+class Cluster:
+    """Nodes that know of each other. Call `start`, then `init`, and in the end `close`."""
+
+    def __init__(self, nodes: int = 3, token: str | None = None, serve_arguments: Sequence[str] = ()) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="embedps-test-"))
+        self.serve_arguments = serve_arguments
+        self.nodes: list[Node] = []
+        self.nodes.extend(Node(self, self.folder / f"node{nth}") for nth in range(nodes))
+        self.address = ",".join(node.address for node in self.nodes)
+        # For every process that belongs to the cluster, workers too.
+        self.environment = {**os.environ, "EMBEDPS_ADDRESS": self.address, "EMBEDPS_TOKEN": token or ""}
+
+    def start(self) -> None:
+        for node in self.nodes:
+            node.start()
+
+    def init(self, *arguments: str, shards: int = 4, replicas: int = 3) -> None:
+        """Returns once the cluster is healthy."""
+        shape = ["--nodes", str(len(self.nodes)), "--shards", str(shards), "--replicas", str(replicas)]
+        self.run("init", *shape, *arguments)
+
+    def add_node(self) -> Node:
+        node = Node(self, self.folder / f"node{len(self.nodes)}")
+        self.nodes.append(node)
+        node.start()
+        return node
+
+    def node(self, address: str) -> Node:
+        return next(node for node in self.nodes if node.address == address)
+
+    def connect(self) -> embedps.Client:
+        """It takes its secret from this process's environment, not from `token`."""
+        return embedps.connect(self.address, timeout=PATIENCE_S)
+
+    def run(self, *arguments: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Runs an `embedps` command against the cluster."""
+        done = subprocess.run(
+            [PROGRAM, *arguments],
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=2 * PATIENCE_S,
+        )
+        assert not check or done.returncode == 0, f"embedps {arguments} failed:\n{done.stdout}{done.stderr}"
+        return done
+
+    def status(self) -> dict[str, Any]:
+        """`status --json`, or nothing if no node answers."""
+        status: dict[str, Any] = json.loads(self.run("status", "--json", check=False).stdout or "{}")
+        return status
+
+    def wait_healthy(self) -> dict[str, Any]:
+        """Returns the first status that is healthy."""
+        return eventually(
+            lambda: status if (status := self.status()).get("healthy") else {}, "a healthy cluster"
+        )
+
+    def leader(self, shard: int) -> Node:
+        return self.node(
+            eventually(lambda: self.status()["shards"][shard]["leader"], f"shard {shard}'s leader")
+        )
+
+    def replicas(self, shard: int) -> list[Node]:
+        return [self.node(address) for address in self.status()["shards"][shard]["replicas"]]
+
+    def verify(self) -> None:
+        """Asserts that every shard's replicas are identical."""
+        self.run("verify", "--timeout", str(PATIENCE_S))
+
+    def logs(self, lines: int = 60) -> str:
+        """The end of each node's log."""
+        tails = ((node, node.log.read_text(errors="replace").splitlines()[-lines:]) for node in self.nodes)
+        return "\n".join(line for node, tail in tails for line in [f"---- {node}", *tail])
+
+    def close(self) -> None:
+        """Kills the nodes and deletes their files. Asserts that none has panicked."""
+        for node in self.nodes:
+            node.kill()
+            node.reservation.close()
+        logs = [node.log.read_text(errors="replace") for node in self.nodes]
+        shutil.rmtree(self.folder)
+        panics = [log[log.index("panicked at") :][:2000] for log in logs if "panicked at" in log]
+        assert not panics, "\n".join(panics)
+
+
+# The fixture `start_cluster`.
+StartCluster = Callable[..., Cluster]

@@ -1,0 +1,90 @@
+"""Fixtures for tests on real processes. A test that fails shows the logs of its clusters."""
+
+import os
+import uuid
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import ExitStack
+
+import pytest
+
+import embedps
+from cluster import Cluster, StartCluster
+
+RUNNING: list[Cluster] = []
+
+# Tests must not reach a cluster of the developer's own.
+for variable in ("EMBEDPS_ADDRESS", "EMBEDPS_TOKEN"):
+    os.environ.pop(variable, None)
+
+
+def _clusters() -> Iterator[StartCluster]:
+    mine: list[Cluster] = []
+
+    def start(
+        nodes: int = 3,
+        *,
+        shards: int = 4,
+        replicas: int = 3,
+        token: str | None = None,
+        serve_arguments: Sequence[str] = (),
+        init_arguments: Sequence[str] | None = (),
+    ) -> Cluster:
+        cluster = Cluster(nodes, token, serve_arguments)
+        mine.append(cluster)
+        RUNNING.append(cluster)
+        cluster.start()
+        if init_arguments is not None:
+            cluster.init(*init_arguments, shards=shards, replicas=replicas)
+        return cluster
+
+    yield start
+    with ExitStack() as closing:
+        for cluster in mine:
+            RUNNING.remove(cluster)
+            closing.callback(cluster.close)
+
+
+@pytest.fixture
+def start_cluster() -> Iterator[StartCluster]:
+    """Starts healthy clusters for the test to break. With `init_arguments=None` it leaves out `init`."""
+    yield from _clusters()
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    """Three nodes and four shards, shared by the tests of a file. They must leave it healthy."""
+    for start in _clusters():
+        yield start()
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[embedps.Client]:
+    with cluster.connect() as client:
+        yield client
+
+
+@pytest.fixture
+def name() -> str:
+    """For a table that no other test uses."""
+    return f"table-{uuid.uuid4().hex[:8]}"
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    _forbid_skip(report)
+    if report.failed:
+        report.sections.extend(("node logs", cluster.logs()) for cluster in RUNNING)
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report() -> Generator[None, pytest.CollectReport, pytest.CollectReport]:
+    report = yield
+    _forbid_skip(report)
+    return report
+
+
+def _forbid_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
+    if report.skipped and os.environ.get("EMBEDPS_NO_SKIP"):
+        report.outcome, report.longrepr = "failed", f"skipped, but EMBEDPS_NO_SKIP is set: {report.longrepr}"

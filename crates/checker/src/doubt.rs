@@ -10,6 +10,10 @@ use crate::lane::Lane;
 /// The most worlds kept. Beyond it, those that switch most often between applied and not are dropped: a
 /// session applies its pushes in order until it ends, so real worlds switch seldom.
 const MAX_WORLDS: usize = 2048;
+/// Refusals that the worker never heard of make the real world switch often, and worlds that apply nothing, which
+/// no reading can rule out, would crowd it out. So a second search forgives this many switches for each reading
+/// that a world explains.
+const SWITCHES_PER_READING: i64 = 3;
 
 /// For each push, whether it was applied. If no choice fits, one that fits for as long as any does.
 pub(crate) fn resolve(lane: &Lane) -> Vec<bool> {
@@ -19,7 +23,9 @@ pub(crate) fn resolve(lane: &Lane) -> Vec<bool> {
     }
     let evidence = Evidence::gather(lane);
     // A world that fits the values and not the times lets the judge name the violation rightly.
-    let chosen = search(lane, &evidence, true).or_else(|_| search(lane, &evidence, false));
+    let chosen = search(lane, &evidence, true, 0)
+        .or_else(|_| search(lane, &evidence, true, SWITCHES_PER_READING))
+        .or_else(|_| search(lane, &evidence, false, 0));
     let mut applied = saved;
     chosen.unwrap_or_else(|closest| closest).into_iter().for_each(|place| applied[place] = true);
     applied
@@ -68,7 +74,9 @@ impl Evidence {
 struct World {
     /// The count and checksum of each row.
     rows: Vec<(usize, i64)>,
-    switches: u32,
+    switches: i64,
+    /// The demands that it has met.
+    explained: i64,
     applied_last: bool,
     /// The last uncertain push that it applied, as an index into the search's trail.
     last_choice: Option<usize>,
@@ -83,6 +91,7 @@ impl World {
             *count += 1;
             *checksum += i64::from(push.weight);
             evidence.demands[row].get(*count).copied().flatten().is_none_or(|demand| {
+                self.explained += 1;
                 let in_time = push.sent_ns <= demand.horizon_ns && next_ack_ns >= demand.complete_until_ns;
                 demand.checksum == *checksum && (in_time || !timed)
             })
@@ -90,7 +99,7 @@ impl World {
     }
 
     fn note(&mut self, applied: bool) {
-        self.switches += u32::from(applied != self.applied_last);
+        self.switches += i64::from(applied != self.applied_last);
         self.applied_last = applied;
     }
 
@@ -101,14 +110,19 @@ impl World {
 }
 
 /// The uncertain pushes applied in a world that fits, or else in the one that lasted longest.
-fn search(lane: &Lane, evidence: &Evidence, timed: bool) -> Result<Vec<usize>, Vec<usize>> {
+fn search(lane: &Lane, evidence: &Evidence, timed: bool, credit: i64) -> Result<Vec<usize>, Vec<usize>> {
     // Each entry is an uncertain push that some world applied, and that world's entry before it.
     let mut trail: Vec<(usize, Option<usize>)> = vec![];
     let choices = |trail: &[(usize, Option<usize>)], last: Option<usize>| {
         std::iter::successors(last, |at| trail[*at].1).map(|at| trail[at].0).collect()
     };
-    let start =
-        World { rows: vec![(0, 0); lane.rows.len()], switches: 0, applied_last: true, last_choice: None };
+    let start = World {
+        rows: vec![(0, 0); lane.rows.len()],
+        switches: 0,
+        explained: 0,
+        applied_last: true,
+        last_choice: None,
+    };
     let mut worlds = vec![start];
     for place in 0..=lane.pushes.len() {
         let done = |world: &&World| (0..lane.rows.len()).all(|row| !world.is_short(evidence, row));
@@ -136,7 +150,7 @@ fn search(lane: &Lane, evidence: &Evidence, timed: bool) -> Result<Vec<usize>, V
                 }
                 worlds.sort_by(|a, b| (&a.rows, a.switches).cmp(&(&b.rows, b.switches)));
                 worlds.dedup_by(|a, b| a.rows == b.rows);
-                worlds.sort_by_key(|world| world.switches);
+                worlds.sort_by_key(|world| world.switches - credit * world.explained);
                 worlds.truncate(MAX_WORLDS);
             }
         }

@@ -207,3 +207,11 @@ fn a_history_survives_json_lines() {
         .unwrap();
     assert_eq!(kinds(&[read]), [Kind::Invented]);
 }
+
+#[test]
+fn refusals_that_the_worker_never_heard_of_are_resolved() {
+    let applied: Vec<u64> = (0..200).filter(|n| n % 5 != 3).collect();
+    let pulls: Vec<_> =
+        (1..=40).map(|nth| pull(OTHER, 300_000 + nth, &applied[..4 * nth as usize])).collect();
+    assert_eq!(judged(&[Pending; 200], &pulls), []);
+}

@@ -17,8 +17,6 @@ use crate::{DiskHealth, Weather, World};
 /// How long any one stage of healing may take, beyond the grace period.
 const PATIENCE: Duration = ms(60_000);
 const LOOK_PERIOD: Duration = ms(100);
-/// How often to start a comparison again because the shard's members changed under it.
-const DIGEST_ATTEMPTS: usize = 10;
 
 impl World {
     /// Runs until `check` passes. If it never does, fails with what it last said.
@@ -75,7 +73,6 @@ impl World {
     /// Mends everything, and holds the cluster and its whole history to every promise.
     pub fn finish(&mut self) {
         self.mend_all();
-        self.ledger.judge();
         self.settle();
         self.await_service(&self.shards());
         info!("THE WORKERS REST");
@@ -98,8 +95,9 @@ impl World {
         }
         self.ledger.judge_finally();
         for shard in self.shards() {
-            let compared = (0..DIGEST_ATTEMPTS).any(|_| self.compare_replicas(shard).is_some());
-            assert!(compared, "replicas give no digests: shard {shard}\n{}", self.picture());
+            self.eventually(|world| {
+                world.compare_replicas(shard).ok_or(format!("replicas give no digests: shard {shard}"))
+            });
         }
     }
 

@@ -125,11 +125,10 @@ impl Ledger {
     pub(crate) fn judge_finally(&self) {
         self.judge();
         let numbers: BTreeSet<_> = self.epochs.values().map(|epoch| epoch.number).collect();
-        let mut present = History { pushes: self.history.pushes.clone(), ..History::default() };
+        let mut present = self.history.clone();
         present.pushes.retain(|push| numbers.contains(&push.shard));
-        present
-            .pulls
-            .extend(self.history.pulls.iter().filter(|pull| pull.worker as usize >= MAX_WORKERS).cloned());
+        let is_present = |id: &u64| self.rows().any(|(_, rows)| rows.contains(id));
+        present.pulls.retain(|pull| pull.rows.iter().all(is_present));
         let verdict = check(&[present]);
         assert!(verdict.unread_pushes == 0, "the final reads lack saved pushes: {verdict}");
     }

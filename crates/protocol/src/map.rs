@@ -63,7 +63,7 @@ pub struct Membership {
 
 impl Membership {
     /// The voters, then the learners.
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
+    pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.voters.iter().chain(&self.learners)
     }
 

@@ -112,7 +112,7 @@ impl Node {
             replica.hear_members(cx, members.clone());
         }
         self.bury(shard);
-        if !self.cx.out_of_memory {
+        if !self.cx.out_of_memory || shard == ShardId::CATALOG {
             let replica =
                 self.replicas.entry(shard).or_insert_with(|| Replica::invited(&mut self.cx, shard, members));
             replica.handle_invite(&mut self.cx, node, leader);

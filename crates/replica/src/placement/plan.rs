@@ -1,8 +1,8 @@
 //! Repairs and balances the placement, a few moves at a time and the most urgent first.
 //!
 //! It cannot flap. Every move lowers one of these and raises none that comes before it: places missing or
-//! given to nodes that are not active; crowding in zones; the sum of the squares of the nodes' replica
-//! counts; and copies under way.
+//! given to nodes that are not active; crowding in zones; and the sum of the squares of the nodes' replica
+//! counts.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,7 +37,9 @@ pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>) -> Vec<Change> {
     layout.changes()
 }
 
-/// Gives a voter its place back if it is as good as the newcomer, as when it returns from the dead.
+/// Gives a voter its place back if it is better than the newcomer, as when it returns from the dead.
+///
+/// Being as good is not enough. The map hears of a finished move late, and two equals would swap for ever.
 fn call_off_needless_copies(layout: &mut Layout, group: usize) {
     for at in 0..layout.groups[group].voters.len() {
         let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
@@ -49,7 +51,7 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
             let neighbours = |node| layout.neighbours(group, Some(newcomer), node);
             let load = |node: usize| if group == layout.catalog() { 0 } else { layout.nodes[node].replicas };
             // The newcomer's load already includes this replica.
-            (neighbours(voter), load(voter)) <= (neighbours(newcomer), load(newcomer).saturating_sub(1))
+            (neighbours(voter), load(voter)) < (neighbours(newcomer), load(newcomer).saturating_sub(1))
         });
         if needless.is_some() {
             layout.replace(group, needless, voter);

@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Parcel};
-use embedps_protocol::{Position, ReplicaId, Time};
+use embedps_protocol::{Position, ReplicaId, ShardId, Time};
 use embedps_table::Cursor;
 
 use super::engine::{Engine, MAX_INDEX};
@@ -90,7 +90,7 @@ impl Replica {
             return;
         }
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
-        let may_grow = cx.now >= cx.next_piece_at && !cx.out_of_memory;
+        let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && !cx.out_of_memory);
         let (min_index, after, rows_from) = match &copy.intake {
             None if !may_grow => return,
             None => (self.meta.commit.max(self.meta.members.index), None, Cursor::START),

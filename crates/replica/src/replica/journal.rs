@@ -12,6 +12,8 @@ use crate::disk::{Damaged, LogOp, Record, Ticket};
 
 /// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
 const MAX_HELD_MESSAGES: usize = 1024;
+/// The newest entries that are kept in any case take at most this many times `replication_bytes`.
+const MAX_NEWEST_WINDOWS: usize = 16;
 /// The log's bound is tracked in this many steps.
 const OFFSET_STEPS: u64 = 1024;
 
@@ -212,19 +214,28 @@ impl Replica {
 
     /// Frees the entries that nobody needs. Those that only a lagging replica needs stay within these
     /// bounds; beyond them it will have to take a copy.
+    ///
+    /// The newest stay in any case for a replica that answers. Otherwise small bounds could send it from
+    /// one copy into the next for ever, though it is fast enough to keep up.
     pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
         let done = self.applied.min(self.log().synced);
-        let all_have = self.peers.least_progress(&self.meta.members, self.meta.id).min(done);
+        let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
+        let others = others.filter_map(|member| self.peers.get(member.id)).filter(|peer| !peer.absent);
+        let all_have = others.clone().map(|peer| peer.progress).fold(done, u64::min);
+        let answering = others.filter(|peer| peer.heard_within(cx.election_timeout(), cx.now));
+        let answering_have = answering.map(|peer| peer.progress).fold(done, u64::min);
+        let not_new = self.applied_lately.front().copied().unwrap_or(0).max(answering_have).min(done);
+
         let log = self.engine.log_mut();
         log.evict(all_have, 0);
-        log.evict(done, keep_cache_bytes);
+        log.evict(not_new, keep_cache_bytes);
+        log.evict(done, keep_cache_bytes.max(MAX_NEWEST_WINDOWS * cx.limits.replication_bytes));
         log.evict_read_back(all_have);
         if !self.journal.open {
             return log.compact(log.cached_from() - 1);
         }
-        let covered = self.checkpoints.covered().min(done);
-        let through =
-            if self.pinned_log_bytes(cx) > keep_log_bytes { covered } else { covered.min(all_have) };
+        let unneeded = if self.pinned_log_bytes(cx) > keep_log_bytes { not_new } else { all_have };
+        let through = self.checkpoints.covered().min(unneeded);
         if through > self.log().base().index {
             self.engine.log_mut().compact(through);
             let offsets = &mut self.journal.offsets;

@@ -30,6 +30,7 @@ mod sessions;
 mod source;
 mod state;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Body, Note, RaftKind};
@@ -69,6 +70,8 @@ pub(crate) struct Replica {
     state: State,
     /// The last entry applied to `state` and handed to the rows.
     applied: u64,
+    /// What `applied` was at each tick of the last election timeout.
+    applied_lately: VecDeque<u64>,
 
     peers: Peers,
     journal: Journal,
@@ -134,6 +137,7 @@ impl Replica {
             engine: Engine::out(Log::default()),
             state: State::default(),
             applied: 0,
+            applied_lately: VecDeque::new(),
             peers,
             journal: Journal::default(),
             proofs: Proofs::new(cx.nonce()),
@@ -233,6 +237,10 @@ impl Replica {
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
             return self.end(cx, Fate::Abandoned);
         }
+        if self.applied_lately.len() > cx.limits.election_ticks {
+            self.applied_lately.pop_front();
+        }
+        self.applied_lately.push_back(self.applied);
         self.tick_raft(cx);
         self.probe(cx);
         self.steer(cx);

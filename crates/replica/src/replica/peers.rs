@@ -94,10 +94,4 @@ impl Peers {
     pub(super) fn is_lost(&self, id: ReplicaId) -> bool {
         self.get(id).is_some_and(|peer| peer.standing == Standing::Lost)
     }
-
-    /// The index up to which no other member needs the log.
-    pub(super) fn least_progress(&self, members: &Membership, me: ReplicaId) -> u64 {
-        let others = members.members().filter(|member| member.id != me && !self.is_lost(member.id));
-        others.map(|member| self.get(member.id).map_or(0, |peer| peer.progress)).min().unwrap_or(u64::MAX)
-    }
 }

@@ -108,11 +108,12 @@ pub enum Body {
         testimony: Testimony,
     },
 
-    /// From a replica that is copying. `after` is the end of its log, or `None` to begin at `min_index` or later.
+    /// From a replica that is copying. `committed` is the end of its log. If it has not `begun`, the copy
+    /// is to begin there or later.
     Fetch {
         nonce: u64,
-        min_index: u64,
-        after: Option<u64>,
+        committed: Position,
+        begun: bool,
         rows_from: Cursor,
     },
     Parcel {

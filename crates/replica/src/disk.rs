@@ -45,10 +45,26 @@ pub struct Meta {
     pub trust: Trust,
     /// The newest membership that it knows to be committed.
     pub members: Membership,
-    /// Its log has no gap from here on. An older checkpoint is only a relic.
-    pub origin: u64,
-    /// Whether it has been in its group since `origin`, and so must have a checkpoint from there or later.
-    pub secured: bool,
+    /// What it starts from after a restart.
+    pub origin: Origin,
+}
+
+/// What a replica's rows can be brought back from. Any checkpoint older than that is only a relic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A new copy, which must start at or after this committed position.
+    Copy(Position),
+    /// A checkpoint from this position if that got finished, and otherwise a new copy.
+    Draft(Position),
+    /// A checkpoint from this position or a later one. It has been in its group, so nothing else will do.
+    Checkpoint(Position),
+}
+
+impl Origin {
+    pub(crate) fn position(self) -> Position {
+        let (Self::Copy(position) | Self::Draft(position) | Self::Checkpoint(position)) = self;
+        position
+    }
 }
 
 /// One record of the log.

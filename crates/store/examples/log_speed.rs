@@ -39,7 +39,16 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let (store, _) = open()?;
     let (floor, trust, members) = Default::default();
-    let meta = Meta { id: ReplicaId(1), term: 1, vote: None, commit: 0, floor, trust, members, origin: 0 };
+    let meta = Meta {
+        id: ReplicaId(1),
+        term: 1,
+        vote: None,
+        commit: 0,
+        floor,
+        trust,
+        members,
+        origin: embedps_replica::disk::Origin::Copy(floor),
+    };
     store.log(LogOp::Write { ticket: Ticket(0), records: vec![Record::Meta(SHARD, meta)] });
     next();
     for (what, first) in [("new files", 1), ("recycled files", count + 1)] {

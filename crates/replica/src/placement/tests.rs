@@ -233,12 +233,11 @@ fn the_dead_are_replaced_before_the_draining() {
 #[test]
 fn a_node_that_returns_in_time_gets_its_places_back() {
     let mut cluster = Cluster::new(&[""; 5], 20, 3);
-    let catalog = cluster.map.catalog.members.clone();
     cluster.set(0, NodeState::Dead, false);
     assert!(cluster.plan());
     cluster.set(0, NodeState::Active, true);
     cluster.settle();
-    assert_eq!((cluster.copies, cluster.leads(), cluster.map.catalog.members), (0, vec![4; 5], catalog));
+    assert_eq!((cluster.copies, cluster.leads()), (0, vec![4; 5]));
 }
 
 #[test]

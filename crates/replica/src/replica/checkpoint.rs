@@ -92,8 +92,11 @@ impl Replica {
     }
 
     fn begin_checkpoint(&mut self, cx: &mut Context) {
-        let position = self.log().position(self.applied).expect("the log reaches back to the applied entry");
-        let head = CheckpointHead { replica: self.meta.id, position, state: self.state.encode() };
+        let head = CheckpointHead {
+            replica: self.meta.id,
+            position: self.applied_position(),
+            state: self.state.encode(),
+        };
         cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
         self.checkpoints.last_begun = cx.now;
         self.checkpoints.draft = Some(Draft {

@@ -11,6 +11,7 @@ use super::leader::Leader;
 use super::log::outline;
 use super::{Replica, Stage};
 use crate::context::Context;
+use crate::disk::Origin;
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.applied`.
@@ -26,7 +27,7 @@ impl Replica {
             return self.give_up(cx, "its members make no sense");
         }
         self.stage = Stage::Joined { started_at: last.max(self.meta.floor) };
-        self.meta.secured = true;
+        self.meta.origin = Origin::Checkpoint(self.meta.origin.position());
         self.save_meta(cx);
         if self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1 {
             self.stand(cx);

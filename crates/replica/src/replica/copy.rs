@@ -22,6 +22,7 @@ use super::peers::Standing;
 use super::state::State;
 use super::{Replica, Stage};
 use crate::context::Context;
+use crate::disk::{Meta, Origin};
 
 #[derive(Default)]
 pub(super) struct Copy {
@@ -49,12 +50,11 @@ impl Replica {
         self.leave_group(cx);
         self.disown_checkpoints(cx);
         self.meta.floor = self.meta.floor.max(committed);
-        self.meta.commit = self.meta.commit.max(committed.index);
-        self.meta.secured = false;
+        self.meta.commit = 0;
         (self.engine, self.state, self.applied) = (Engine::out(Log::default()), State::default(), 0);
         self.stage = Stage::Copying(Copy::default());
         self.reset_rows(cx, false);
-        self.restart_journal(cx, false);
+        self.restart_journal(cx, Origin::Copy(committed));
     }
 
     pub(super) fn continue_copy(&mut self, cx: &mut Context) {
@@ -62,7 +62,7 @@ impl Replica {
         let exact = |intake: &Intake| intake.is_complete() && self.applied >= intake.newest_stamp;
         if !copy.whole && copy.intake.as_ref().is_some_and(exact) {
             copy.whole = true;
-            self.restart_journal(cx, true);
+            self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
         let Stage::Copying(Copy { whole, level, ref refusers, .. }) = self.stage else { return };
         let stranded = !refusers.is_empty();
@@ -91,16 +91,16 @@ impl Replica {
         }
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
         let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && !cx.out_of_memory);
-        let (min_index, after, rows_from) = match &copy.intake {
+        let (committed, rows_from) = match &copy.intake {
             None if !may_grow => return,
-            None => (self.meta.commit.max(self.meta.members.index), None, Cursor::START),
+            None => (self.meta.origin.position(), Cursor::START),
             Some(intake) => {
                 let wants_piece = intake.wants_piece() && may_grow;
                 if !wants_piece && copy.level && cx.now < copy.next_request_at + cx.limits.tick {
                     return;
                 }
                 let rows_from = if wants_piece { intake.next } else { Cursor::END };
-                (intake.newest_stamp, Some(self.engine.log().last().index), rows_from)
+                (self.engine.log().last(), rows_from)
             }
         };
         let lively = |id| self.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
@@ -109,9 +109,9 @@ impl Replica {
         let first_choice = || voters.clone().max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
         copy.source = copy.source.filter(|id| self.meta.members.is_voter(*id)).or_else(first_choice);
         if let Some(source) = copy.source {
-            let nonce = cx.nonce();
+            let (nonce, begun) = (cx.nonce(), copy.intake.is_some());
             copy.request = Some((nonce, cx.now));
-            self.send(cx, source, Body::Fetch { nonce, min_index, after, rows_from });
+            self.send(cx, source, Body::Fetch { nonce, committed, begun, rows_from });
         }
     }
 
@@ -155,7 +155,7 @@ impl Replica {
     fn unpack(&mut self, cx: &mut Context, parcel: Parcel) -> Option<()> {
         if let Some((position, state)) = parcel.start {
             let Stage::Copying(copy @ Copy { intake: None, .. }) = &mut self.stage else { return None };
-            let plausible = (self.meta.commit.max(1)..MAX_INDEX).contains(&position.index);
+            let plausible = (self.meta.origin.position().index.max(1)..MAX_INDEX).contains(&position.index);
             self.state =
                 State::decode(&state).filter(|_| plausible && (1..MAX_INDEX).contains(&position.term))?;
             copy.intake = Some(Intake::new(position.index));
@@ -187,12 +187,12 @@ impl Replica {
 
     pub(super) fn restart_copy(&mut self, cx: &mut Context) {
         cx.cover("copy starts over");
-        self.hollow_out(cx, Position::default());
+        self.hollow_out(cx, self.meta.origin.position());
     }
 }
 
 /// The voter after `current`, round and round.
-fn next_source(meta: &crate::disk::Meta, current: Option<ReplicaId>) -> Option<ReplicaId> {
+fn next_source(meta: &Meta, current: Option<ReplicaId>) -> Option<ReplicaId> {
     let others = meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != meta.id);
     others.clone().skip_while(|id| Some(*id) != current).nth(1).or_else(|| others.clone().next())
 }

@@ -13,7 +13,7 @@ use super::log::Log;
 use super::sessions::Sessions;
 use super::{Replica, Stage};
 use crate::context::Context;
-use crate::disk::CheckpointHead;
+use crate::disk::{CheckpointHead, Origin};
 
 /// Where the log of every new cluster's groups starts.
 pub(crate) const FIRST_POSITION: Position = Position { term: 1, index: 1 };
@@ -124,7 +124,7 @@ impl Replica {
     pub(super) fn continue_founding(&mut self, cx: &mut Context) {
         if self.secure(cx) {
             self.stage = Stage::Whole;
-            self.restart_journal(cx, true);
+            self.restart_journal(cx, Origin::Checkpoint(self.applied_position()));
         }
     }
 }

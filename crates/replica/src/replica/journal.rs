@@ -4,11 +4,11 @@
 use std::collections::VecDeque;
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Entry, ReplicaId};
+use embedps_protocol::{Command, Entry, ReplicaId};
 
 use super::{Replica, Stage};
 use crate::context::Context;
-use crate::disk::{Damaged, LogOp, Record, Ticket};
+use crate::disk::{Damaged, LogOp, Meta, Origin, Record, Ticket};
 
 /// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
 const MAX_HELD_MESSAGES: usize = 1024;
@@ -88,7 +88,7 @@ impl Replica {
         // The commit index goes into the same write. With it, a log never holds two changes of members
         // without knowing that the first is committed.
         let commit = self.meta.commit.min(index);
-        let is_change = matches!(entry.command, embedps_protocol::Command::Members { .. });
+        let is_change = matches!(entry.command, Command::Members { .. });
         let journal = &mut self.journal;
         while journal.offsets.back().is_some_and(|(from, _)| *from >= index) {
             journal.offsets.pop_back();
@@ -105,25 +105,23 @@ impl Replica {
         journal.unsynced.push_back((journal.last_write, index));
         journal.commit_unsaved = true;
         if is_change {
-            cx.write(Record::Meta(self.shard, crate::disk::Meta { commit, ..self.meta.clone() }));
+            cx.write(Record::Meta(self.shard, Meta { commit, ..self.meta.clone() }));
         }
     }
 
-    /// Starts the replica's log on the disk afresh: with the entries after `self.applied`, or `open` being
-    /// false, with none.
-    pub(super) fn restart_journal(&mut self, cx: &mut Context, open: bool) {
+    /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
+    pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
+        self.meta.origin = origin;
         if !self.durable {
             return;
         }
-        let applied = self.applied;
         cx.write(Record::Clear(self.shard));
-        self.journal = Journal { open, ..Journal::default() };
-        self.meta.origin = if open { applied } else { u64::MAX };
+        self.journal = Journal { open: !matches!(origin, Origin::Copy(_)), ..Journal::default() };
         self.save_meta(cx);
-        if open {
+        if self.journal.open {
             let log = self.engine.log_mut();
-            log.compact(applied);
-            log.synced = applied;
+            log.compact(origin.position().index);
+            log.synced = origin.position().index;
             self.rewrite_entries(cx);
         }
     }

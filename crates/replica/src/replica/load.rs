@@ -14,7 +14,7 @@ use super::state::State;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Ticket};
+use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
 
 /// Pieces that may wait for the rows at once.
 const MAX_PIECES_IN_FLIGHT: usize = 2;
@@ -63,8 +63,9 @@ impl Replica {
         outlines: &[Entry],
         checkpoint: Option<&CheckpointHead>,
     ) -> Self {
-        let checkpoint =
-            checkpoint.filter(|head| head.replica == meta.id && head.position.index >= meta.origin);
+        let origin = meta.origin;
+        let is_ours = |head: &&CheckpointHead| head.replica == meta.id && head.position >= origin.position();
+        let checkpoint = checkpoint.filter(is_ours).filter(|_| !matches!(origin, Origin::Copy(_)));
         let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
         match checkpoint {
             Some(head) => match Log::on_disk(head.position, outlines) {
@@ -78,10 +79,12 @@ impl Replica {
                 None => replica.give_up(cx, "its log does not go on from its checkpoint"),
             },
             // It had been in its group, so it may have confirmed entries that a copy would not bring back.
-            None if replica.meta.secured => replica.give_up(cx, "its checkpoint is missing"),
+            None if matches!(origin, Origin::Checkpoint(_)) => {
+                replica.give_up(cx, "its checkpoint is missing")
+            }
             None => {
                 cx.cover("restart in the middle of a copy");
-                replica.restart_journal(cx, false);
+                replica.hollow_out(cx, origin.position());
             }
         }
         replica

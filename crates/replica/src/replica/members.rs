@@ -144,19 +144,18 @@ impl Replica {
         if let Some(learner) = members.learners.iter().find(unwanted) {
             return Some((without(learner), "learner removed"));
         }
-        let ready = members.learners.iter().find(|learner| self.is_level(cx, learner.id));
+
         let leaving = members.voters.iter().filter(|voter| voter.id != self.meta.id).filter(unwanted);
         if let Some(voter) = leaving.min_by_key(|voter| (!lost(voter), self.is_present(cx, voter.id))) {
             // The voters never fall more than one short, so their majority stays a majority of the full count.
-            let useless = lost(voter) || (ready.is_some() && !self.is_present(cx, voter.id));
-            let spare = members.voters.len() + usize::from(useless) > target.len();
+            let spare = members.voters.len() + usize::from(lost(voter)) > target.len();
             let rest = without(voter);
             let present = rest.voters.iter().filter(|voter| self.is_present(cx, voter.id)).count();
             if spare && present >= rest.majority() {
                 return Some((rest, "voter removed"));
             }
         }
-        let learner = ready?;
+        let learner = members.learners.iter().find(|learner| self.is_level(cx, learner.id))?;
         let mut members = without(learner);
         members.voters.push(learner.clone());
         Some((members, "learner promoted"))

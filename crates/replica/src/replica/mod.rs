@@ -58,7 +58,7 @@ use self::source::{Fetch, Source};
 use self::state::{RowWork, State};
 use crate::RowResult;
 use crate::context::{Asker, Context};
-use crate::disk::{Meta, Record, Ticket, Trust};
+use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -156,7 +156,7 @@ impl Replica {
 
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
         let (floor, trust) = (Position::default(), Trust::Current);
-        Meta { id, term: 0, vote: None, commit: 0, floor, trust, members, origin: u64::MAX, secured: false }
+        Meta { id, term: 0, vote: None, commit: 0, floor, trust, members, origin: Origin::Copy(floor) }
     }
 
     pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
@@ -203,12 +203,13 @@ impl Replica {
             Body::Echo { round, committed, fit } => self.handle_echo(cx, from, round, committed, fit),
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
-            Body::Fetch { nonce, min_index, after, rows_from } => {
-                self.handle_fetch(from, Fetch { nonce, min_index, after, rows_from });
+            Body::Fetch { nonce, committed, begun, rows_from } => {
+                self.handle_fetch(from, Fetch { nonce, committed, begun, rows_from });
             }
             Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
             Body::Joining => self.handle_joining(cx, from, sender.node),
             Body::Away { .. } if self.leader.is_some() => self.tell_members(cx, from),
+            Body::Members(members) if members.index < self.meta.members.index => self.tell_members(cx, from),
             Body::Members(members) => self.hear_members(cx, members),
             Body::Away { .. } | Body::Absent => {}
         }
@@ -302,6 +303,10 @@ impl Replica {
         (self.state, self.journal, self.recovery) = (State::default(), Journal::default(), None);
         self.reset_rows(cx, false);
         self.stage = Stage::Gone(fate);
+    }
+
+    fn applied_position(&self) -> Position {
+        self.log().position(self.applied).expect("the log reaches back to the applied entry")
     }
 
     fn log(&self) -> &Log {

@@ -71,7 +71,9 @@ impl Replica {
         // With a majority known to have lost writes, nobody may have them.
         let too_forgetful =
             heard().filter(|testimony| testimony.rolled_back).count() >= self.meta.members.majority();
-        if all_heard && !too_forgetful {
+        // A sole voter has nobody to ask. It listens for a while, in case the group has grown since its disk was saved.
+        let has_listened = !witnesses.is_empty() || cx.now - recovery.began >= cx.election_timeout();
+        if all_heard && has_listened && !too_forgetful {
             tracing::debug!(shard = %self.shard, floor = ?best.last, "recovered");
             if best.last > own.last {
                 cx.cover("recovery finds a longer log");

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::{Body, Parcel};
+use embedps_protocol::{Position, ReplicaId};
 use embedps_table::{Cursor, Piece};
 
 use super::{Replica, Stage};
@@ -22,23 +22,25 @@ pub(super) struct Source {
 
 pub(super) struct Fetch {
     pub(super) nonce: u64,
-    pub(super) min_index: u64,
-    pub(super) after: Option<u64>,
+    pub(super) committed: Position,
+    pub(super) begun: bool,
     pub(super) rows_from: Cursor,
 }
 
 impl Replica {
     pub(super) fn handle_fetch(&mut self, from: ReplicaId, fetch: Fetch) {
         if let Some(peer) = self.peers.get_mut(from) {
-            peer.progress = fetch.after.unwrap_or(self.applied);
+            peer.progress = if fetch.begun { fetch.committed.index } else { self.applied };
         }
+        // With the leader gone, the copier may be the only one who knows it.
+        self.learn_commit(fetch.committed);
         self.source.cutting.remove(&from);
         self.source.waiting.insert(from, fetch);
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
         for (copier, fetch) in std::mem::take(&mut self.source.waiting) {
-            let after = fetch.after.unwrap_or(self.applied);
+            let after = if fetch.begun { fetch.committed.index } else { self.applied };
             if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || after < self.log().base().index {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });
                 continue;
@@ -47,7 +49,7 @@ impl Replica {
                 .run(after.saturating_add(1), self.applied, cx.limits.replication_bytes)
                 .cloned()
                 .collect();
-            if self.applied < after.max(fetch.min_index) || (entries.is_empty() && after < self.applied) {
+            if self.applied < fetch.committed.index || (entries.is_empty() && after < self.applied) {
                 if self
                     .peers
                     .get(copier)
@@ -57,9 +59,7 @@ impl Replica {
                 }
                 continue;
             }
-            let position =
-                self.log().position(self.applied).expect("the log reaches back to the applied entry");
-            let start = fetch.after.is_none().then(|| (position, self.state.encode()));
+            let start = (!fetch.begun).then(|| (self.applied_position(), self.state.encode()));
             // A copier that is behind gets entries alone, or it would fall further behind with each piece.
             let level = after + entries.len() as u64 == self.applied;
             let parcel = Parcel { start, entries, piece: None, applied: self.applied };

@@ -226,8 +226,7 @@ mod tests {
             floor: Position::default(),
             trust: Trust::Current,
             members: Membership::default(),
-            origin: 0,
-            secured: true,
+            origin: embedps_replica::disk::Origin::Copy(Position::default()),
         };
         let records = vec![Record::Meta(SHARD, meta), Record::Entry(SHARD, entry)];
         disk.submit_log(LogOp::Write { ticket: Ticket(index), records });

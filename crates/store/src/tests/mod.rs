@@ -190,7 +190,19 @@ impl State {
 fn meta(shard: ShardId, term: u64) -> Record {
     let (floor, members) = Default::default();
     let (id, trust) = (ReplicaId(7), Trust::Current);
-    Record::Meta(shard, Meta { id, term, vote: None, commit: 0, floor, trust, members, origin: 0 })
+    Record::Meta(
+        shard,
+        Meta {
+            id,
+            term,
+            vote: None,
+            commit: 0,
+            floor,
+            trust,
+            members,
+            origin: embedps_replica::disk::Origin::Copy(floor),
+        },
+    )
 }
 
 fn noise(seed: u64, bytes: usize) -> bytes::Bytes {

@@ -61,7 +61,8 @@ pub enum Origin {
 }
 
 impl Origin {
-    pub(crate) fn position(self) -> Position {
+    /// The position, whichever kind it is.
+    pub fn position(self) -> Position {
         let (Self::Copy(position) | Self::Draft(position) | Self::Checkpoint(position)) = self;
         position
     }

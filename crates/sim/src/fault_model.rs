@@ -2,12 +2,13 @@
 //!
 //! Any number of nodes may be paused, cut off, or left with a full or hung disk. With disk durability any
 //! number may also crash or lose power. Beyond that, each group, the catalog too, must at all times keep to
-//! two rules:
+//! three rules:
 //!
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
 //!    restart loses a shard's data.
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
-//!    of the lost one.
+//!    of the lost one. A voter has proven it once it has heard the others and its log has reached theirs.
+//! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
 //! membership that a present member still goes by, and for every learner that may just have been promoted.
@@ -79,7 +80,10 @@ impl FaultModel {
             // With no view at all, every member is down: only a reboot is sure to be harmless.
             let is_blind =
                 views.is_empty() && harms.iter().any(|harm| !matches!(harm, Harm::Crash | Harm::Reboot));
-            if is_blind || (is_worse && !(is_minority && can_prove)) {
+            let forgets_the_others = harms.iter().any(|harm| {
+                matches!(harm, Harm::Rollback(image) if image.meta(shard).is_some_and(|meta| meta.members.voters.len() == 1))
+            });
+            if is_blind || forgets_the_others || (is_worse && !(is_minority && can_prove)) {
                 return false;
             }
         }
@@ -165,8 +169,8 @@ impl World {
             return Standing::Lost;
         }
         match meta.trust.max(disk.trust()) {
-            Trust::Current => Standing::Sound,
-            Trust::Unproven => Standing::Unproven,
+            Trust::Current if disk.image.has_reached_floor(shard) => Standing::Sound,
+            Trust::Current | Trust::Unproven => Standing::Unproven,
             Trust::RolledBack => Standing::RolledBack,
         }
     }

@@ -46,6 +46,14 @@ impl Image {
         self.logs.get(&shard)?.meta.as_ref()
     }
 
+    /// Whether the replica's log has got as far as its recovery found that it must.
+    pub(crate) fn has_reached_floor(&self, shard: ShardId) -> bool {
+        let Some((log, meta)) = self.logs.get(&shard).zip(self.meta(shard)) else { return false };
+        let checkpoint = self.checkpoints.get(&shard).map(|checkpoint| checkpoint.head.position);
+        let last = log.entries.back().map(|entry| entry.position).max(checkpoint);
+        last.unwrap_or_default().max(meta.origin.position()) >= meta.floor
+    }
+
     /// Of the entries that have not been trimmed.
     pub(crate) fn log_bytes(&self) -> u64 {
         self.logs.values().map(|log| log.bytes).sum()

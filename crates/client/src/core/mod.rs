@@ -186,7 +186,7 @@ impl Core {
             Topic::Table(_) => Some(ShardId::CATALOG),
             Topic::Map => None,
         };
-        if !matches!(response.result, Err(Decline::WrongCluster(_))) {
+        if topic != Topic::Map && !matches!(response.result, Err(Decline::WrongCluster(_))) {
             cx.saw_map_version(from, response.map_version);
         }
         if let Some(shard) = shard

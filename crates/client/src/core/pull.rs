@@ -125,6 +125,8 @@ impl Pulls {
         };
         let give_up_at = part.deadline.min(skip_at);
         if now >= give_up_at {
+            // Replicas that answer probes but never pulls are failing too.
+            cx.route(part.shard).failing_since.get_or_insert(part.started);
             let (call, outage) = (part.call, cx.outage(part.shard));
             self.abandon(cx, serial);
             self.record(cx, call, |pulled| pulled.outages.push(outage));

@@ -16,7 +16,7 @@ const MAX_DECLINES: usize = 8;
 pub(super) struct Route {
     /// The highest index at which this client's pushes were saved. Pulls wait for it.
     pub saved_index: u64,
-    /// Since when no replica has served a pull, though all were tried.
+    /// Since when no replica has served a pull, though all were tried or the time ran out.
     pub failing_since: Option<Time>,
     leader: Option<LeaderHint>,
     next_search: Time,

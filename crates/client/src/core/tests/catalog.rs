@@ -1,0 +1,84 @@
+use embedps_protocol::{Change, MapDelta};
+
+use super::*;
+
+impl Story {
+    fn ask(&mut self, what: TableCall) {
+        self.core.table(self.now, what, Duration::from_secs(5));
+        self.settle();
+    }
+
+    #[track_caller]
+    fn tables(&mut self) -> Result<Vec<Table>, Error> {
+        match self.ended.pop() {
+            Some(Output::Tables(_, result)) => result,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn change(&mut self, change: Change) -> Answer {
+        let delta = MapDelta { from: self.map.version, to: self.map.version + 1, changes: vec![change] };
+        self.map.apply(&delta);
+        Answer::Map(MapUpdate::Deltas(vec![delta]))
+    }
+}
+
+#[test]
+fn the_map_is_fetched_only_when_a_node_shows_a_newer_one_of_the_same_cluster() {
+    let mut story = Story::new(1, Limits::default());
+    for (cluster, version, maps_sent, kept) in [(1, 1, 1, 1), (1, 2, 2, 2), (2, 3, 3, 2)] {
+        (story.map.cluster, story.map.version) = (ClusterId(cluster), version);
+        for _ in 0..10 {
+            story.pull(&[0], Skip::Nothing, FOREVER);
+            let [pull] = story.expect();
+            assert_eq!(pull.1.cluster, Some(ClusterId(1)));
+            story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+        }
+        story.wait_ms(60_000);
+        assert!((maps_sent..=maps_sent + usize::from(cluster != 1)).contains(&story.maps_sent));
+        assert_eq!(story.core.map().unwrap().version, kept);
+    }
+}
+
+#[test]
+fn requests_wait_for_a_table_that_this_client_has_created() {
+    let mut story = Story::new(1, Limits::default());
+    story.ask(TableCall::Create("t2".into(), table(2, 3).spec));
+    let [look] = story.expect();
+    story.reply(&look, Ok(story.whole_map()));
+    let [create] = story.expect();
+    story.reply(&create, Ok(Answer::Table { table: table(2, 3), tables_version: 2 }));
+    assert_eq!(story.tables(), Ok(vec![table(2, 3)]));
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    assert!(matches!(story.expect::<1>()[0].1.op, Op::Pull { tables_version: 2, .. }));
+}
+
+#[test]
+fn a_drop_ends_only_when_the_clients_own_map_shows_it() {
+    let mut story = Story::new(1, Limits::default());
+    story.ask(TableCall::Drop("t1".into()));
+    let ([look], old_map) = (story.expect(), story.whole_map());
+    story.reply(&look, Ok(old_map.clone()));
+    let [drop] = story.expect();
+    assert_eq!(drop.1.op, Op::DropTable { id: TableId(1) });
+    story.reply(&drop, Ok(Answer::Done));
+    story.reply(&look, Ok(old_map));
+    assert!(story.ended.is_empty());
+
+    let ([look_again], delta) = (story.expect(), story.change(Change::DropTable(TableId(1))));
+    story.reply(&look_again, Ok(delta));
+    assert_eq!(story.tables(), Ok(vec![table(1, 1)]));
+    assert_eq!(story.push(&[0], Skip::Nothing), Err(Error::TableDropped("t1".into())));
+}
+
+#[test]
+fn without_the_catalog_a_table_can_be_opened_but_not_declared_missing() {
+    let mut story = Story::new(1, Limits::default());
+    story.ask(TableCall::Open("t1".into()));
+    story.wait_ms(2500);
+    assert_eq!(story.tables(), Ok(vec![table(1, 1)]));
+
+    story.ask(TableCall::Open("t2".into()));
+    story.wait_ms(5000);
+    assert!(matches!(story.tables(), Err(Error::Unavailable(_))));
+}

@@ -1,0 +1,154 @@
+//! Stories of one core and three nodes, `a`, `b` and `c`, whose every answer the test writes.
+
+mod catalog;
+mod pulls;
+mod pushes;
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{
+    ClusterId, Durability, LeaderHint, MapUpdate, Member, Membership, Op, Placement, ReplicaId, Settings,
+};
+use embedps_table::{Init, Optimizer, TableId, TableSet, TableSpec};
+
+use super::*;
+use crate::{Gradients, Keys};
+
+const NODES: [&str; 3] = ["a", "b", "c"];
+const FOREVER: Duration = Duration::MAX;
+
+pub(crate) fn table(id: u64, dim: u32) -> Table {
+    let spec = TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+    Table { id: TableId(id), name: format!("t{id}"), spec }
+}
+
+/// Every group is on all three nodes, and `a` should lead it.
+pub(crate) fn map(shards: u32) -> ClusterMap {
+    let voters = (1..).zip(NODES).map(|(id, node)| Member { id: ReplicaId(id), node: node.into() }).collect();
+    let members = Membership { index: 1, voters, learners: Vec::new() };
+    let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
+    ClusterMap {
+        cluster: ClusterId(1),
+        version: 1,
+        seed: 5,
+        settings: Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
+        nodes: BTreeMap::new(),
+        shards: vec![placement.clone(); shards as usize],
+        catalog: placement,
+        tables: TableSet { version: 1, tables: vec![table(1, 1)] },
+    }
+}
+
+type Sent = (Address, Request);
+
+struct Story {
+    core: Core,
+    now: Time,
+    /// These answer probes and requests for the map by themselves. Others swallow them.
+    running: Vec<&'static str>,
+    /// What the nodes say beside their answers.
+    leader: LeaderHint,
+    map: ClusterMap,
+    maps_sent: usize,
+    /// All other requests, and all other outputs, since they were last taken.
+    sent: Vec<Sent>,
+    ended: Vec<Output>,
+}
+
+impl Story {
+    fn new(shards: u32, limits: Limits) -> Self {
+        let mut story = Self {
+            core: Core::new(NODES.map(Address::from).to_vec(), limits, 1, Time::default()),
+            now: Time::default(),
+            running: NODES.to_vec(),
+            leader: LeaderHint { term: 1, node: "a".into() },
+            map: map(shards),
+            maps_sent: 0,
+            sent: Vec::new(),
+            ended: Vec::new(),
+        };
+        story.settle();
+        story
+    }
+
+    fn settle(&mut self) {
+        for output in self.core.poll(self.now).collect::<Vec<_>>() {
+            let Output::Send(node, request) = output else {
+                self.ended.push(output);
+                continue;
+            };
+            let answer = match request.op {
+                Op::FindLeader { .. } | Op::Map { .. } if !self.running.contains(&node.as_str()) => continue,
+                Op::FindLeader { .. } => Answer::Done,
+                Op::Map { .. } => {
+                    self.maps_sent += 1;
+                    self.whole_map()
+                }
+                _ => {
+                    self.sent.push((node, request));
+                    continue;
+                }
+            };
+            self.reply(&(node, request), Ok(answer));
+        }
+    }
+
+    fn whole_map(&self) -> Answer {
+        Answer::Map(MapUpdate::Whole(Arc::new(self.map.clone())))
+    }
+
+    fn reply(&mut self, (node, request): &Sent, result: Result<Answer, Decline>) {
+        let (leader, map_version) = (Some(self.leader.clone()), self.map.version);
+        self.core.handle_response(self.now, node, Response { id: request.id, leader, map_version, result });
+        self.settle();
+    }
+
+    fn wait_ms(&mut self, ms: u64) {
+        let end = self.now + Duration::from_millis(ms);
+        while let Some(next) = self.core.next_tick().filter(|next| *next <= end) {
+            self.now = next;
+            self.settle();
+        }
+        self.now = end;
+    }
+
+    fn pause(&mut self, node: &Address) {
+        self.running.retain(|running| *running != node.as_str());
+    }
+
+    fn disconnect(&mut self, node: &Address) {
+        self.core.handle_disconnect(self.now, node, "connection reset");
+        self.settle();
+    }
+
+    fn take(&mut self) -> Vec<Sent> {
+        std::mem::take(&mut self.sent)
+    }
+
+    /// Asserts that exactly `N` requests were sent.
+    #[track_caller]
+    fn expect<const N: usize>(&mut self) -> [Sent; N] {
+        self.take().try_into().unwrap()
+    }
+
+    /// One ID on each of the shards.
+    fn ids(&self, shards: &[u32]) -> Vec<u64> {
+        shards.iter().map(|shard| (0..).find(|id| self.map.shard_of(*id).0 == *shard).unwrap()).collect()
+    }
+
+    fn pull(&mut self, shards: &[u32], skip: Skip, timeout: Duration) -> CallId {
+        let plan = PullPlan::new(&self.map, &[Keys { table: &table(1, 1), ids: &self.ids(shards) }]).unwrap();
+        let call = self.core.pull(self.now, &plan, skip, timeout);
+        self.settle();
+        call
+    }
+
+    /// Returns the shards left out.
+    fn push(&mut self, shards: &[u32], skip: Skip) -> Result<Vec<u32>, Error> {
+        let (table, ids, values) = (&table(1, 1), &self.ids(shards), &vec![1.0; shards.len()]);
+        let result =
+            self.core.push(self.now, &PushPlan::new(&self.map, &[Gradients { table, ids, values }])?, skip);
+        self.settle();
+        Ok(result?.1.iter().map(|outage| outage.shard.0).collect())
+    }
+}

@@ -1,0 +1,140 @@
+use super::*;
+
+fn row() -> Result<Answer, Decline> {
+    Ok(Answer::Rows(vec![0; 4].into()))
+}
+
+impl Story {
+    /// The outages of the one pull that has ended.
+    #[track_caller]
+    fn pulled(&mut self) -> Vec<Outage> {
+        match &std::mem::take(&mut self.ended)[..] {
+            [Output::Pulled(_, Ok(pulled))] => pulled.outages.clone(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// For `ms`, the running nodes give this answer to every pull. Returns where the pulls went.
+    fn serve(&mut self, ms: u64, result: Result<Answer, Decline>) -> Vec<Address> {
+        let mut asked = Vec::new();
+        for _ in 0..ms {
+            self.wait_ms(1);
+            for sent in self.take() {
+                if self.running.contains(&sent.0.as_str()) {
+                    self.reply(&sent, result.clone());
+                }
+                asked.push(sent.0);
+            }
+        }
+        asked
+    }
+}
+
+#[test]
+fn a_decline_a_wrong_length_or_a_lost_connection_moves_a_pull_at_once() {
+    for failure in [Some(Err(Decline::Behind)), Some(Ok(Answer::Rows(vec![0; 8].into()))), None] {
+        let mut story = Story::new(1, Limits::default());
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        let [first] = story.expect();
+        match failure {
+            Some(result) => story.reply(&first, result),
+            None => story.disconnect(&first.0),
+        }
+        let [second] = story.expect();
+        assert_ne!(first.0, second.0);
+        story.reply(&second, row());
+        story.reply(&second, row());
+        assert_eq!(story.pulled(), []);
+    }
+}
+
+#[test]
+fn a_paused_node_costs_one_short_wait_and_is_avoided_until_it_answers_a_probe() {
+    let shards: Vec<_> = (0..300).collect();
+    let mut story = Story::new(300, Limits::default());
+    story.pause(&"b".into());
+    for step in 0..5 {
+        story.pull(&shards, Skip::Nothing, FOREVER);
+        let asked = story.serve(if step == 0 { 75 } else { 1 }, row());
+        assert_eq!(story.pulled(), []);
+        assert_eq!(asked.contains(&"b".into()), step == 0);
+        story.wait_ms(500);
+    }
+    story.running.push("b");
+    story.wait_ms(5000);
+    for _ in 0..2 {
+        story.pull(&shards, Skip::Nothing, FOREVER);
+    }
+    assert!(story.serve(1, row()).iter().filter(|node| node.as_str() == "b").count() > 100);
+}
+
+#[test]
+fn hedges_to_nodes_that_are_merely_slow_stay_within_the_budget() {
+    let mut story = Story::new(1, Limits::default());
+    for step in 0..1000 {
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        story.wait_ms(if step % 5 == 0 { 300 } else { 1 });
+        let sent = story.take();
+        story.reply(&sent[0], row());
+        story.pulled();
+    }
+    assert!((40..=62).contains(&story.core.stats().hedges), "{:?}", story.core.stats());
+}
+
+#[test]
+fn a_lost_pull_is_sent_again_even_with_no_budget() {
+    let mut story = Story::new(1, Limits { hedge_burst: 0.0, ..Limits::default() });
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    story.wait_ms(900);
+    story.expect::<1>();
+    story.serve(400, row());
+    assert_eq!(story.pulled(), []);
+}
+
+#[test]
+fn an_outage_is_waited_for_once_and_its_end_is_noticed_without_a_call() {
+    let no_majority = Err(Decline::NoMajority { missing: vec!["z".into()] });
+    let mut story = Story::new(1, Limits::default());
+    story.pull(&[0], Skip::Unavailable, FOREVER);
+    let asked = story.serve(1900, no_majority.clone());
+    assert!(story.ended.is_empty() && asked.len() < 100, "it backs off, but outlasts an election");
+    story.serve(200, no_majority.clone());
+    assert!(story.pulled()[0].reason.contains("missing: [z]"));
+
+    story.pull(&[0], Skip::Unavailable, FOREVER);
+    story.serve(25, no_majority);
+    assert_eq!(story.pulled().len(), 1);
+    assert_eq!(story.push(&[0], Skip::Unavailable), Ok(vec![0]));
+
+    story.serve(1000, row());
+    assert_eq!(story.core.next_tick(), None);
+    assert_eq!(story.push(&[0], Skip::Unavailable), Ok(vec![]));
+}
+
+#[test]
+fn a_pull_ends_at_its_deadline_with_what_it_has() {
+    let mut story = Story::new(2, Limits::default());
+    story.pull(&[0, 1], Skip::Nothing, Duration::from_millis(5));
+    let [first, _] = story.expect();
+    story.reply(&first, row());
+    story.wait_ms(5);
+    assert_eq!(story.pulled().iter().map(|outage| outage.shard).collect::<Vec<_>>(), [ShardId(1)]);
+}
+
+#[test]
+fn a_shard_that_has_moved_is_found_by_a_hint_while_the_map_stands_still() {
+    let mut story = Story::new(1, Limits::default());
+    story.leader = LeaderHint { term: 7, node: "d".into() };
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    assert!(story.serve(5, Err(Decline::NotHere)).contains(&"d".into()));
+}
+
+#[test]
+fn a_shard_that_answers_only_probes_is_waited_for_once() {
+    let mut story = Story::new(1, Limits::default());
+    for wait_ms in [3000, 25] {
+        story.pull(&[0], Skip::Unavailable, Duration::from_secs(3));
+        story.wait_ms(wait_ms);
+        assert_eq!(story.pulled().len(), 1);
+    }
+}

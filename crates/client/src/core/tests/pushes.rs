@@ -1,0 +1,184 @@
+use embedps_protocol::{PushTag, Refusal, SessionId};
+
+use super::*;
+use crate::Outcome;
+
+const SAVED: Outcome = Outcome::Saved { index: 9 };
+
+fn saved() -> Result<Answer, Decline> {
+    Ok(Answer::Saved { index: 9 })
+}
+
+#[track_caller]
+fn tag(sent: &Sent) -> PushTag {
+    let Op::Push { tag, .. } = sent.1.op else { panic!("{sent:?}") };
+    tag
+}
+
+#[track_caller]
+fn session(sent: &Sent, index: u64) -> Result<Answer, Decline> {
+    let Op::OpenSession { key, .. } = sent.1.op else { panic!("{sent:?}") };
+    Ok(Answer::Session(SessionId { index, key }))
+}
+
+impl Story {
+    /// One shard with an open session and this many pushes. Also returns the request that opened it.
+    fn pushing(pushes: usize, limits: Limits) -> (Self, Sent) {
+        let mut story = Self::new(1, limits);
+        (0..pushes).for_each(|_| drop(story.push(&[0], Skip::Nothing)));
+        let [open] = story.expect();
+        story.reply(&open, session(&open, 3));
+        (story, open)
+    }
+
+    fn outcomes(&mut self) -> Vec<Outcome> {
+        let reports = self.ended.drain(..).filter_map(|output| match output {
+            Output::Pushed(_, report) => Some(report.shards),
+            _ => None,
+        });
+        reports.flatten().map(|(_, outcome)| outcome).collect()
+    }
+}
+
+#[test]
+fn a_pull_waits_for_the_last_saved_push() {
+    let (mut story, _) = Story::pushing(2, Limits::default());
+    let [first, second] = story.expect();
+    story.reply(&second, Ok(Answer::Saved { index: 12 }));
+    story.reply(&first, saved());
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    assert!(matches!(story.expect::<1>()[0].1.op, Op::Pull { min_index: 12, .. }));
+}
+
+#[test]
+fn a_paused_leader_gets_no_resends_and_its_successor_gets_the_same_tags() {
+    let (mut story, _) = Story::pushing(2, Limits::default());
+    let old: [_; 2] = story.expect();
+    story.pause(&"a".into());
+    story.wait_ms(400);
+    story.expect::<0>();
+
+    story.leader = LeaderHint { term: 2, node: "c".into() };
+    story.wait_ms(40);
+    let new: [_; 2] = story.expect();
+    assert!(new.iter().all(|sent| sent.0.as_str() == "c"));
+    assert_eq!(new.each_ref().map(tag), old.each_ref().map(tag));
+
+    story.reply(&old[0], Err(Decline::NotLeader));
+    new.iter().chain(&old).for_each(|sent| story.reply(sent, saved()));
+    story.expect::<0>();
+    assert_eq!(story.outcomes(), [SAVED, SAVED]);
+
+    story.push(&[0], Skip::Nothing).unwrap();
+    story.pause(&"c".into());
+    story.wait_ms(60_000);
+    story.expect::<1>();
+}
+
+#[test]
+fn gaps_start_one_new_round_which_tests_the_way_first() {
+    let (mut story, _) = Story::pushing(3, Limits::default());
+    let old: [_; 3] = story.expect();
+    story.reply(&old[1], Err(Decline::Gap));
+    story.wait_ms(10);
+    let [first] = story.expect();
+    assert_eq!(tag(&first), tag(&old[0]));
+    story.reply(&old[2], Err(Decline::Gap));
+    story.wait_ms(100);
+    story.expect::<0>();
+
+    story.reply(&first, saved());
+    let tags = story.expect::<2>().each_ref().map(tag);
+    assert_eq!(tags.map(|tag| (tag.sequence, tag.answered_below)), [(1, 1), (2, 1)]);
+}
+
+#[test]
+fn a_lost_answer_is_asked_for_again_while_later_ones_keep_coming() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    story.expect::<1>();
+    let mut tags = Vec::new();
+    for _ in 0..12 {
+        story.push(&[0], Skip::Nothing).unwrap();
+        for sent in story.take() {
+            tags.push(tag(&sent));
+            story.reply(&sent, saved());
+        }
+        story.wait_ms(100);
+    }
+    let again = tags.iter().position(|tag| tag.sequence == 0).unwrap();
+    assert!(tags[..again].iter().all(|tag| tag.answered_below == 0));
+    assert_eq!(story.outcomes().len(), 13);
+}
+
+#[test]
+fn a_lost_connection_is_not_waited_out() {
+    let (mut story, _) = Story::pushing(2, Limits::default());
+    let old: [_; 2] = story.expect();
+    story.disconnect(&"a".into());
+    assert_eq!(story.expect::<2>().each_ref().map(tag), old.each_ref().map(tag));
+}
+
+#[test]
+fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
+    let (mut story, old_open) = Story::pushing(3, Limits { in_flight_bytes: 500, ..Limits::default() });
+    let [first, second] = story.expect();
+    // The second push has not been sent in the round that learns of the end.
+    story.reply(&first, Err(Decline::Busy));
+    story.wait_ms(10);
+    let [again] = story.expect();
+    story.reply(&again, Ok(Answer::SessionEnded));
+    assert_eq!(story.outcomes(), [Outcome::InDoubt, Outcome::InDoubt]);
+
+    let [open] = story.expect();
+    story.reply(&old_open, session(&old_open, 3));
+    story.expect::<0>();
+    story.reply(&open, session(&open, 20));
+    let [third] = story.expect();
+    assert_eq!((tag(&third).session.index, tag(&third).sequence), (20, 0));
+    story.reply(&second, Ok(Answer::SessionEnded));
+    story.reply(&third, saved());
+    assert_eq!(story.outcomes(), [SAVED]);
+}
+
+#[test]
+fn a_refusal_uses_up_its_sequence_number() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.reply(&first, Ok(Answer::Refused(Refusal::OutOfMemory)));
+    assert_eq!(story.outcomes(), [Outcome::Refused(Refusal::OutOfMemory)]);
+    story.push(&[0], Skip::Nothing).unwrap();
+    assert_eq!(tag(&story.expect::<1>()[0]).sequence, 1);
+}
+
+#[test]
+fn a_full_window_stops_the_whole_push_but_not_other_shards() {
+    let by_size = Limits { window_bytes: 1, ..Limits::default() };
+    let by_total = Limits { total_window_bytes: 1, ..Limits::default() };
+    let by_age = Limits { min_window_bytes: 1, window_span: Duration::from_millis(50), ..Limits::default() };
+    for limits in [by_size, by_total, by_age] {
+        let mut story = Story::new(2, limits);
+        assert_eq!(story.push(&[0], Skip::Nothing), Ok(vec![]));
+        story.wait_ms(50);
+        for skip in [Skip::Nothing, Skip::Unavailable] {
+            let result = story.push(&[0, 1], skip);
+            assert!(matches!(result, Err(Error::Unavailable(full)) if full.len() == 1));
+        }
+        assert_eq!(story.core.stats().pushes, 1);
+        assert_eq!(story.push(&[0, 1], Skip::Full), Ok(vec![0]));
+        assert_eq!(story.core.stats().pushes, 2);
+    }
+}
+
+#[test]
+fn closing_tells_the_sent_from_the_unsent() {
+    let (mut story, _) = Story::pushing(2, Limits { in_flight_bytes: 1, ..Limits::default() });
+    story.expect::<1>();
+    story.core.close(story.now);
+    story.settle();
+    assert!(matches!(story.outcomes()[..], [Outcome::InDoubt, Outcome::Refused(_)]));
+    let [close] = story.expect();
+    assert!(matches!(close.1.op, Op::CloseSession { .. }) && !story.core.is_closed());
+    story.reply(&close, Ok(Answer::Done));
+    assert!(story.core.is_closed());
+    assert_eq!(story.push(&[0], Skip::Nothing), Err(Error::Closed));
+}

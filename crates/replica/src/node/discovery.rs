@@ -24,6 +24,9 @@ const MAX_DELTAS: usize = 256;
 pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
 /// For this many announcements after its start, a node checks that its seeds are of its own cluster.
 const PROBATION_ANNOUNCEMENTS: u32 = 20;
+/// Every so many announcements go to the seeds as well. If they have all come back empty, they know of nobody
+/// but each other.
+const SEED_ANNOUNCEMENTS: u64 = 8;
 const MAX_LOBBY: usize = 65_536;
 
 pub(super) struct Discovery {
@@ -31,6 +34,7 @@ pub(super) struct Discovery {
     /// Tells this run of the node from every other.
     process: u64,
     next_announcement: Time,
+    announcements: u64,
     next_map_request: Time,
     catalog_leader: Option<(Address, Time)>,
     /// For each seed that has answered, whether it is of this node's cluster.
@@ -46,6 +50,7 @@ impl Discovery {
             seeds,
             process: cx.nonce(),
             next_announcement: cx.now,
+            announcements: 0,
             next_map_request: cx.now,
             catalog_leader: None,
             seed_agrees: BTreeMap::new(),
@@ -123,6 +128,10 @@ impl Node {
         discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > cx.limits.announce * 2);
 
         let mut recipients = BTreeSet::new();
+        discovery.announcements += 1;
+        if discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS) {
+            recipients.extend(discovery.seeds.iter().cloned());
+        }
         let mut groups = Vec::new();
         match (&cx.map, &discovery.catalog_leader) {
             (Some(_), Some((leader, _))) => {

@@ -121,3 +121,16 @@ fn the_loss_of_a_zone_stops_no_shard() {
         |world| assert_no_errors(world, |world| [0, 3, 6].into_iter().for_each(|node| world.power_off(node))),
     );
 }
+
+#[test]
+fn the_nodes_in_join_find_the_cluster_again_after_all_coming_back_empty() {
+    tell(
+        |plan| plan.nodes = 6,
+        |world| {
+            (0..3).for_each(|node| world.drain(node));
+            world.settle();
+            world.run_for(ms(10_000));
+            (0..3).for_each(|node| world.wipe(node));
+        },
+    );
+}

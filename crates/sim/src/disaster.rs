@@ -14,6 +14,9 @@ const SURVEYS: usize = 4;
 impl World {
     /// Takes the majority of one group, and of whichever others share its nodes. Then sees the cluster through.
     pub(crate) fn suffer_disaster(&mut self) {
+        // Damage that may or may not be found would leave it open which groups have a majority.
+        let logs = self.machines.iter_mut().flat_map(|machine| machine.disk.image.logs.values_mut());
+        logs.for_each(|log| log.damaged = None);
         self.settle();
         self.await_service(&self.shards());
         let snapshots: Vec<_> = (0..self.machines.len()).map(|node| self.snapshot(node)).collect();

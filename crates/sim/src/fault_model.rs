@@ -57,7 +57,7 @@ impl FaultModel {
             let voters = views.iter().map(|view| view.voters.len()).min().unwrap_or(0);
             let members: BTreeMap<_, _> =
                 views.iter().flat_map(Membership::members).map(|it| (it.id, it)).collect();
-            let (mut standings, mut is_worse) = (Vec::new(), false);
+            let (mut standings, mut harmed_learners, mut is_worse) = (Vec::new(), 0, false);
             for member in members.values() {
                 let node = world.numbers[&member.node];
                 let before = self.standing(world, shard, member, replicas[node].as_ref());
@@ -65,16 +65,18 @@ impl FaultModel {
                 let dealt = harms.map(|harm| harm.leaves(world, shard, member.id)).max();
                 let after = dealt.map_or(before, |dealt| dealt.max(before));
                 hurt.extend(dealt.filter(|dealt| *dealt >= Standing::RolledBack).map(|_| (member.id, after)));
-                if views.iter().any(|view| view.is_voter(member.id))
-                    || world.witness.confirmers.contains(&member.id)
-                {
+                let is_voter = views.iter().any(|view| view.is_voter(member.id));
+                if is_voter || world.witness.confirmers.contains(&member.id) {
                     is_worse |= dealt.is_some_and(|dealt| dealt > Standing::Sound);
                     standings.push(after);
+                    harmed_learners += usize::from(!is_voter && after >= Standing::RolledBack);
                 }
             }
             let count = |wanted: &[Standing]| standings.iter().filter(|it| wanted.contains(it)).count();
-            let is_minority =
-                2 * count(&[Standing::RolledBack, Standing::Lost]) < voters.min(world.group_size(shard));
+            let harmed = count(&[Standing::RolledBack, Standing::Lost]);
+            let is_minority = (0..=harmed_learners).all(|promoted| {
+                2 * (harmed - harmed_learners + promoted) < (voters + promoted).min(world.group_size(shard))
+            });
             let can_prove =
                 count(&[Standing::Lost]) == 0 || count(&[Standing::Unproven, Standing::RolledBack]) == 0;
             // With no view at all, every member is down: only a reboot is sure to be harmless.

@@ -100,15 +100,12 @@ impl<'a> Nemesis<'a> {
         }
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
-        for node in 0..nemesis.world.machines.len() {
-            let Self { world, model, .. } = &mut nemesis;
-            world.eventually(|world| {
-                let is_lifted = lift_memory_limit(world, model, node);
-                is_lifted
-                    .then_some(())
-                    .ok_or(format!("the cluster never heals enough for a restart: of n{node}"))
-            });
-        }
+        nemesis.world.eventually(|world| {
+            let mut limited: Vec<_> = (0..world.machines.len()).collect();
+            limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
+            let complaint = format!("the cluster never heals enough for a restart: of {limited:?}");
+            limited.is_empty().then_some(()).ok_or(complaint)
+        });
     }
 
     fn wait(&mut self, span: Duration) {

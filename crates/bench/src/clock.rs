@@ -3,30 +3,32 @@
 //! The wall clock is read once, to agree on that start with other machines. From then on only the monotonic
 //! clock is, so a jump of the wall clock changes nothing.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 
-#[derive(Clone, Copy)]
+/// Whoever uses it before it has been set waits until it is.
+#[derive(Default)]
 pub(crate) struct Clock {
-    zero: Instant,
+    zero: OnceLock<Instant>,
 }
 
 impl Clock {
-    pub(crate) fn starting_in(delay: Duration) -> Clock {
-        Clock { zero: Instant::now() + delay }
-    }
-
     pub(crate) fn starting_at(unix_s: u64) -> Result<Clock> {
         let delay = (UNIX_EPOCH + Duration::from_secs(unix_s)).duration_since(SystemTime::now());
-        delay
-            .map(Clock::starting_in)
-            .context("--start-at passed before the workers were connected; allow more time")
+        let delay = delay.context("--start-at passed before the workers were connected; allow more time")?;
+        Ok(Clock { zero: OnceLock::from(Instant::now() + delay) })
+    }
+
+    /// Does nothing to a clock that has its start already.
+    pub(crate) fn start_in(&self, delay: Duration) {
+        self.zero.get_or_init(|| Instant::now() + delay);
     }
 
     pub(crate) fn at(&self, instant: Instant) -> Duration {
-        instant.saturating_duration_since(self.zero)
+        instant.saturating_duration_since(*self.zero.wait())
     }
 
     pub(crate) fn now(&self) -> Duration {
@@ -34,7 +36,7 @@ impl Clock {
     }
 
     pub(crate) fn sleep_until(&self, time: Duration) {
-        std::thread::sleep((self.zero + time).saturating_duration_since(Instant::now()));
+        std::thread::sleep((*self.zero.wait() + time).saturating_duration_since(Instant::now()));
     }
 }
 

@@ -48,7 +48,7 @@ impl Fault {
         cluster: &Cluster,
         nodes: &mut LocalCluster,
         job: &Job,
-        clock: Clock,
+        clock: &Clock,
     ) -> Result<FaultTimes> {
         clock.sleep_until(job.opens() + self.after);
         let (victim, shards_led) = chief_leader(cluster, nodes)?;

@@ -161,7 +161,10 @@ fn measure_rows() -> io::Result<(f64, f64)> {
                 }
                 let [_, _, row, squares] = &mut slots[found[at]];
                 if update {
-                    vectorized(|| adagrad(&mut rows[*row as usize], squares, wire))
+                    vectorized(
+                        #[inline(always)]
+                        || adagrad(&mut rows[*row as usize], squares, *wire),
+                    )
                 } else {
                     *wire = rows[*row as usize]
                 }
@@ -174,13 +177,14 @@ fn measure_rows() -> io::Result<(f64, f64)> {
 }
 
 #[inline(always)]
-fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: &[f32; DIM]) {
-    // Separate sums, so that the compiler may use vector instructions.
+fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: [f32; DIM]) {
     let mut sums = [0.0; 8];
     for chunk in gradient.as_chunks::<8>().0 {
         sums.iter_mut().zip(chunk).for_each(|(sum, value)| *sum += value * value);
     }
-    let squares = f32::from_bits(*squares_bits) + sums.iter().sum::<f32>() / DIM as f32;
+    // If the compiler sees the lanes being added up, it computes each of them with scalar instructions.
+    let [a, b, c, d, e, f, g, h] = black_box(sums);
+    let squares = f32::from_bits(*squares_bits) + (((a + b) + (c + d)) + ((e + f) + (g + h))) / DIM as f32;
     *squares_bits = squares.to_bits();
     let rate = 0.01 / squares.sqrt();
     row.iter_mut().zip(gradient).for_each(|(weight, value)| *weight -= rate * value);

@@ -58,7 +58,7 @@ struct Node {
 }
 
 /// Returns when the window has closed.
-pub(crate) fn measure(cluster: &Cluster, job: &Job, clock: Clock) -> ServerUse {
+pub(crate) fn measure(cluster: &Cluster, job: &Job, clock: &Clock) -> ServerUse {
     let mut meter = Meter::default();
     let mut next = job.opens();
     loop {

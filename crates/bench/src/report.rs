@@ -177,3 +177,58 @@ impl Speed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use embedps_checker::{Outcome, Pull, Push};
+    use embedps_protocol::Durability;
+
+    use super::*;
+    use crate::options::Part;
+
+    /// A run of one push of weight 5, after which a final read finds `row`, if it succeeds.
+    fn report(row: Option<[f32; 2]>, identical: bool) -> Report {
+        let mut trace = Trace::default();
+        let (worker, rows, outcome) = (0, vec![7], Outcome::Saved);
+        let pull =
+            |row: [f32; 2]| Pull { worker, rows: vec![7], begin_ns: 3, end_ns: 4, values: row.to_vec() };
+        trace.history.pulls.extend(row.map(pull));
+        trace.history.pushes.push(Push {
+            worker,
+            shard: 0,
+            rows,
+            weight: 5,
+            sent_ns: 1,
+            acked_ns: Some(2),
+            outcome,
+        });
+        Report::new(vec![Record {
+            job: crate::demo::job(),
+            part: Part::WHOLE,
+            layout: Layout {
+                nodes: 3,
+                shards: 1,
+                replicas: 3,
+                durability: Durability::Disk,
+                cores_per_node: None,
+            },
+            trace,
+            client_cpu: Duration::ZERO,
+            client_wire_bytes: 0,
+            servers: Some(ServerUse::default()),
+            replicas: Some(Comparison { identical, detail: String::new() }),
+            fault: None,
+        }])
+    }
+
+    #[test]
+    fn only_a_run_shown_to_be_right_has_a_speed() {
+        assert!(report(Some([1.0, 5.0]), true).speed.is_some());
+        for wrong in [report(Some([2.0, 10.0]), true), report(None, true), report(Some([1.0, 5.0]), false)] {
+            assert!(!wrong.all_correct() && wrong.speed.is_none());
+            assert!(wrong.to_string().contains("NO SPEED") && !wrong.to_string().contains("rows/s"));
+        }
+    }
+}

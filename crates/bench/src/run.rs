@@ -19,9 +19,8 @@ use crate::record::{Record, Trace};
 use crate::worker::{Progress, Shared, Worker, recorded_pull};
 use crate::{meter, oracle, preload};
 
-/// The time that threads get to start, before the first step is due.
+/// From when the last worker has its thread until the first step is due.
 const HEAD_START: Duration = Duration::from_millis(100);
-const HEAD_START_PER_WORKER: Duration = Duration::from_micros(500);
 
 /// The worker number of the final read. It pushes nothing, so only the 200 ms bound makes its read exact.
 const AUDITOR: u32 = u32::MAX;
@@ -57,12 +56,10 @@ impl Rig {
         for client in &clients {
             runtime.block_on(client.open_table(&oracle_name, patience))?;
         }
-        let clock = match job.start_at {
-            Some(unix_s) => Clock::starting_at(unix_s)?,
-            None => Clock::starting_in(HEAD_START + HEAD_START_PER_WORKER * job.workers),
-        };
+        let clock = job.start_at.map(Clock::starting_at).transpose()?.unwrap_or_default();
         let (runtime, progress) = (runtime.handle().clone(), Progress::default());
         let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };
+        let clock = &shared.clock;
 
         eprintln!("running {} workers for {} s", numbers.len(), job.seconds);
         let mut record = thread::scope(|scope| {
@@ -70,6 +67,7 @@ impl Rig {
             let workers: Vec<_> = numbers.into_iter().zip(clients).map(work).collect();
             let servers = (part.index == 0).then(|| scope.spawn(|| meter::measure(cluster, job, clock)));
             let own_use = scope.spawn(|| watch(shared));
+            clock.start_in(HEAD_START);
             let harm = fault.zip(processes.as_mut());
             let fault = harm
                 .map(|(fault, local)| fault.inflict(cluster, &mut local.nodes, job, clock))

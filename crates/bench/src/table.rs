@@ -8,6 +8,9 @@ use crate::figures::{FaultFigures, Latency, Spread};
 use crate::options::name;
 use crate::report::{Report, Speed};
 
+/// Of an error. The JSON has all of it.
+const MAX_MESSAGE_CHARS: usize = 200;
+
 /// Writes a label and its text as one line of the table.
 macro_rules! row {
     ($f:expr, $label:expr, $($text:tt)*) => {
@@ -75,11 +78,21 @@ impl Display for Report {
             return row!(f, "result", "NO SPEED: the answers were not shown to be right");
         };
         let Speed { rows_per_s, latency, per_row, .. } = speed;
+        let longest = |fault: &FaultFigures| {
+            fault.after_fault.step_wait_ms.max.max(fault.after_return.step_wait_ms.max)
+        };
+        let at_fault = speed
+            .fault
+            .iter()
+            .chain(self.fault_run.iter().flat_map(|run| &run.speed).flat_map(|speed| &speed.fault));
+        let at_fault: String =
+            at_fault.map(|fault| format!(", longest wait around the fault {}", Ms(longest(fault)))).collect();
         let is_capacity = self.capacity_trials.is_some() && self.meets_targets();
         row!(
             f,
             if is_capacity { "capacity" } else { "result" },
-            "{rows_per_s:.0} rows/s, p99 step wait {}, p99 acknowledgement {}, {:.0} server ns/row, {} workers",
+            "{rows_per_s:.0} rows/s, p99 step wait {}, p99 acknowledgement {}, \
+             {:.0} server ns/row, {} workers{at_fault}",
             Ms(latency.step_wait_ms.p99),
             Ms(latency.ack_ms.p99),
             per_row.server_cpu_ns,
@@ -131,7 +144,7 @@ impl Report {
         }
         match &speed.missed_targets[..] {
             _ if self.job.period_ms == 0.0 => Ok(()),
-            [] => row!(f, "targets", "met"),
+            [] => row!(f, "targets", "met{apart}"),
             missed => row!(f, "targets", "missed: {}", missed.join("; ")),
         }
     }
@@ -188,7 +201,7 @@ impl Report {
 
     pub(crate) fn write_verdict(&self, f: &mut impl fmt::Write) -> fmt::Result {
         row!(f, "errors", "{} steps failed, {} were skipped", self.errors, self.skipped_steps)?;
-        self.error_messages.iter().try_for_each(|message| row!(f, "", "{message}"))?;
+        self.error_messages.iter().try_for_each(|message| row!(f, "", "{message:.MAX_MESSAGE_CHARS$}"))?;
         let replicas = if self.replicas.identical { "identical" } else { &self.replicas.detail };
         row!(f, "replicas", "{replicas}")?;
         self.promises.to_string().lines().try_for_each(|line| row!(f, "verdict", "{line}"))

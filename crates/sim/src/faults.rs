@@ -75,7 +75,7 @@ impl World {
         self.crash(node);
         self.announce(node, "fault: damaged log");
         let image = &mut self.machines[node].disk.image;
-        *image = Image { checkpoints: std::mem::take(&mut image.checkpoints), ..Image::default() };
+        *image = image.without_log();
     }
 
     /// Spoils an entry in the log of a running node, which finds out if it ever reads it.

@@ -12,6 +12,7 @@ use embedps_table::Cursor;
 use tracing::info;
 
 use crate::dice::ms;
+use crate::machine::Machine;
 use crate::{DiskHealth, Weather, World};
 
 /// How long any one stage of healing may take, beyond the grace period.
@@ -60,14 +61,10 @@ impl World {
             if self.machines[node].process.as_ref().is_some_and(|process| process.paused) {
                 self.resume(node);
             }
-            self.start(node);
         }
-        while let Some(node) =
-            self.machines.iter().position(|it| it.process.as_ref().is_some_and(|it| it.stopping))
-        {
-            self.run_for(LOOK_PERIOD);
-            self.start(node);
-        }
+        let is_stopping = |machine: &Machine| machine.process.as_ref().is_some_and(|it| it.stopping);
+        self.run_until(PATIENCE, |world| !world.machines.iter().any(is_stopping));
+        (0..self.machines.len()).for_each(|node| self.start(node));
     }
 
     /// Mends everything, and holds the cluster and its whole history to every promise.

@@ -29,16 +29,26 @@ impl World {
         let mut world = Self::new(plan);
         let (nodes, settings) = (world.plan.nodes, world.plan.settings);
         let init = Op::Init { cluster: ClusterId(world.dice.bits()), nodes: nodes as u32, settings };
-        let asked = world.dice.below(nodes);
+        // The last node may be heard and yet hear nothing, until the others have gone on without it.
+        let deaf = (world.plan.late_founder && nodes > 1).then(|| {
+            let (last, others) = world.sides(&[nodes - 1]);
+            world.cut(&others, &last, false, None)
+        });
+        let asked = world.dice.below(nodes - usize::from(deaf.is_some()));
         world.insist("init", |_| Some(asked), &init);
         let map = world.map().expect("a node has answered with it");
         for shard in world.shards() {
             world.ledger.begin_epoch(&map, shard, world.plan.workload.oracle_rows);
         }
+        (0..world.plan.workload.workers).for_each(|_| _ = world.add_worker());
+        if let Some(cut) = deaf {
+            let span = world.dice.span(ms(200)..=ms(6000));
+            world.run_for(span);
+            world.mend(cut);
+        }
         // `embedps init` waits likewise. A founder that dies before it has made its replicas has lost them.
         let weather = std::mem::replace(&mut world.weather, crate::Weather::CALM);
         world.settle();
-        (0..world.plan.workload.workers).for_each(|_| _ = world.add_worker());
         world.await_service(&world.shards());
         world.weather = weather;
         world

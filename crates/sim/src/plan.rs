@@ -32,6 +32,8 @@ pub struct Plan {
     pub weather: Weather,
     /// Whether messages are encoded and decoded on their way.
     pub codec: bool,
+    /// Whether one node is slow to hear of `embedps init`.
+    pub late_founder: bool,
     /// What the nemesis picks from. One that is listed twice comes twice as often.
     pub faults: Vec<Fault>,
     /// The typical time between two faults.
@@ -70,6 +72,7 @@ impl Plan {
             workload: Workload { workers: 2, step: ms(40), oracle_rows: 2, model_rows: 400, scratch: false },
             weather: Weather::CALM,
             codec: true,
+            late_founder: false,
             faults: Vec::new(),
             fault_gap: ms(1000),
             torment: Duration::ZERO,
@@ -109,6 +112,7 @@ impl Plan {
             },
             weather: Weather::draw(dice),
             codec: dice.chance(0.25),
+            late_founder: dice.chance(0.1),
             faults,
             fault_gap: dice.span(ms(100)..=ms(1600)),
             torment: ms(dice.between(4_000..=20_000)),

@@ -13,11 +13,16 @@ use crate::dice::Dice;
 /// For each shard: the most trimmed entries that a restart brings back.
 const MAX_REVIVED_ENTRIES: usize = 24;
 
+/// The log is deleted in files of this size.
+const FILE_BYTES: u64 = 8 << 10;
+
 /// The contents of a disk at one moment.
 #[derive(Clone, Default)]
 pub struct Image {
     /// Of the last write. A machine never uses one twice, so an older image always has a smaller one.
     pub(crate) serial: u64,
+    /// All that was ever written to the log.
+    written_bytes: u64,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
@@ -27,12 +32,23 @@ pub struct Image {
 pub(crate) struct ShardLog {
     pub(crate) meta: Option<Meta>,
     /// Trimmed, but a restart may bring them back. `entries` follow them.
-    trimmed: VecDeque<Entry>,
-    entries: VecDeque<Entry>,
-    /// Of `entries`.
-    bytes: u64,
+    trimmed: VecDeque<Stored>,
+    entries: VecDeque<Stored>,
     /// The index of an entry that cannot be read.
     pub(crate) damaged: Option<u64>,
+}
+
+#[derive(Clone)]
+struct Stored {
+    entry: Entry,
+    /// Where in the node's log it lies.
+    offset: u64,
+}
+
+impl Stored {
+    fn index(&self) -> u64 {
+        self.entry.position.index
+    }
 }
 
 #[derive(Clone)]
@@ -50,13 +66,19 @@ impl Image {
     pub(crate) fn has_reached_floor(&self, shard: ShardId) -> bool {
         let Some((log, meta)) = self.logs.get(&shard).zip(self.meta(shard)) else { return false };
         let checkpoint = self.checkpoints.get(&shard).map(|checkpoint| checkpoint.head.position);
-        let last = log.entries.back().map(|entry| entry.position).max(checkpoint);
+        let last = log.entries.back().map(|it| it.entry.position).max(checkpoint);
         last.unwrap_or_default().max(meta.origin.position()) >= meta.floor
     }
 
-    /// Of the entries that have not been trimmed.
+    /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.
     pub(crate) fn log_bytes(&self) -> u64 {
-        self.logs.values().map(|log| log.bytes).sum()
+        let oldest = self.logs.values().filter_map(|log| Some(log.entries.front()?.offset)).min();
+        oldest.map_or(0, |offset| self.written_bytes - offset)
+    }
+
+    /// What is left when the log is set aside.
+    pub(crate) fn without_log(&self) -> Self {
+        Self { checkpoints: self.checkpoints.clone(), ..Self::default() }
     }
 
     pub(crate) fn is_damaged(&self, shard: ShardId) -> bool {
@@ -68,7 +90,11 @@ impl Image {
         match record {
             Record::Map(map) => self.map = Some(map),
             Record::Meta(shard, meta) => self.logs.entry(shard).or_default().meta = Some(meta),
-            Record::Entry(shard, entry) => self.logs.entry(shard).or_default().append(shard, entry),
+            Record::Entry(shard, entry) => {
+                let offset = self.written_bytes;
+                self.written_bytes += entry.cost_bytes() as u64;
+                self.logs.entry(shard).or_default().append(shard, Stored { entry, offset });
+            }
             Record::Clear(shard) => drop(self.logs.remove(&shard)),
         }
     }
@@ -76,19 +102,21 @@ impl Image {
     /// Reads the disk as a starting node's store does, after it has recorded what the mark says.
     pub(super) fn open(&mut self, trust: Trust, dice: &mut Dice) -> Found {
         let mut replicas = BTreeMap::new();
+        // A trimmed entry can come back only from a file that is still there.
+        let kept_from = self.written_bytes - self.log_bytes();
         self.logs.retain(|shard, log| {
-            let kept = dice.below(log.trimmed.len() + 1);
-            for _ in 0..dice.pick(&[0, kept, log.trimmed.len()]) {
-                let entry = log.trimmed.pop_back().expect("no more are taken than there are");
-                log.bytes += entry.cost_bytes() as u64;
-                log.entries.push_front(entry);
-            }
+            let some = dice.below(log.trimmed.len() + 1);
+            let revived = log.trimmed.iter().rev().take(dice.pick(&[0, some, log.trimmed.len()]));
+            let oldest_offset = kept_from.saturating_sub(FILE_BYTES);
+            revived
+                .take_while(|it| it.offset >= oldest_offset)
+                .for_each(|it| log.entries.push_front(it.clone()));
             log.trimmed.clear();
             // Damage that a start finds costs the whole log. That is a fault of its own.
             log.damaged = None;
             let Some(meta) = &mut log.meta else { return false };
             meta.trust = meta.trust.max(trust);
-            let bare = log.entries.iter().map(|entry| Entry { payload: Bytes::new(), ..entry.clone() });
+            let bare = log.entries.iter().map(|it| Entry { payload: Bytes::new(), ..it.entry.clone() });
             replicas.insert(*shard, (meta.clone(), bare.collect()));
             true
         });
@@ -103,40 +131,35 @@ impl Image {
 }
 
 impl ShardLog {
-    fn append(&mut self, shard: ShardId, entry: Entry) {
-        let index = entry.position.index;
+    fn append(&mut self, shard: ShardId, entry: Stored) {
+        let index = entry.index();
         // Trimmed entries count, because after a restart a gap behind them would be a gap in the log.
-        if let Some(last) = self.entries.back().or(self.trimmed.back()).map(|last| last.position.index) {
-            let first = self.entries.front().map_or(last + 1, |first| first.position.index);
+        if let Some(last) = self.entries.back().or(self.trimmed.back()).map(|last| last.index()) {
+            let first = self.entries.front().map_or(last + 1, |first| first.index());
             assert!(
                 (first..=last + 1).contains(&index),
                 "a write leaves a gap in the log: shard {shard} has {first}..={last}, and appends {index}"
             );
         }
-        let kept = self.entries.partition_point(|old| old.position.index < index);
-        self.entries.drain(kept..).for_each(|replaced| self.bytes -= replaced.cost_bytes() as u64);
+        let kept = self.entries.partition_point(|old| old.index() < index);
+        self.entries.truncate(kept);
         self.damaged = self.damaged.filter(|damaged| *damaged < index);
-        self.bytes += entry.cost_bytes() as u64;
         self.entries.push_back(entry);
     }
 
     pub(super) fn trim(&mut self, through: u64) {
-        let count = self.entries.partition_point(|entry| entry.position.index <= through);
-        for entry in self.entries.drain(..count) {
-            self.bytes -= entry.cost_bytes() as u64;
-            self.trimmed.push_back(entry);
-        }
+        let count = self.entries.partition_point(|entry| entry.index() <= through);
+        self.trimmed.extend(self.entries.drain(..count));
         self.trimmed.drain(..self.trimmed.len().saturating_sub(MAX_REVIVED_ENTRIES));
         self.damaged = self.damaged.filter(|damaged| *damaged > through);
     }
 
     pub(super) fn read(&self, from: u64, to: u64, max_bytes: usize) -> Result<Vec<Entry>, Damaged> {
-        let Some(skipped) = self.entries.front().and_then(|first| from.checked_sub(first.position.index))
-        else {
+        let Some(skipped) = self.entries.front().and_then(|first| from.checked_sub(first.index())) else {
             return Ok(Vec::new());
         };
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for entry in self.entries.iter().skip(skipped as usize) {
+        for Stored { entry, .. } in self.entries.iter().skip(skipped as usize) {
             if entry.position.index > to || (!entries.is_empty() && bytes >= max_bytes) {
                 break;
             }
@@ -152,7 +175,7 @@ impl ShardLog {
     /// Does nothing if there are no entries.
     pub(crate) fn damage_an_entry(&mut self, dice: &mut Dice) {
         if !self.entries.is_empty() {
-            self.damaged = Some(self.entries[dice.below(self.entries.len())].position.index);
+            self.damaged = Some(self.entries[dice.below(self.entries.len())].index());
         }
     }
 }

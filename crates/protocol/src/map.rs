@@ -55,6 +55,8 @@ pub struct Member {
 pub struct Membership {
     /// Of that entry. Of two memberships of a group, the one with the greater index is the newer.
     pub index: u64,
+    /// Of that entry.
+    pub term: u64,
     /// The replicas that count in every majority.
     pub voters: Vec<Member>,
     /// Replicas being built. They count for nothing and serve nothing.

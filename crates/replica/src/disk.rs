@@ -39,9 +39,7 @@ pub struct Meta {
     pub vote: Option<ReplicaId>,
     /// The log is committed at least this far.
     pub commit: u64,
-    /// It may once have confirmed a log that ended here, and so votes for no shorter one.
-    pub floor: Position,
-    /// Anything but [`Trust::Current`] until it has asked the other voters.
+    /// Anything but [`Trust::Current`] until it has asked the other voters and caught up with them.
     pub trust: Trust,
     /// The newest membership that it knows to be committed.
     pub members: Membership,

@@ -7,7 +7,7 @@
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
 //!    restart loses a shard's data.
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
-//!    of the lost one. A voter has proven it once it has heard the others and its log has reached theirs.
+//!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
@@ -171,8 +171,8 @@ impl World {
             return Standing::Lost;
         }
         match meta.trust.max(disk.trust()) {
-            Trust::Current if disk.image.has_reached_floor(shard) => Standing::Sound,
-            Trust::Current | Trust::Unproven => Standing::Unproven,
+            Trust::Current => Standing::Sound,
+            Trust::Unproven => Standing::Unproven,
             Trust::RolledBack => Standing::RolledBack,
         }
     }

@@ -44,7 +44,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         term: 1,
         vote: None,
         commit: 0,
-        floor,
         trust,
         members,
         origin: embedps_replica::disk::Origin::Copy(floor),

@@ -342,7 +342,12 @@ fn first_map(
         let voters =
             target.iter().map(|node| Member { id: ReplicaId(cx.nonce()), node: node.clone() }).collect();
         Placement {
-            members: Membership { index: FIRST_POSITION.index, voters, learners: Vec::new() },
+            members: Membership {
+                index: FIRST_POSITION.index,
+                term: FIRST_POSITION.term,
+                voters,
+                learners: Vec::new(),
+            },
             target,
         }
     };

@@ -17,7 +17,7 @@ fn info(zone: &str) -> NodeInfo {
 
 fn membership(nodes: &[Address]) -> Membership {
     let voters = nodes.iter().map(|node| Member { id: ReplicaId(0), node: node.clone() }).collect();
-    Membership { index: 1, voters, learners: vec![] }
+    Membership { index: 1, term: 1, voters, learners: vec![] }
 }
 
 fn voters(placement: &Placement) -> BTreeSet<&Address> {

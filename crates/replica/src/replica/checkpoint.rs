@@ -111,6 +111,7 @@ impl Replica {
     }
 
     pub(super) fn continue_checkpoint(&mut self, cx: &mut Context) {
+        let is_meta_synced = self.is_meta_synced(cx);
         let Some(draft) = self.checkpoints.draft.as_mut().filter(|draft| draft.cutting.is_none()) else {
             return;
         };
@@ -121,7 +122,8 @@ impl Replica {
                 let max_bytes = cx.limits.piece_bytes;
                 cx.rows(self.shard, RowJob::Cut { ticket, from: draft.next, stamp: self.applied, max_bytes });
             }
-        } else if draft.writing.is_empty() && self.engine.log().synced >= draft.newest_stamp {
+        } else if draft.writing.is_empty() && is_meta_synced && self.engine.log().synced >= draft.newest_stamp
+        {
             let ticket = cx.ticket();
             draft.writing.push(ticket);
             draft.finishing = true;

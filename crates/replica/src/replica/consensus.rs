@@ -26,12 +26,10 @@ impl Replica {
         {
             return self.give_up(cx, "its members make no sense");
         }
-        self.stage = Stage::Joined { started_at: last.max(self.meta.floor) };
+        self.stage = Stage::Joined { started_at: last };
         self.meta.origin = Origin::Checkpoint(self.meta.origin.position());
         self.save_meta(cx);
-        if self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1 {
-            self.stand(cx);
-        }
+        self.stand_if_wanted(cx);
     }
 
     pub(super) fn leave_group(&mut self, cx: &mut Context) {
@@ -44,12 +42,17 @@ impl Replica {
         let Some(raft) = self.engine.raft() else { return };
         let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
         match message.kind {
-            RaftKind::PreVote | RaftKind::Vote if message.position < self.meta.floor => {
+            RaftKind::PreVote | RaftKind::Vote
+                if self.floor().is_none_or(|floor| message.position < floor) =>
+            {
                 return cx.cover("vote withheld below the floor");
             }
             RaftKind::TimeoutNow if !self.may_stand(cx) => return,
+            // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
-                if self.is_swamped(cx) && message.entries.iter().any(|e| !e.payload.is_empty()) =>
+                if message.commit.term == message.term
+                    && self.is_swamped(cx)
+                    && message.entries.iter().any(|e| !e.payload.is_empty()) =>
             {
                 return cx.cover("append dropped by a swamped follower");
             }
@@ -247,8 +250,10 @@ impl Replica {
         self.absorb(cx, Vec::new());
     }
 
-    fn stand(&mut self, cx: &mut Context) {
-        if self.may_stand(cx) {
+    /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
+    pub(super) fn stand_if_wanted(&mut self, cx: &mut Context) {
+        let wanted = self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1;
+        if wanted && self.may_stand(cx) && self.leader_hint(cx).is_none() {
             self.step(cx, Message { msg_type: MessageType::MsgHup, ..Default::default() }, Vec::new());
         }
     }
@@ -257,7 +262,7 @@ impl Replica {
     pub(super) fn may_stand(&self, cx: &Context) -> bool {
         let log = self.log();
         self.state.members.is_voter(self.meta.id)
-            && log.last() >= self.meta.floor
+            && self.recovery.is_none()
             && log.synced == log.last().index
             && log.memberships.front().is_none_or(|members| members.index > self.meta.commit)
             && self.is_able(cx)

@@ -49,7 +49,7 @@ impl Replica {
         tracing::info!(shard = %self.shard, "copying the shard from another replica");
         self.leave_group(cx);
         self.disown_checkpoints(cx);
-        self.meta.floor = self.meta.floor.max(committed);
+
         self.meta.commit = 0;
         (self.engine, self.state, self.applied) = (Engine::out(Log::default()), State::default(), 0);
         self.stage = Stage::Copying(Copy::default());
@@ -64,9 +64,7 @@ impl Replica {
             copy.whole = true;
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
-        let Stage::Copying(Copy { whole, level, ref refusers, .. }) = self.stage else { return };
-        let stranded = !refusers.is_empty();
-        if whole && self.secure(cx) && (level || stranded) {
+        if matches!(self.stage, Stage::Copying(Copy { whole: true, .. })) && self.secure(cx) {
             tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
             cx.counters.copies += 1;
             self.stage = Stage::Whole;
@@ -140,12 +138,10 @@ impl Replica {
                 copy.refusers.push(from);
                 copy.source = next_source(&self.meta, Some(from));
                 copy.next_request_at = cx.now + cx.limits.tick;
-                if exhausted && copy.intake.is_none() {
-                    copy.refusers.clear();
-                } else if exhausted && !copy.whole {
+                if exhausted && copy.intake.is_some() && !copy.whole {
                     self.restart_copy(cx);
                 } else if exhausted {
-                    copy.refusers.truncate(1);
+                    copy.refusers.clear();
                 }
             }
         }

@@ -96,8 +96,12 @@ impl Replica {
         };
         tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
         cx.cover("group recovered by the operator");
-        let members =
-            Membership { index, voters: vec![Member { id, node: cx.address.clone() }], learners: Vec::new() };
+        let members = Membership {
+            index,
+            term: index,
+            voters: vec![Member { id, node: cx.address.clone() }],
+            learners: Vec::new(),
+        };
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
         if self.shard == ShardId::CATALOG {

@@ -87,7 +87,9 @@ impl Replica {
     /// The commit position, unless the replica may have known a later one before it started.
     fn trusted_commit(&self) -> Option<Position> {
         let Stage::Joined { started_at } = self.stage else { return None };
-        self.log().position(self.meta.commit).filter(|committed| *committed >= started_at)
+        self.log()
+            .position(self.meta.commit)
+            .filter(|committed| *committed >= started_at && self.recovery.is_none())
     }
 
     /// Whether this replica may answer a pull that arrived at `time`.

@@ -48,7 +48,7 @@ impl Log {
             log.is_next(entry.position).then(|| log.outline(entry))?;
         }
         log.synced = log.last.index;
-        Some(log)
+        outlines.last().is_none_or(|last| last.position.index >= base.index).then_some(log)
     }
 
     pub(super) fn base(&self) -> Position {
@@ -97,9 +97,10 @@ impl Log {
             self.term_starts.push_back(entry.position);
         }
         if let Command::Members { voters, learners } = &entry.command {
-            let index = entry.position.index;
+            let Position { term, index } = entry.position;
             self.memberships.push_back(Membership {
                 index,
+                term,
                 voters: voters.clone(),
                 learners: learners.clone(),
             });

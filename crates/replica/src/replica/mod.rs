@@ -155,8 +155,8 @@ impl Replica {
     }
 
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
-        let (floor, trust) = (Position::default(), Trust::Current);
-        Meta { id, term: 0, vote: None, commit: 0, floor, trust, members, origin: Origin::Copy(floor) }
+        let (origin, trust) = (Origin::Copy(Position::default()), Trust::Current);
+        Meta { id, term: 0, vote: None, commit: 0, trust, members, origin }
     }
 
     pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
@@ -173,7 +173,7 @@ impl Replica {
         peer.standing = match body {
             Body::Absent | Body::Away { stuck: true } => Standing::Lost,
             Body::Away { stuck: false } | Body::Joining | Body::Fetch { .. } => Standing::Away,
-            Body::Ask { .. } if peer.standing == Standing::InGroup => Standing::Away,
+
             Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
             _ => peer.standing,
         };
@@ -267,10 +267,12 @@ impl Replica {
             Stage::Founding => self.continue_founding(cx),
             _ => {}
         }
-        if matches!(self.stage, Stage::Whole) && self.recovery.is_none() && self.takeover.is_none() {
+        if matches!(self.stage, Stage::Whole) && self.floor().is_some() && self.takeover.is_none() {
             self.join(cx);
         }
         if matches!(self.stage, Stage::Joined { .. }) {
+            // The replica that this entry removed may have been the only one to know it committed.
+            self.learn_commit(Position { term: self.meta.members.term, index: self.meta.members.index });
             // Before admitting, because the entry that opens a term must be applied first; and after,
             // because a sole voter in memory mode commits at once.
             for _ in 0..2 {
@@ -326,7 +328,7 @@ impl Replica {
     /// The lack of a majority if that is the trouble, and otherwise `decline`.
     fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
         let (missing, members) = (self.missing(cx), &self.meta.members);
-        let hopeless = members.voters.len() - missing.len() < members.majority() || self.recovery.is_some();
+        let hopeless = members.voters.len() - missing.len() < members.majority() || self.floor().is_none();
         if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
     }
 
@@ -374,7 +376,7 @@ impl Replica {
             _ if self.takeover.is_some() => Phase::Loading,
             _ if self.recovery.is_some() => Phase::Recovering,
             Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
-            _ if self.log().last() < self.meta.floor => Phase::Recovering,
+
             _ if self.leader.is_some() => Phase::Leading,
             Stage::Whole | Stage::Joined { .. } => Phase::Following,
         };

@@ -7,21 +7,23 @@
 //! - A voter that leads or stands for election first moves to a new term. That voids every vote and
 //!   confirmation from the asker's earlier life, counted or still on its way.
 //! - The asker takes the highest term it hears, and casts no vote in it.
-//! - It takes the best log end it hears as its *floor*. It votes for no shorter log, and neither stands nor
-//!   serves until its own has reached that far. Raft's usual catching up does the rest.
+//! - It takes the best log end it hears as its *floor*, and enters the group. It votes for no shorter log,
+//!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
+//! - Until then it keeps asking. If a witness loses entries in turn, the floor sinks with it: only a
+//!   minority of the disks can be old ones, so whatever was committed is still on another.
 //!
 //! Voters that are recovering answer too, so a power cut of the whole cluster needs no leader. A node that
 //! has lost its replica is no witness. If one is missing for long and the group has a majority without the
 //! asker, as five replicas may, the leader replaces the asker with a new member.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Member, ReplicaId, Time};
+use embedps_protocol::{Position, ReplicaId, Time};
 use raft::StateRole;
 
-use super::Replica;
 use super::engine::MAX_INDEX;
+use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::Trust;
 
@@ -35,69 +37,110 @@ pub(super) struct Recovery {
     nonce: u64,
     began: Time,
     next_ask_at: Time,
-    testimonies: BTreeMap<ReplicaId, Testimony>,
+    witnesses: BTreeMap<ReplicaId, Witness>,
+    /// Once every witness has been heard.
+    floor: Option<Position>,
+}
+
+struct Witness {
+    newest: Testimony,
+    /// The shortest log it has told of. Every answer was given after the asker's earlier life had ended.
+    least: Position,
 }
 
 impl Recovery {
     pub(super) fn new(cx: &mut Context) -> Self {
-        Self { nonce: cx.nonce(), began: cx.now, next_ask_at: cx.now, testimonies: BTreeMap::new() }
+        Self {
+            nonce: cx.nonce(),
+            began: cx.now,
+            next_ask_at: cx.now,
+            witnesses: BTreeMap::new(),
+            floor: None,
+        }
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
-        cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
+        self.floor.is_none() && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
     }
 }
 
 impl Replica {
-    pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
-        let Some(recovery) = &self.recovery else { return };
-        let own = self.testimony();
-        let best = recovery
-            .testimonies
-            .values()
-            .chain([&own])
-            .max_by_key(|testimony| testimony.last)
-            .unwrap_or(&own);
-        // A change of members that is committed, though nobody here knows it yet, is in the best log.
-        let later = best.memberships.iter().filter(|members| members.index > self.meta.members.index);
-        let witnesses: Vec<Member> =
-            (later.flat_map(|members| &members.voters).chain(&self.meta.members.voters))
-                .filter(|voter| voter.id != self.meta.id)
-                .cloned()
-                .collect();
+    /// The shortest log that this replica may vote for. `None` while it may not vote at all.
+    pub(super) fn floor(&self) -> Option<Position> {
+        self.recovery.as_ref().map_or(Some(Position::default()), |recovery| recovery.floor)
+    }
 
-        let heard = || recovery.testimonies.values().chain([&own]);
-        let all_heard = witnesses.iter().all(|voter| recovery.testimonies.contains_key(&voter.id));
+    pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
+        let Some(mut recovery) = self.recovery.take() else { return };
+        let own = self.testimony();
+        let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.
         let too_forgetful =
             heard().filter(|testimony| testimony.rolled_back).count() >= self.meta.members.majority();
+        let floor = recovery.witnesses.values().map(|witness| witness.least).max().unwrap_or_default();
+
+        let to_ask: Vec<ReplicaId> = if recovery.floor.is_some() {
+            recovery
+                .witnesses
+                .iter()
+                .filter(|(_, witness)| witness.least > own.last)
+                .map(|(id, _)| *id)
+                .collect()
+        } else {
+            self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
+        };
         // A sole voter has nobody to ask. It listens for a while, in case the group has grown since its disk was saved.
-        let has_listened = !witnesses.is_empty() || cx.now - recovery.began >= cx.election_timeout();
-        if all_heard && has_listened && !too_forgetful {
-            tracing::debug!(shard = %self.shard, floor = ?best.last, "recovered");
-            if best.last > own.last {
+        let has_listened = !to_ask.is_empty() || cx.now - recovery.began >= cx.election_timeout();
+        let all_heard = has_listened && to_ask.iter().all(|id| recovery.witnesses.contains_key(id));
+        if recovery.floor.is_none() && all_heard && !too_forgetful {
+            if floor > own.last {
                 cx.cover("recovery finds a longer log");
             }
             self.meta.term = heard().map(|testimony| testimony.term).max().unwrap_or(own.term);
-            (self.meta.vote, self.meta.floor, self.meta.trust) = (Some(NOBODY), best.last, Trust::Current);
-            self.recovery = None;
-            cx.counters.full_recoveries += 1;
+            self.meta.vote = Some(NOBODY);
             self.save_meta(cx);
-        } else if cx.now >= recovery.next_ask_at {
-            let nonce = recovery.nonce;
-            for witness in witnesses {
-                self.peers.meet(witness.id, &witness.node);
-                self.send(cx, witness.id, Body::Ask { nonce });
-            }
-            self.recovery.as_mut().expect("just seen").next_ask_at = cx.now + cx.limits.tick * ASK_TICKS;
+            recovery.floor = Some(floor);
+        } else if recovery.floor.is_some() && !too_forgetful {
+            recovery.floor = Some(floor);
         }
+
+        let synced = self.log().position(self.log().synced);
+        if let Stage::Joined { started_at } = &mut self.stage
+            && let Some(floor) = recovery.floor.filter(|floor| synced >= Some(*floor))
+        {
+            tracing::debug!(shard = %self.shard, ?floor, "recovered");
+            *started_at = floor.max(*started_at);
+            cx.counters.full_recoveries += 1;
+            self.meta.trust = Trust::Current;
+            self.save_meta(cx);
+            return self.stand_if_wanted(cx);
+        }
+        if cx.now >= recovery.next_ask_at {
+            recovery.next_ask_at = cx.now + cx.limits.tick * ASK_TICKS;
+            to_ask.into_iter().for_each(|id| self.send(cx, id, Body::Ask { nonce: recovery.nonce }));
+        }
+        self.recovery = Some(recovery);
+    }
+
+    /// The present voters and, because a change of members may be committed though nobody here knows it,
+    /// those of any later membership in the `best` log.
+    fn other_voters(&mut self, best: &Testimony) -> Vec<ReplicaId> {
+        let later = best.memberships.iter().filter(|members| members.index > self.meta.members.index);
+        let mut others = BTreeSet::new();
+        for voter in later.flat_map(|members| &members.voters).chain(&self.meta.members.voters) {
+            if voter.id != self.meta.id {
+                self.peers.meet(voter.id, &voter.node);
+                others.insert(voter.id);
+            }
+        }
+        others.into_iter().collect()
     }
 
     fn testimony(&self) -> Testimony {
         let log = self.log();
         Testimony {
             term: self.meta.term,
-            last: log.last().max(self.meta.floor),
+            last: log.last().max(self.meta.origin.position()),
             memberships: [&self.meta.members].into_iter().chain(&log.memberships).cloned().collect(),
             rolled_back: self.meta.trust == Trust::RolledBack,
         }
@@ -131,8 +174,11 @@ impl Replica {
         };
         let plausible = testimony.term.max(testimony.last.term).max(testimony.last.index) < MAX_INDEX;
         if let Some(members) = testimony.memberships.first().filter(|_| plausible).cloned() {
-            // Any answer under this nonce will do, and the newest names the members that matter now.
-            recovery.testimonies.insert(from, testimony);
+            let least = recovery
+                .witnesses
+                .get(&from)
+                .map_or(testimony.last, |witness| witness.least.min(testimony.last));
+            recovery.witnesses.insert(from, Witness { newest: testimony, least });
             self.hear_members(cx, members);
         }
     }

@@ -62,14 +62,6 @@ impl Image {
         self.logs.get(&shard)?.meta.as_ref()
     }
 
-    /// Whether the replica's log has got as far as its recovery found that it must.
-    pub(crate) fn has_reached_floor(&self, shard: ShardId) -> bool {
-        let Some((log, meta)) = self.logs.get(&shard).zip(self.meta(shard)) else { return false };
-        let checkpoint = self.checkpoints.get(&shard).map(|checkpoint| checkpoint.head.position);
-        let last = log.entries.back().map(|it| it.entry.position).max(checkpoint);
-        last.unwrap_or_default().max(meta.origin.position()) >= meta.floor
-    }
-
     /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.
     pub(crate) fn log_bytes(&self) -> u64 {
         let oldest = self.logs.values().filter_map(|log| Some(log.entries.front()?.offset)).min();

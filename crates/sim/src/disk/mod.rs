@@ -223,7 +223,6 @@ mod tests {
             term: 1,
             vote: None,
             commit: 0,
-            floor: Position::default(),
             trust: Trust::Current,
             members: Membership::default(),
             origin: embedps_replica::disk::Origin::Copy(Position::default()),

@@ -197,7 +197,6 @@ fn meta(shard: ShardId, term: u64) -> Record {
             term,
             vote: None,
             commit: 0,
-            floor,
             trust,
             members,
             origin: embedps_replica::disk::Origin::Copy(floor),

@@ -25,7 +25,7 @@ pub(crate) fn table(id: u64, dim: u32) -> Table {
 /// Every group is on all three nodes, and `a` should lead it.
 pub(crate) fn map(shards: u32) -> ClusterMap {
     let voters = (1..).zip(NODES).map(|(id, node)| Member { id: ReplicaId(id), node: node.into() }).collect();
-    let members = Membership { index: 1, voters, learners: Vec::new() };
+    let members = Membership { index: 1, term: 1, voters, learners: Vec::new() };
     let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
     ClusterMap {
         cluster: ClusterId(1),

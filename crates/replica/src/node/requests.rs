@@ -44,6 +44,9 @@ impl Node {
         let command = |shard, command| (shard, Proposal::Command(command));
         let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
         let (shard, proposal) = match op {
+            Op::Pull { shard: ShardId::CATALOG, .. } | Op::Push { shard: ShardId::CATALOG, .. } => {
+                return refuse("the catalog has no rows".into());
+            }
             Op::Pull { shard, min_index, tables_version, keys } => {
                 let pull = Pull { asker, arrived: self.cx.now, min_index, tables_version, keys };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));

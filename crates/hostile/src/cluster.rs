@@ -1,0 +1,121 @@
+//! Real nodes in lockstep, with every frame open to the attacker for one round before it arrives.
+//!
+//! The limits are tiny, so that a short run has checkpoints, trimmed logs, copies and changes of members.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::peer::Frame;
+use embedps_protocol::{Address, Request, Response, ShardId, Time};
+use embedps_replica::disk::{DiskEvent, Ticket, Trust};
+use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowResult, RowWorker};
+
+use crate::disk::Disk;
+use crate::forge::NAMES;
+
+/// Four rounds make a tick.
+const ROUND: Duration = Duration::from_millis(5);
+/// Far more than honest nodes ever ask for in a round. Beyond it, one message has set off an avalanche.
+const MAX_OUTPUTS: usize = 5_000;
+
+pub(crate) struct Cluster {
+    now: Time,
+    pub(crate) machines: Vec<Machine>,
+    /// Each with the number of the node that it is for.
+    pub(crate) in_flight: Vec<(usize, Frame)>,
+    pub(crate) responses: Vec<Response>,
+}
+
+pub(crate) struct Machine {
+    pub(crate) node: Node,
+    /// It hears nothing for this many more rounds.
+    pub(crate) deaf_rounds: usize,
+    disk: Disk,
+    rows: BTreeMap<ShardId, RowWorker>,
+    /// Work that is done, of which the node hears in the next round.
+    disk_events: Vec<DiskEvent>,
+    row_results: Vec<(ShardId, Ticket, RowResult)>,
+}
+
+impl Machine {
+    fn start(number: usize, mut disk: Disk, trust: Trust, now: Time) -> Self {
+        let limits = Limits {
+            tick: 4 * ROUND,
+            election_ticks: 4,
+            announce: 8 * ROUND,
+            peer_patience: 16 * ROUND,
+            apply_bytes: 512,
+            replication_bytes: 2048,
+            log_cache_bytes: 1024,
+            sessions: 4,
+            min_checkpoint_log_bytes: 2048,
+            log_bytes: 64 << 10,
+            checkpoint_period: 64 * ROUND,
+            piece_bytes: 256,
+            ..Limits::default()
+        };
+        let join = NAMES[..2].iter().map(|name| Address::from(*name)).collect();
+        let config = Config { address: NAMES[number].into(), zone: String::new(), join, limits };
+        let node = Node::new(config, disk.open(trust), now.as_nanos() + number as u64, now);
+        let (rows, disk_events, row_results) = Default::default();
+        Self { node, deaf_rounds: 0, disk, rows, disk_events, row_results }
+    }
+}
+
+impl Cluster {
+    pub(crate) fn new(nodes: usize) -> Self {
+        let now = Time::default() + Duration::from_secs(1);
+        let machines = (0..nodes).map(|number| Machine::start(number, Disk::default(), Trust::Unproven, now));
+        Self { now, machines: machines.collect(), in_flight: Vec::new(), responses: Vec::new() }
+    }
+
+    /// Without a `trust`, on an empty disk.
+    pub(crate) fn restart(&mut self, number: usize, trust: Option<Trust>) {
+        self.now = self.now + ROUND;
+        let disk = trust.map(|_| std::mem::take(&mut self.machines[number].disk)).unwrap_or_default();
+        self.machines[number] = Machine::start(number, disk, trust.unwrap_or_default(), self.now);
+    }
+
+    pub(crate) fn ask(&mut self, number: usize, request: Request) {
+        self.machines[number].node.handle_request(self.now, ConnectionId(0), request);
+    }
+
+    /// Delivers all that is on its way, and collects what the nodes do about it.
+    pub(crate) fn round(&mut self) {
+        self.now = self.now + ROUND;
+        let (now, nodes) = (self.now, self.machines.len());
+        for (to, frame) in self.in_flight.drain(..) {
+            if self.machines[to].deaf_rounds == 0 {
+                self.machines[to].node.handle_frame(now, frame);
+            }
+        }
+        for Machine { node, deaf_rounds, disk, rows, disk_events, row_results } in &mut self.machines {
+            *deaf_rounds = deaf_rounds.saturating_sub(1);
+            disk_events.drain(..).for_each(|event| node.handle_disk(now, event));
+            row_results
+                .drain(..)
+                .for_each(|(shard, ticket, result)| node.handle_rows(now, shard, ticket, result));
+            let mut outputs = 0;
+            for output in node.poll(now) {
+                outputs += 1;
+                match output {
+                    Output::Response(_, response) => self.responses.push(response),
+                    Output::Frame(to, _, frame) => {
+                        outputs += frame.notes.len();
+                        let to = NAMES[..nodes].iter().position(|name| *name == to.as_str());
+                        self.in_flight.extend(to.map(|to| (to, frame)));
+                    }
+                    Output::Log(op) => disk_events.extend(disk.log(op)),
+                    Output::Checkpoint(shard, op) => disk_events.extend(disk.checkpoint(shard, op)),
+                    Output::Rows(shard, job) => {
+                        let done = rows.entry(shard).or_default().run(job);
+                        row_results.extend(done.map(|(ticket, result)| (shard, ticket, result)));
+                    }
+                    // A node that is told of another cluster may decide to stop, with an explanation.
+                    Output::Fatal(_) => {}
+                }
+            }
+            assert!(outputs < MAX_OUTPUTS, "a node asked for {outputs} things at once");
+        }
+    }
+}

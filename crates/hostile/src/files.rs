@@ -1,0 +1,167 @@
+//! Whatever is done to the files, a node starts, and never takes wrong contents for right ones.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{OnceLock, mpsc};
+
+use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId};
+use embedps_replica::disk::{
+    CheckpointHead, CheckpointOp, DiskEvent, Found, LogOp, Meta, Origin, Record, Ticket, Trust,
+};
+use embedps_store::{Options, Store, StoreEvent};
+use embedps_table::{Cursor, Piece};
+
+use crate::dice::Dice;
+
+const SHARD: ShardId = ShardId(0);
+const TICKET: Ticket = Ticket(1);
+const BLOCK_BYTES: usize = 4096;
+const TRIMMED: u64 = 8;
+const ENTRIES: u64 = 18;
+const PIECES: u64 = 3;
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// Harms a sound data folder, opens it, and reads everything.
+pub fn attack_files(input: &[u8]) {
+    let dice = &mut Dice::new(input);
+    let (mut files, mark) = sample().clone();
+    for _ in 0..=dice.below(4) {
+        harm(dice, &mut files);
+    }
+    let root = tempfile::tempdir().expect("a temporary folder");
+    // A first start shows what the mark of this folder is called.
+    drop(open(root.path()));
+    let mark_path = read_all(&root.path().join("marks")).into_keys().next().expect("a mark");
+    fs::remove_dir_all(root.path().join("data")).unwrap();
+    let mark = (root.path().join("marks").join(mark_path), if dice.one_in(4) { Vec::new() } else { mark });
+    for (path, bytes) in
+        files.into_iter().map(|(path, bytes)| (root.path().join("data").join(path), bytes)).chain([mark])
+    {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes).unwrap();
+    }
+
+    let (store, found, next) = open(root.path());
+    if found.trust == Trust::Current {
+        assert_eq!(found.replicas[&SHARD].0, meta(ENTRIES), "a current disk lacks something");
+    }
+    for (&shard, (found_meta, outlines)) in &found.replicas {
+        let last = found_meta.commit;
+        assert_eq!((shard, found_meta), (SHARD, &Meta { trust: found.trust, ..meta(last) }));
+        let first = outlines.first().map_or(0, |entry| entry.position.index);
+        assert!(first <= TRIMMED + 1 && outlines.iter().map(|entry| entry.position.index).eq(first..=last));
+        for index in first..=last {
+            store.log(LogOp::Read { shard, ticket: TICKET, from: index, to: last, max_bytes: 0 });
+            let DiskEvent::Entries { entries, .. } = next() else { panic!("no entries") };
+            assert!(entries.is_err() || entries == Ok(vec![entry(index)]));
+        }
+    }
+    assert!(found.checkpoints.iter().all(|(shard, found)| (*shard, found) == (SHARD, &head())));
+    for number in 0..=PIECES {
+        store.checkpoint(SHARD, CheckpointOp::Read { ticket: TICKET, number });
+        let DiskEvent::Piece { piece: read, .. } = next() else { panic!("no piece") };
+        assert!(read.is_err() || read == Ok(piece(number)));
+    }
+}
+
+fn harm(dice: &mut Dice, files: &mut Files) {
+    let paths = Vec::from_iter(files.keys().cloned());
+    let (Some(path), Some(other)) = (dice.pick(&paths), dice.pick(&paths)) else { return };
+    let donor = files[other].clone();
+    let bytes = files.get_mut(path).expect("just listed");
+    let start = dice.below(bytes.len().div_ceil(BLOCK_BYTES)) * BLOCK_BYTES;
+    let block = start..bytes.len().min(start + BLOCK_BYTES);
+    match dice.below(8) {
+        0 => drop(files.remove(path)),
+        1 => *bytes = donor,
+        2 => *bytes = dice.harm(bytes).into(),
+        3 => bytes[block].fill(0),
+        4 => {
+            let from = dice.below(donor.len().div_ceil(BLOCK_BYTES)) * BLOCK_BYTES;
+            bytes[block].iter_mut().zip(&donor[from..]).for_each(|(byte, new)| *byte = *new);
+        }
+        5 => drop(files.insert(format!("log/{:010}.log", dice.number()).into(), donor)),
+        // Headers and directories lie at the starts of blocks.
+        _ => bytes[block].iter_mut().skip(dice.below(128)).take(1).for_each(|byte| *byte ^= dice.byte()),
+    }
+}
+
+/// A folder with recycled and live log files and a checkpoint, and its mark.
+fn sample() -> &'static (Files, Vec<u8>) {
+    static SAMPLE: OnceLock<(Files, Vec<u8>)> = OnceLock::new();
+    SAMPLE.get_or_init(|| {
+        let root = tempfile::tempdir().expect("a temporary folder");
+        let (store, _, next) = open(root.path());
+        for index in 1..=ENTRIES {
+            let records = vec![Record::Entry(SHARD, entry(index)), Record::Meta(SHARD, meta(index))];
+            store.log(LogOp::Write { ticket: TICKET, records });
+            next();
+            if index == TRIMMED + 1 {
+                store.log(LogOp::Trim { shard: SHARD, through: TRIMMED });
+            }
+        }
+        store.checkpoint(SHARD, CheckpointOp::Begin(head()));
+        (0..PIECES)
+            .for_each(|nth| store.checkpoint(SHARD, CheckpointOp::Add { ticket: TICKET, piece: piece(nth) }));
+        store.checkpoint(SHARD, CheckpointOp::Finish { ticket: TICKET });
+        drop(store);
+        let mark = read_all(&root.path().join("marks")).into_values().next().expect("a mark");
+        (read_all(&root.path().join("data")), mark)
+    })
+}
+
+/// Also returns a function that waits for the store's next event.
+fn open(root: &Path) -> (Store, Found, impl Fn() -> DiskEvent + use<>) {
+    let options = Options { log_file_bytes: 64 << 10, mark_folder: root.join("marks") };
+    fs::create_dir_all(&options.mark_folder).unwrap();
+    let (sender, events) = mpsc::channel();
+    let opened =
+        Store::open_with(&root.join("data"), &"a:1".into(), &options, move |event| drop(sender.send(event)));
+    let (store, found) = opened.expect("damage does not keep a node from starting");
+    (store, found, move || match events.recv().expect("the store is running") {
+        StoreEvent::Disk(event) => event,
+        StoreEvent::Failed(message) => panic!("{message}"),
+    })
+}
+
+fn read_all(folder: &Path) -> Files {
+    let mut files = Files::new();
+    for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
+        let name = PathBuf::from(entry.file_name());
+        if entry.path().is_dir() {
+            files.extend(read_all(&entry.path()).into_iter().map(|(path, bytes)| (name.join(path), bytes)));
+        } else {
+            files.insert(name, fs::read(entry.path()).unwrap());
+        }
+    }
+    files
+}
+
+fn meta(commit: u64) -> Meta {
+    let (floor, members) = Default::default();
+    Meta {
+        id: ReplicaId(1),
+        term: 1,
+        vote: None,
+        commit,
+        floor,
+        trust: Trust::Current,
+        members,
+        origin: Origin::Copy(floor),
+    }
+}
+
+fn entry(index: u64) -> Entry {
+    let payload = vec![index as u8; 3_000 * (index as usize % 3)].into();
+    Entry { position: Position { term: 1, index }, command: Command::Noop, payload }
+}
+
+fn head() -> CheckpointHead {
+    CheckpointHead { replica: ReplicaId(1), position: entry(TRIMMED).position, state: "state".into() }
+}
+
+fn piece(stamp: u64) -> Piece {
+    Piece { from: Cursor::START, to: Cursor::END, stamp, table: None, rows: entry(stamp).payload }
+}

@@ -1,0 +1,20 @@
+//! Attacks on everything that reads what others wrote: the wire, the files, and a running node.
+//!
+//! Each attack turns any bytes into one run, and panics if the system misbehaves in it. The fuzzers in `fuzz/`
+//! search for such bytes. This crate's tests replay those that were found, and try seeded ones.
+
+mod cluster;
+mod dice;
+mod disk;
+mod files;
+mod forge;
+mod node;
+mod rows;
+#[cfg(test)]
+mod stories;
+mod wire;
+
+pub use files::attack_files;
+pub use node::{attack_by_frames, attack_by_requests};
+pub use rows::attack_rows;
+pub use wire::attack_wire;

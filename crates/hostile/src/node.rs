@@ -1,0 +1,322 @@
+//! A running cluster under attack, while an honest client pushes and nodes restart.
+//!
+//! A client can do no lasting harm except by the operator's commands: afterwards the cluster must still serve.
+//! A node that lies can break any promise, since Raft trusts its members. Even so, no node may panic or run away.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use embedps_protocol::codec::Message;
+use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
+use embedps_protocol::{
+    Answer, ClusterId, ClusterMap, Durability, MapDelta, MapUpdate, Op, Position, PushTag, Request,
+    SessionId, Settings, ShardId,
+};
+use embedps_replica::disk::Trust;
+use embedps_table::{Cursor, TableId};
+
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::forge::{NAMES, forge, mutate, numbers};
+use crate::rows::{SPEC, sound_batch};
+
+const SHARD: ShardId = ShardId(0);
+const MAX_STEPS: usize = 400;
+/// Several elections and announcements.
+const SETTLING_ROUNDS: usize = 60;
+const MAX_WAITING_ROUNDS: usize = 2_000;
+const MAX_KNOWN_NUMBERS: usize = 64;
+
+/// Sends a cluster of one or three nodes hostile requests, and then checks that it still saves a push.
+pub fn attack_by_requests(input: &[u8]) {
+    let mut attack = Attack::begin(input);
+    attack.run(|attack| attack.hostile_request(false));
+    attack.expect_service();
+}
+
+/// Also changes, forges and repeats the frames between the nodes, restarts them, and plays the operator.
+///
+/// Returns the rare paths that the nodes took, so that a test can tell whether the attack still gets anywhere.
+pub fn attack_by_frames(input: &[u8]) -> Vec<&'static str> {
+    let mut attack = Attack::begin(input);
+    attack.run(|attack| match attack.dice.below(16) {
+        0 => attack.hostile_request(true),
+        1 | 2 => attack.fault(),
+        3 => attack.lie_for_a_while(),
+        4 => attack.hostile_map(),
+        _ => attack.hostile_frame(),
+    });
+    (0..SETTLING_ROUNDS).for_each(|_| attack.round());
+    attack.cluster.machines.iter().flat_map(|machine| machine.node.coverage().keys().copied()).collect()
+}
+
+pub(crate) struct Attack<'a> {
+    dice: Dice<'a>,
+    pub(crate) cluster: Cluster,
+    /// The honest client's.
+    table: TableId,
+    tag: PushTag,
+    /// The last frame that carried each kind of note, cut down to that note. Rare kinds get their share so.
+    specimens: BTreeMap<[u64; 3], (usize, Frame)>,
+}
+
+impl<'a> Attack<'a> {
+    pub(crate) fn begin(input: &'a [u8]) -> Self {
+        let mut dice = Dice::new(input);
+        let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (1, 1)][dice.below(4)];
+        let durability = if dice.one_in(4) { Durability::Memory } else { Durability::Disk };
+        let settings = Settings { shards: 1, replicas, durability, grace: Duration::from_millis(300) };
+        let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
+        let cluster = Cluster::new(nodes);
+        let mut attack = Self { dice, cluster, table: TableId(0), tag, specimens: BTreeMap::new() };
+        let init = Op::Init { cluster: ClusterId(9), nodes: nodes as u32, settings };
+        attack.until(|_| init.clone(), |answer| matches!(answer, Answer::Map(_)));
+        attack.start_client();
+        attack
+    }
+
+    /// Panics unless a new client can save a push.
+    pub(crate) fn expect_service(&mut self) {
+        self.start_client();
+        self.until(Self::push, |answer| matches!(answer, Answer::Saved { .. }));
+    }
+
+    fn start_client(&mut self) {
+        let create = |_: &mut Self| Op::CreateTable { name: "honest".into(), spec: SPEC };
+        if let Answer::Table { table, .. } =
+            self.until(create, |answer| matches!(answer, Answer::Table { .. }))
+        {
+            self.table = table.id;
+        }
+        let open = |_: &mut Self| Op::OpenSession { shard: SHARD, key: 77 };
+        self.until(open, |answer| matches!(answer, Answer::Session(_)));
+        // Each request may have opened a session, and the newest is the one that lasts.
+        (0..8).for_each(|_| self.round());
+    }
+
+    /// Asks all nodes again and again until one gives the answer.
+    fn until(&mut self, op: impl Fn(&mut Self) -> Op, wanted: impl Fn(&Answer) -> bool) -> Answer {
+        (0..8).for_each(|_| self.round());
+        self.cluster.responses.clear();
+        for round in 0..MAX_WAITING_ROUNDS {
+            if round % 8 == 0 {
+                let op = op(self);
+                self.ask_all(op);
+            }
+            self.round();
+            let mut answers = self.cluster.responses.drain(..).filter_map(|response| response.result.ok());
+            if let Some(answer) = answers.find(&wanted) {
+                return answer;
+            }
+        }
+        panic!("the cluster does not serve {:?}", op(self));
+    }
+
+    fn run(&mut self, strike: impl Fn(&mut Self)) {
+        for _ in 0..MAX_STEPS {
+            match self.dice.below(8) {
+                _ if self.dice.is_spent() => break,
+                0 | 1 => self.round(),
+                2 => (0..self.dice.below(16)).for_each(|_| self.round()),
+                3 | 4 => {
+                    let op = self.honest_op();
+                    self.ask_all(op);
+                    self.round();
+                }
+                _ => strike(self),
+            }
+        }
+    }
+
+    pub(crate) fn round(&mut self) {
+        let seen = self.cluster.responses.len();
+        self.cluster.round();
+        for response in &self.cluster.responses[seen..] {
+            match response.result {
+                Ok(Answer::Session(session)) if session.key == 77 => {
+                    self.tag = PushTag { session, sequence: 0, answered_below: 0 };
+                }
+                Ok(Answer::Saved { .. }) if response.id == self.tag.sequence + 1 => self.tag.sequence += 1,
+                _ => {}
+            }
+        }
+        for (to, frame) in &self.cluster.in_flight {
+            for note in &frame.notes {
+                self.specimens.insert(
+                    kind(note),
+                    (*to, Frame { notes: vec![note.clone()], from: frame.from.clone(), ..*frame }),
+                );
+            }
+        }
+    }
+
+    fn ask_all(&mut self, op: Op) {
+        let id = if let Op::Push { tag, .. } = op { tag.sequence + 1 } else { 0 };
+        for node in 0..self.cluster.machines.len() {
+            self.cluster.ask(node, Request { cluster: None, id, op: op.clone() });
+        }
+    }
+
+    fn push(&mut self) -> Op {
+        let batch = sound_batch(&mut self.dice, self.table, SPEC.dim);
+        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, batch }
+    }
+
+    fn honest_op(&mut self) -> Op {
+        match self.dice.below(16) {
+            0..=10 => self.push(),
+            11 | 12 => {
+                let keys = sound_batch(&mut self.dice, self.table, 0);
+                Op::Pull { shard: SHARD, min_index: 0, tables_version: self.table.0, keys }
+            }
+            13 => Op::StartDigest { shard: SHARD, from: Cursor::START },
+            14 => Op::CreateTable { name: NAMES[self.dice.below(NAMES.len())].into(), spec: SPEC },
+            _ => Op::OpenSession { shard: SHARD, key: 77 },
+        }
+    }
+
+    fn hostile_request(&mut self, as_operator: bool) {
+        let honest = Request { cluster: None, id: 0, op: self.honest_op() };
+        self.learn(honest.clone());
+        let op = match self.dice.below(8) {
+            0..=2 => mutate(&mut self.dice, honest).map(|request| request.op),
+            3 | 4 if as_operator => self.recovery_order(),
+            _ => forge(&mut self.dice),
+        };
+        match op {
+            Some(Op::SetNodeState { .. } | Op::Recover { .. }) if !as_operator => {}
+            // That many shards are allowed, and take seconds.
+            Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
+            Some(op) => {
+                let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
+                for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {
+                    self.cluster.ask(to, Request { cluster, id: 0, op: op.clone() });
+                }
+            }
+        }
+    }
+
+    fn recovery_order(&mut self) -> Option<Op> {
+        let map = self.dice.pick(&self.cluster.machines)?.node.map()?.clone();
+        let shard = if self.dice.one_in(2) { SHARD } else { ShardId::CATALOG };
+        let op = Op::Recover { shard, replica: forge(&mut self.dice)?, above: self.dice.number(), map };
+        let request = Request { cluster: None, id: 0, op };
+        Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
+    }
+
+    fn fault(&mut self) {
+        let node = self.dice.below(self.cluster.machines.len());
+        match self.dice.below(8) {
+            0 => self.cluster.restart(node, None),
+            1 => self.cluster.restart(node, Some(Trust::Current)),
+            2 => self.cluster.restart(node, Some(Trust::Unproven)),
+            3 => self.cluster.restart(node, Some(Trust::RolledBack)),
+            _ => self.cluster.machines[node].deaf_rounds = self.dice.below(128),
+        }
+    }
+
+    /// Puts one note of the attacker's ahead of all that is on its way.
+    fn hostile_frame(&mut self) {
+        let nth = self.dice.below(self.specimens.len());
+        let in_flight = if self.dice.one_in(2) { self.dice.pick(&self.cluster.in_flight) } else { None };
+        let Some((mut to, mut frame)) = in_flight.or(self.specimens.values().nth(nth)).cloned() else {
+            return;
+        };
+        let Some(note) = self.dice.pick(&frame.notes).cloned() else { return };
+        self.learn(note.clone());
+        let dice = &mut self.dice;
+        let note = match (dice.below(16), note) {
+            (0, note) => Some(note),
+            (1, _) => forge(dice),
+            (2, note) => {
+                (to, frame) = (dice.below(self.cluster.machines.len()), forge(dice).unwrap_or(frame));
+                Some(note)
+            }
+            (3..=6, Note::Replica { shard, from, to, .. }) => {
+                forge(dice).map(|body| Note::Replica { shard, from, to, body })
+            }
+            (7..=10, Note::Replica { shard, from, to, body: Body::Raft(real) }) => {
+                let body = forge(dice).map(|forged| Body::Raft(blend(dice, real, forged)));
+                body.map(|body| Note::Replica { shard, from, to, body })
+            }
+            (_, note) => mutate(dice, note),
+        };
+        if let Some(note) = note {
+            self.cluster.in_flight.insert(0, (to, Frame { notes: vec![note], ..frame }));
+        }
+    }
+
+    /// Gives a node a map that is newer than its own. It will pass that on, and `recover` will build on it.
+    fn hostile_map(&mut self) {
+        let to = self.dice.below(self.cluster.machines.len());
+        let Some(map) = self.cluster.machines[to].node.map().cloned() else { return };
+        let delta = MapDelta { from: map.version, to: map.version.wrapping_add(1), changes: Vec::new() };
+        let note = if self.dice.one_in(2) {
+            forge(&mut self.dice)
+                .map(|changes| Note::Map(MapUpdate::Deltas(vec![MapDelta { changes, ..delta }])))
+        } else {
+            let map = ClusterMap { version: delta.to, ..ClusterMap::clone(&map) };
+            mutate(&mut self.dice, Note::Map(MapUpdate::Whole(map.into())))
+        };
+        let (from, notes) = (NAMES[0].into(), note.into_iter().collect());
+        self.cluster
+            .in_flight
+            .push((to, Frame { from, cluster: None, map_version: 0, out_of_memory: false, notes }));
+    }
+
+    /// Changes the rare notes as they occur. An answer to a nonce can be faked at no other moment.
+    fn lie_for_a_while(&mut self) {
+        for _ in 0..self.dice.below(64) {
+            for note in self.cluster.in_flight.iter_mut().flat_map(|(_, frame)| &mut frame.notes) {
+                let is_rare = match note {
+                    Note::Replica { body, .. } => {
+                        matches!(body, Body::Parcel { .. } | Body::Tell { .. } | Body::Fetch { .. })
+                    }
+                    _ => matches!(note, Note::Map(_) | Note::Invite { .. }),
+                };
+                if is_rare
+                    && self.dice.one_in(3)
+                    && let Some(mutant) = mutate(&mut self.dice, note.clone())
+                {
+                    *note = mutant;
+                }
+            }
+            self.round();
+        }
+    }
+
+    fn learn(&mut self, message: impl Message) {
+        let known = &mut self.dice.known;
+        known.splice(..0, numbers(message));
+        known.truncate(MAX_KNOWN_NUMBERS);
+    }
+}
+
+/// A forged message whose terms and indexes are near enough to a real one's to pass the first checks.
+fn blend(dice: &mut Dice, real: RaftMessage, forged: RaftMessage) -> RaftMessage {
+    let mut near = |number| if dice.one_in(4) { dice.instead_of(number) } else { number };
+    let term = near(real.term);
+    let [position, commit] = [real.position.max(real.commit), real.commit]
+        .map(|at| Position { term: near(at.term), index: near(at.index) });
+    let mut entries = forged.entries;
+    for (nth, entry) in (1..).zip(&mut entries) {
+        entry.position = Position { term, index: position.index.wrapping_add(nth) };
+    }
+    let kind = if entries.len() > 1 { RaftKind::Append } else { forged.kind };
+    RaftMessage { kind, term, position, commit, entries, ..forged }
+}
+
+/// Equal for notes of the same variant, down to the kind of a Raft message and whether it has entries.
+fn kind(note: &Note) -> [u64; 3] {
+    let hasher = BuildHasherDefault::<DefaultHasher>::default();
+    match note {
+        Note::Replica { shard, body: Body::Raft(message), .. } => {
+            [shard.0.into(), message.kind as u64, message.entries.len().min(1) as u64]
+        }
+        Note::Replica { shard, body, .. } => {
+            [shard.0.into(), hasher.hash_one(std::mem::discriminant(body)), 2]
+        }
+        note => [0, hasher.hash_one(std::mem::discriminant(note)), 3],
+    }
+}

@@ -1,0 +1,35 @@
+//! What the fuzzers have found, written out. Unlike their inputs, these mean the same after the protocol changes.
+
+use embedps_protocol::peer::{Body, Note, RaftKind};
+use embedps_protocol::{Command, Entry, Position};
+use embedps_replica::disk::Trust;
+
+use crate::node::Attack;
+
+/// Runs three nodes through a restart of all, and lets `tamper` change each note. It must find some to change.
+fn restart_with(mut tamper: impl FnMut(&mut Note) -> bool) -> Attack<'static> {
+    let mut attack = Attack::begin(&[]);
+    (0..3).for_each(|node| attack.cluster.restart(node, Some(Trust::Current)));
+    let mut changed = false;
+    for _ in 0..200 {
+        let notes = attack.cluster.in_flight.iter_mut().flat_map(|(_, frame)| &mut frame.notes);
+        notes.for_each(|note| changed |= tamper(note));
+        attack.round();
+    }
+    assert!(changed);
+    attack
+}
+
+#[test]
+fn entries_in_a_vote_do_not_reach_the_log() {
+    let stowaway =
+        Entry { position: Position { term: 1, index: 1 << 40 }, command: Command::Noop, payload: "".into() };
+    let mut attack = restart_with(|note| match note {
+        Note::Replica { body: Body::Raft(message), .. } if message.kind == RaftKind::VoteResponse => {
+            message.entries.push(stowaway.clone());
+            true
+        }
+        _ => false,
+    });
+    attack.expect_service();
+}

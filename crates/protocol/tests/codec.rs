@@ -1,0 +1,97 @@
+//! Messages come back as they were sent, payloads are never copied, and nothing but a whole message decodes.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode};
+use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage};
+use embedps_protocol::{
+    Answer, ClusterId, Command, Decline, Entry, Op, Position, PushTag, ReplicaId, Request, Response,
+    SessionId, ShardId,
+};
+use embedps_table::{Cursor, Piece};
+
+const TAG: PushTag =
+    PushTag { session: SessionId { index: 3, key: u64::MAX }, sequence: 5, answered_below: 4 };
+
+fn push(batch: Bytes) -> Request {
+    let op = Op::Push { shard: ShardId(2), tag: TAG, tables_version: 1, batch };
+    Request { cluster: Some(ClusterId(7)), id: 1, op }
+}
+
+/// Has a payload in every place that a frame can have one, and empty ones between them.
+fn frame() -> Frame {
+    let position = Position { term: 2, index: 9 };
+    let entry =
+        |payload: &'static str| Entry { position, command: Command::Push(TAG), payload: payload.into() };
+    let append = RaftMessage {
+        kind: RaftKind::Append,
+        term: 2,
+        position,
+        commit: position,
+        reject: false,
+        reject_hint: 0,
+        handover: false,
+        entries: vec![entry("first"), entry(""), entry("third")],
+    };
+    let piece = Piece { from: Cursor::START, to: Cursor::END, stamp: 9, table: None, rows: "rows".into() };
+    let start = Some((position, "state".into()));
+    let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
+    let note = |body| Note::Replica { shard: ShardId::CATALOG, from: ReplicaId(1), to: ReplicaId(2), body };
+    let notes = vec![
+        note(Body::Raft(append)),
+        Note::WantMap,
+        note(Body::Parcel { nonce: 8, parcel: Some(Box::new(parcel)) }),
+    ];
+    Frame { from: "host:1".into(), cluster: None, map_version: 4, out_of_memory: true, notes }
+}
+
+fn check<M: Message + Clone + Debug + PartialEq>(message: M) {
+    let encoded = encode(message.clone());
+    let bytes = encoded.to_bytes();
+    assert_eq!(encoded.byte_len(), bytes.len());
+    assert_eq!(decode(bytes.clone()), Ok(message));
+    assert!((0..bytes.len()).all(|end| decode::<M>(bytes.slice(..end)).is_err()));
+    assert!(decode::<M>([&bytes[..], &[0]].concat().into()).is_err());
+}
+
+#[test]
+fn a_message_decodes_from_exactly_its_own_bytes() {
+    check(frame());
+    check(push("gradients".into()));
+    check(push(Bytes::new()));
+    let keys = "keys".into();
+    check(Request {
+        cluster: None,
+        id: 0,
+        op: Op::Pull { shard: ShardId(0), min_index: 1, tables_version: 2, keys },
+    });
+    for result in [Ok(Answer::Rows("rows".into())), Ok(Answer::Done), Err(Decline::Redirect("host:2".into()))]
+    {
+        check(Response { id: u64::MAX, leader: None, map_version: 3, result });
+    }
+}
+
+#[test]
+fn a_payload_is_sent_from_its_buffer_and_decoded_in_place() {
+    let batch = Bytes::from(vec![7; 1000]);
+    let encoded = encode(push(batch.clone()));
+    assert_eq!(encoded.chunks[1].as_ptr(), batch.as_ptr());
+    let bytes = encoded.to_bytes();
+    let Ok(Request { op: Op::Push { batch, .. }, .. }) = decode(bytes.clone()) else { panic!() };
+    assert_eq!(batch.as_ptr_range().end, bytes.as_ptr_range().end);
+}
+
+#[test]
+fn lengths_that_lie_are_refused() {
+    let with_head = |head: &[u8]| Bytes::from([&(head.len() as u32).to_le_bytes(), head].concat());
+    let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
+    let frame_start = [1, b'a', 0, 0, 0];
+    assert!(decode::<Frame>(with_head(&[&frame_start[..], &[0, 0]].concat())).is_ok());
+    // A count of notes, a count of payloads, and a payload that no field takes.
+    for rest in [huge.to_vec(), [&[0], &huge[..]].concat(), vec![0, 1, 0]] {
+        assert!(decode::<Frame>(with_head(&[&frame_start[..], &rest].concat())).is_err());
+    }
+    let long = Frame { from: "a".repeat(MAX_HEAD_BYTES).as_str().into(), ..frame() };
+    assert!(decode::<Frame>(encode(long).to_bytes()).is_err());
+}

@@ -110,10 +110,8 @@ fn spread_over_zones(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
     let ideal = layout.zones.spread(usable, most_replicas);
     for &group in groups {
         let target = &layout.targets[group];
-        // A target at rest is made of usable nodes, so `ideal` is at least as long.
-        if !layout.is_at_rest(group)
-            || layout.zones.crowding(target) <= layout.zones.crowding(&ideal[..target.len()])
-        {
+        let Some(ideal) = ideal.get(..target.len()).filter(|_| layout.is_at_rest(group)) else { continue };
+        if layout.zones.crowding(target) <= layout.zones.crowding(ideal) {
             continue;
         }
         let neighbours = |node| layout.neighbours(group, Some(node), node);

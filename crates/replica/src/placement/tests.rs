@@ -347,3 +347,21 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    /// A map can come from any peer, and from `embedps recover`.
+    #[test]
+    fn no_map_makes_the_plan_panic(
+        groups in vec((vec(0..5_usize, 0..5), vec(0..5_usize, 0..5), any::<bool>()), 4),
+        up in vec(any::<bool>(), 4),
+    ) {
+        let mut cluster = Cluster::new(&["a", "a", "b", ""], 3, 3);
+        let placements = cluster.map.shards.iter_mut().chain([&mut cluster.map.catalog]);
+        for (placement, (target, voters, at_rest)) in placements.zip(groups) {
+            let [target, voters] = [target, voters].map(|nodes| Vec::from_iter(nodes.into_iter().map(address)));
+            *placement = Placement { members: membership(if at_rest { &target } else { &voters }), target };
+        }
+        up.into_iter().enumerate().for_each(|(node, up)| cluster.set(node, NodeState::Active, up));
+        plan(&cluster.map, &cluster.up);
+    }
+}

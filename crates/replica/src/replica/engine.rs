@@ -154,6 +154,7 @@ pub(super) fn from_wire(
             });
             in_order && position.term > 0 && end.term <= term
         }
+        _ if !message.entries.is_empty() => false,
         RaftKind::AppendResponse => term != raft.term || position.index <= log.last().index,
         _ => true,
     };

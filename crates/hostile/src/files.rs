@@ -7,12 +7,13 @@ use std::sync::{OnceLock, mpsc};
 
 use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId};
 use embedps_replica::disk::{
-    CheckpointHead, CheckpointOp, DiskEvent, Found, LogOp, Meta, Origin, Record, Ticket, Trust,
+    CheckpointHead, CheckpointOp, DiskEvent, Found, LogOp, Meta, Record, Ticket, Trust,
 };
 use embedps_store::{Options, Store, StoreEvent};
 use embedps_table::{Cursor, Piece};
 
 use crate::dice::Dice;
+use crate::forge::forge;
 
 const SHARD: ShardId = ShardId(0);
 const TICKET: Ticket = Ticket(1);
@@ -140,17 +141,7 @@ fn read_all(folder: &Path) -> Files {
 }
 
 fn meta(commit: u64) -> Meta {
-    let (floor, members) = Default::default();
-    Meta {
-        id: ReplicaId(1),
-        term: 1,
-        vote: None,
-        commit,
-        floor,
-        trust: Trust::Current,
-        members,
-        origin: Origin::Copy(floor),
-    }
+    Meta { commit, trust: Trust::Current, ..forge(&mut Dice::new(&[])).expect("zeros make a Meta") }
 }
 
 fn entry(index: u64) -> Entry {

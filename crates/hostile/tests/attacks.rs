@@ -2,12 +2,15 @@
 //!
 //! `EMBEDPS_ATTACK_SEEDS` multiplies the seeds. A seeded input that fails is saved, to be kept in `inputs/`.
 
+use std::collections::BTreeSet;
+use std::panic::RefUnwindSafe;
 use std::path::Path;
+use std::sync::Mutex;
 use std::{env, fs, panic};
 
 use embedps_table::mix;
 
-fn run(name: &str, attack: fn(&[u8]), seeds: u64, max_bytes: u64) {
+fn run(name: &str, attack: impl Fn(&[u8]) + RefUnwindSafe, seeds: u64, max_bytes: u64) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/inputs").join(name);
     for path in fs::read_dir(kept).into_iter().flatten().map(|entry| entry.unwrap().path()) {
         let input = fs::read(&path).unwrap();
@@ -46,5 +49,13 @@ fn requests() {
 
 #[test]
 fn frames() {
-    run("frames", embedps_hostile::attack_by_frames, 500, 3_000);
+    let reached = Mutex::new(BTreeSet::new());
+    let attack = |input: &[u8]| {
+        let paths = embedps_hostile::attack_by_frames(input);
+        reached.lock().unwrap().extend(paths);
+    };
+    run("frames", attack, 500, 3_000);
+    for path in ["copy taken under writes", "learner promoted", "uncommitted entries replaced"] {
+        assert!(reached.lock().unwrap().contains(path), "no attack got as far as {path:?}");
+    }
 }

@@ -9,6 +9,7 @@ import pytest
 
 import embedps
 from cluster import Cluster, StartCluster
+from load import Load, StartLoad
 
 RUNNING: list[Cluster] = []
 
@@ -48,6 +49,20 @@ def _clusters() -> Iterator[StartCluster]:
 def start_cluster() -> Iterator[StartCluster]:
     """Starts healthy clusters for the test to break. With `init_arguments=None` it leaves out `init`."""
     yield from _clusters()
+
+
+@pytest.fixture
+def start_load(start_cluster: StartCluster) -> Iterator[StartLoad]:
+    """Starts recorded workers on a cluster, and returns once they are under way. They end before it does."""
+    with ExitStack() as closing:
+
+        def start(cluster: Cluster, *, through_outages: bool = False, name: str = "oracle") -> Load:
+            load = Load(cluster, through_outages, name)
+            closing.callback(load.close)
+            load.advance()
+            return load
+
+        yield start
 
 
 @pytest.fixture(scope="module")

@@ -21,6 +21,8 @@ use crate::{Host, World, describe, trace};
 
 /// The most requests that a node may have waiting for its disk, or for the rows of one shard.
 const MAX_QUEUED_REQUESTS: usize = 10_000;
+/// A report after every poll would cost more than the poll.
+const INSPECTION_CHANCE: f64 = 0.2;
 const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
 
 pub(crate) enum Input {
@@ -191,6 +193,9 @@ impl World {
             }
         }
         let outputs: Vec<_> = process.node.poll(now).collect();
+        if self.dice.chance(INSPECTION_CHANCE) {
+            self.witness.saw_report(self.now, &process.node.report(now));
+        }
         let due = process.clock.when(process.node.next_tick()).max(self.now + us(1));
         if process.stopping && process.node.is_stopped() {
             self.agenda.add(self.now + us(100), Event::Exit(life));
@@ -248,7 +253,7 @@ impl World {
     }
 
     fn respond(&mut self, node: usize, to: Host, response: Response) {
-        self.witness.saw_response(node, to, &response);
+        self.witness.saw_response(self.now, node, to, &response);
         self.transmit((Host::Node(node), to, Lane::Control), response, |response| match to {
             Host::Worker(worker) => Event::Worker(worker, WorkerEvent::Response(node, response)),
             _ => Event::Operator(response),

@@ -145,7 +145,8 @@ impl<'a> Nemesis<'a> {
         self.world.dice.pick(&groups)
     }
 
-    fn aim(&mut self, fault: Fault) -> usize {
+    /// The victim, and the node that it was dealing with, if any.
+    fn aim(&mut self, fault: Fault) -> (usize, Option<usize>) {
         let any_moment = self.world.dice.pick(&Moment::ALL);
         let moment = match fault {
             Fault::FailedSync => Some(Moment::Writing),
@@ -157,14 +158,15 @@ impl<'a> Nemesis<'a> {
                 let lag = self.world.dice.span(us(50)..=ms(30));
                 self.world.run_for(lag);
             }
-            let node = self.world.dice.pick(&nodes);
-            if !self.world.machines[node].destroyed {
-                return node;
+            let which = self.world.dice.below(2);
+            let (node, other) = (nodes[which], nodes[1 - which]);
+            if nodes.iter().all(|node| !self.world.machines[*node].destroyed) {
+                return (node, (other != node).then_some(other));
             }
         }
         let (group, machines) = (self.any_group(), self.standing_machines());
         let leader = self.world.leader(group).filter(|_| self.world.dice.chance(0.5));
-        leader.unwrap_or_else(|| self.world.dice.pick(&machines))
+        (leader.unwrap_or_else(|| self.world.dice.pick(&machines)), None)
     }
 
     /// The node, and any number of others.
@@ -186,8 +188,10 @@ impl<'a> Nemesis<'a> {
     }
 
     fn deal(&mut self, fault: Fault) {
-        let node = self.aim(fault);
-        let (some, group) = (self.with_others(node), self.any_group());
+        let (node, partner) = self.aim(fault);
+        let partner = partner.filter(|_| self.world.dice.chance(0.6));
+        let some = partner.map_or_else(|| self.with_others(node), |partner| vec![node, partner]);
+        let group = self.any_group();
         match fault {
             Fault::Crash => _ = self.strike(&[node], &[Harm::Crash], World::crash),
             Fault::CrashMany => _ = self.strike(&some, &[Harm::Crash], World::crash),

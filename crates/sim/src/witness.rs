@@ -4,12 +4,13 @@
 //! anything. The witness also tells the nemesis when something delicate is going on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, Command, Durability, MAX_STALENESS, Op, PushTag, ReplicaId, Request, Response, SessionId,
-    Settings, ShardId,
+    Answer, Command, Durability, MAX_STALENESS, NodeReport, Op, Position, PushTag, ReplicaId, Request,
+    Response, SessionId, Settings, ShardId,
 };
 use embedps_replica::disk::Record;
 
@@ -64,6 +65,14 @@ pub(crate) struct Witness {
     asked: BTreeMap<(usize, Host, u64), Asked>,
     /// A bit for each node that has ever synced the push.
     synced: BTreeMap<(ShardId, SessionId, u64), u64>,
+    /// The highest term that each replica has ever synced.
+    synced_terms: BTreeMap<ReplicaId, u64>,
+    /// The furthest entry that each node has ever synced in each shard.
+    synced_ends: BTreeMap<(usize, ShardId), Position>,
+    /// The runs of round numbers that each replica has used for its freshness proofs.
+    rounds: BTreeMap<ReplicaId, Vec<RangeInclusive<u64>>>,
+    /// For each shard: when its highest acknowledged index grew, and to what.
+    acknowledged: BTreeMap<ShardId, Vec<(Duration, u64)>>,
     /// The fewest that the shard has ever had, if fewer than it should.
     pub(crate) fewest_voters: BTreeMap<ShardId, usize>,
     /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
@@ -82,6 +91,10 @@ impl Witness {
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
+            synced_terms: BTreeMap::new(),
+            synced_ends: BTreeMap::new(),
+            rounds: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
             fewest_voters: BTreeMap::new(),
             confirmers: BTreeSet::new(),
             doomed: BTreeMap::new(),
@@ -100,13 +113,61 @@ impl Witness {
         for note in &frame.notes {
             let Note::Replica { shard, from, body, .. } = note else { continue };
             let moment = match body {
-                Body::Raft(message) => self.saw_raft(*shard, *from, message),
+                Body::Raft(message) => {
+                    self.require_synced(sender, *shard, *from, message);
+                    self.saw_raft(*shard, *from, message)
+                }
+                Body::Probe { round } => {
+                    self.require_new_round(*shard, *from, *round);
+                    None
+                }
                 Body::Parcel { parcel: Some(_), .. } => Some(Moment::Copying),
                 Body::Tell { .. } => Some(Moment::Recovering),
                 _ => None,
             };
             if let Some(moment) = moment {
                 self.pass(moment, [sender, receiver]);
+            }
+        }
+    }
+
+    /// A replica speaks of no term, and a leader of no entry of its own, before it has synced it.
+    fn require_synced(&self, node: usize, shard: ShardId, from: ReplicaId, message: &RaftMessage) {
+        let is_on_disk = shard == ShardId::CATALOG || self.settings.durability == Durability::Disk;
+        if !is_on_disk || matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
+            return;
+        }
+        let (kind, term) = (message.kind, message.term);
+        let is_synced = self.synced_terms.get(&from).is_some_and(|synced| *synced >= term);
+        assert!(is_synced, "a term is spoken of before it is synced: shard {shard}, {kind:?} in term {term}");
+        let own = message.entries.last().map(|entry| &entry.position).filter(|last| last.term == term);
+        let is_synced = own <= self.synced_ends.get(&(node, shard));
+        assert!(is_synced, "a leader sends an entry before it is synced: shard {shard}, {own:?}");
+    }
+
+    fn require_new_round(&mut self, shard: ShardId, from: ReplicaId, round: u64) {
+        let runs = self.rounds.entry(from).or_default();
+        match runs.last_mut() {
+            Some(run) if round.wrapping_sub(*run.end()) <= 1 => *run = *run.start()..=round,
+            _ => {
+                let is_new = runs.iter().all(|run| !run.contains(&round));
+                assert!(is_new, "a round number is used again: shard {shard}, round {round}");
+                runs.push(round..=round);
+            }
+        }
+    }
+
+    /// A replica that would answer a pull now must be up to date, whether or not anyone pulls.
+    pub(crate) fn saw_report(&self, now: Duration, report: &NodeReport) {
+        for replica in report.replicas.iter().filter(|replica| replica.fresh) {
+            let (shard, applied) = (replica.shard, replica.applied);
+            let mut acknowledged = self.acknowledged.get(&shard).into_iter().flatten().rev();
+            if let Some((at, index)) = acknowledged.find(|(at, _)| *at + MAX_STALENESS < now) {
+                assert!(
+                    applied >= *index,
+                    "a stale replica takes itself for fresh: shard {shard} is at {applied}, and {index} was \
+                     acknowledged at {at:?}"
+                );
             }
         }
     }
@@ -131,7 +192,13 @@ impl Witness {
     }
 
     pub(crate) fn saw_durable(&mut self, node: usize, record: &Record) {
+        if let Record::Meta(_, meta) = record {
+            let term = self.synced_terms.entry(meta.id).or_default();
+            *term = meta.term.max(*term);
+        }
         let Record::Entry(shard, entry) = record else { return };
+        let end = self.synced_ends.entry((node, *shard)).or_default();
+        *end = entry.position.max(*end);
         match &entry.command {
             Command::Push(tag) => {
                 *self.synced.entry((*shard, tag.session, tag.sequence)).or_default() |= 1 << node
@@ -153,7 +220,7 @@ impl Witness {
         self.asked.entry((node, from, request.id)).or_insert(Asked { shard, at: now, push });
     }
 
-    pub(crate) fn saw_response(&mut self, node: usize, to: Host, response: &Response) {
+    pub(crate) fn saw_response(&mut self, now: Duration, node: usize, to: Host, response: &Response) {
         let Some(Asked { shard, at, push }) = self.asked.remove(&(node, to, response.id)) else { return };
         if !matches!(response.result, Ok(Answer::Rows(_) | Answer::Saved { .. })) {
             return;
@@ -164,7 +231,11 @@ impl Witness {
                 "a shard serves without a majority: shard {shard} lost it at {doomed:?}, and was asked at {at:?}"
             );
         }
-        let Some(tag) = push else { return };
+        let (Some(tag), Ok(Answer::Saved { index })) = (push, &response.result) else { return };
+        let acknowledged = self.acknowledged.entry(shard).or_default();
+        if acknowledged.last().is_none_or(|(_, highest)| highest < index) {
+            acknowledged.push((now, *index));
+        }
         self.pass(Moment::Acknowledged, [node; 2]);
         if self.settings.durability == Durability::Disk {
             let nodes = self.synced.get(&(shard, tag.session, tag.sequence)).copied().unwrap_or(0);

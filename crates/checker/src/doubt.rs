@@ -14,6 +14,8 @@ const MAX_WORLDS: usize = 2048;
 /// no reading can rule out, would crowd it out. So a second search forgives this many switches for each reading
 /// that a world explains.
 const SWITCHES_PER_READING: i64 = 3;
+/// The last resort before a violation is reported. It holds every choice for 15 pushes with no reading between.
+const MAX_WORLDS_AT_LAST: usize = 1 << 15;
 
 /// For each push, whether it was applied. If no choice fits, one that fits for as long as any does.
 pub(crate) fn resolve(lane: &Lane) -> Vec<bool> {
@@ -23,9 +25,10 @@ pub(crate) fn resolve(lane: &Lane) -> Vec<bool> {
     }
     let evidence = Evidence::gather(lane);
     // A world that fits the values and not the times lets the judge name the violation rightly.
-    let chosen = search(lane, &evidence, true, 0)
-        .or_else(|_| search(lane, &evidence, true, SWITCHES_PER_READING))
-        .or_else(|_| search(lane, &evidence, false, 0));
+    let chosen = search(lane, &evidence, true, 0, MAX_WORLDS)
+        .or_else(|_| search(lane, &evidence, true, SWITCHES_PER_READING, MAX_WORLDS))
+        .or_else(|_| search(lane, &evidence, true, SWITCHES_PER_READING, MAX_WORLDS_AT_LAST))
+        .or_else(|_| search(lane, &evidence, false, 0, MAX_WORLDS));
     let mut applied = saved;
     chosen.unwrap_or_else(|closest| closest).into_iter().for_each(|place| applied[place] = true);
     applied
@@ -110,7 +113,13 @@ impl World {
 }
 
 /// The uncertain pushes applied in a world that fits, or else in the one that lasted longest.
-fn search(lane: &Lane, evidence: &Evidence, timed: bool, credit: i64) -> Result<Vec<usize>, Vec<usize>> {
+fn search(
+    lane: &Lane,
+    evidence: &Evidence,
+    timed: bool,
+    credit: i64,
+    max_worlds: usize,
+) -> Result<Vec<usize>, Vec<usize>> {
     // Each entry is an uncertain push that some world applied, and that world's entry before it.
     let mut trail: Vec<(usize, Option<usize>)> = vec![];
     let choices = |trail: &[(usize, Option<usize>)], last: Option<usize>| {
@@ -151,7 +160,7 @@ fn search(lane: &Lane, evidence: &Evidence, timed: bool, credit: i64) -> Result<
                 worlds.sort_by(|a, b| (&a.rows, a.switches).cmp(&(&b.rows, b.switches)));
                 worlds.dedup_by(|a, b| a.rows == b.rows);
                 worlds.sort_by_key(|world| world.switches - credit * world.explained);
-                worlds.truncate(MAX_WORLDS);
+                worlds.truncate(max_worlds);
             }
         }
         if worlds.is_empty() {

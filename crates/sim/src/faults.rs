@@ -155,8 +155,9 @@ impl World {
 
     /// Adds nodes until the groups have room for all their voters again.
     pub(crate) fn replenish(&mut self) {
-        let needed = self.catalog_size().min(self.machines.len()).max(self.plan.settings.replicas as usize);
-        while self.machines.iter().filter(|it| !it.destroyed && !it.draining).count() < needed {
+        // The catalog grows as soon as the nodes allow, so it may count on every machine that there ever was.
+        let needed = |world: &Self| world.catalog_size().min(world.machines.len());
+        while self.machines.iter().filter(|it| !it.destroyed && !it.draining).count() < needed(self) {
             self.add_node();
         }
     }

@@ -54,6 +54,7 @@ impl World {
         info!("ALL FAULTS END");
         self.weather = Weather::CALM;
         self.network.mend_all();
+        self.replace_stranded_workers();
         for node in 0..self.machines.len() {
             if self.machines[node].disk.health != DiskHealth::Sound {
                 self.set_disk(node, DiskHealth::Sound);

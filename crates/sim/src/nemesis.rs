@@ -256,7 +256,8 @@ impl<'a> Nemesis<'a> {
                 let worker = self.world.dice.below(self.world.workers.len());
                 self.world.run_worker(worker, WorkerEvent::DropScratch);
             }
-            Fault::ReplaceWorker if self.world.workers.len() < MAX_WORKERS => self.replace_worker(),
+            // Two are held back to replace stranded ones.
+            Fault::ReplaceWorker if self.world.workers.len() < MAX_WORKERS - 2 => self.replace_worker(),
             Fault::DamageCheckpoint | Fault::DamageEntry | Fault::AddNode | Fault::ReplaceWorker => {}
         }
     }

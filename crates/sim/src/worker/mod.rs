@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_client::{CallId, Core, Output, TableCall};
-use embedps_protocol::{Response, ShardId};
+use embedps_protocol::{Address, Response, ShardId};
 use embedps_table::Table;
 use tracing::{info, trace};
 
@@ -35,6 +35,7 @@ pub(crate) enum WorkerEvent {
 pub(crate) struct Worker {
     number: u32,
     core: Core,
+    seeds: Vec<Address>,
     clock: Clock,
     wakes_at: Option<Duration>,
     tables: [Option<Table>; 3],
@@ -80,6 +81,7 @@ impl World {
         self.workers.push(Some(Box::new(Worker {
             number: number as u32,
             core: Core::new(self.contacts(), limits, self.dice.bits(), clock.read(self.now)),
+            seeds: self.contacts(),
             clock,
             wakes_at: None,
             tables: Default::default(),
@@ -92,6 +94,22 @@ impl World {
         })));
         self.agenda.add(self.now, Event::Worker(number, WorkerEvent::Step));
         number
+    }
+
+    /// A worker cannot find the cluster once every machine that it has heard of is destroyed. It is restarted.
+    pub(crate) fn replace_stranded_workers(&mut self) {
+        for number in 0..self.workers.len() {
+            let is_stranded = self.workers[number].as_ref().is_some_and(|worker| {
+                let listed = worker.core.map().into_iter().flat_map(|map| map.nodes.keys());
+                listed.chain(&worker.seeds).all(|node| self.machines[self.numbers[node]].destroyed)
+            });
+            if is_stranded {
+                self.run_worker(number, WorkerEvent::End);
+            }
+        }
+        if self.workers.iter().flatten().all(|worker| worker.closed) {
+            self.add_worker();
+        }
     }
 
     pub(crate) fn run_worker(&mut self, number: usize, event: WorkerEvent) {

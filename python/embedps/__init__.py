@@ -7,19 +7,35 @@ with embedps.connect("host-a:7400") as client:
 """
 
 from embedps._client import Client, connect
-from embedps._definitions import SGD, Initializer, Normal, Optimizer, RowwiseAdagrad, Uniform, Zeros
+from embedps._definitions import (
+    FTRL,
+    SGD,
+    Adagrad,
+    Adam,
+    Initializer,
+    Lifetime,
+    Normal,
+    Optimizer,
+    RowwiseAdagrad,
+    Uniform,
+    Zeros,
+)
 from embedps._errors import ConnectError, Error, PushError, ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
 from embedps._native import VERSION as __version__
 from embedps._table import Table
 
 __all__ = [
+    "FTRL",
     "SGD",
+    "Adagrad",
+    "Adam",
     "Client",
     "ConnectError",
     "Error",
     "Handle",
     "Initializer",
+    "Lifetime",
     "Normal",
     "Optimizer",
     "PushError",

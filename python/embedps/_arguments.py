@@ -38,16 +38,12 @@ def _from_integers(values: Any) -> Ids:
     return np.array([integer % 2**64 for integer in integers], dtype=np.uint64)
 
 
-def as_gradients(gradients: ArrayLike, count: int, dim: int) -> Rows:
+def as_gradients(gradients: ArrayLike, count: int, dim: int, what: str = "gradients") -> Rows:
     array = np.asarray(gradients)
     if array.dtype != np.float32:
-        raise TypeError(
-            f"gradients must be float32, not {array.dtype}; convert them with .astype(np.float32)"
-        )
+        raise TypeError(f"{what} must be float32, not {array.dtype}; convert them with .astype(np.float32)")
     if array.shape != (count, dim):
-        raise ValueError(
-            f"gradients must have the shape {(count, dim)}, a row for each ID, not {array.shape}"
-        )
+        raise ValueError(f"{what} must have the shape {(count, dim)}, a row for each ID, not {array.shape}")
     return np.require(array, np.float32, ["C", "A", "E"])
 
 

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
 from embedps._connection import Connection, warn
-from embedps._definitions import SGD, Initializer, Optimizer, Zeros, to_native
+from embedps._definitions import SGD, Initializer, Lifetime, Optimizer, Zeros, to_native
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
 from embedps._table import Pull, Table, push
@@ -54,17 +54,20 @@ class Client:
         optimizer: Optimizer | None = None,
         init: Initializer | None = None,
         seed: int | None = None,
+        lifetime: Lifetime | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
 
-        What you give must match an existing table. What you leave out is not compared.
+        What you give must match an existing table. What you leave out is not compared. The learning rate
+        to give is the one that the table was created with, whatever `Table.set_lr` has made of it since.
 
         Args:
             dim: Floats in a row, from 1 to 1024.
             optimizer: For a new table the default is `SGD(lr=1.0)`.
             init: For a new table the default is `Zeros()`.
             seed: With a row's ID, decides its initial value. The default is a hash of `name`.
+            lifetime: Admission and expiry of rows. A new table has neither by default.
 
         Raises:
             TableNotFound: There is no such table, and `dim` is not given.
@@ -72,21 +75,29 @@ class Client:
         """
         native, timeout = self._connection.native, as_seconds(timeout)
         _check_definition(name, dim, optimizer, init, seed)
+        if not isinstance(lifetime, Lifetime | None):
+            raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
 
-        def create(dim: int, or_optimizer: Optimizer, or_init: Initializer, or_seed: int) -> Table:
+        def create(
+            dim: int, or_optimizer: Optimizer, or_init: Initializer, or_seed: int, or_life: Lifetime
+        ) -> Table:
             choices = to_native(optimizer or or_optimizer), to_native(init or or_init)
-            definition = (dim, *choices, or_seed if seed is None else seed)
+            life = lifetime or or_life
+            rules = life.admit_after, life.candidates, life.expire_after
+            definition = (dim, *choices, or_seed if seed is None else seed, rules)
             return Table(self._connection, native.create_table(name, definition, timeout))
 
         if dim is not None:
             try:
-                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name))
+                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name), Lifetime())
             except TableConflict:
                 pass  # The difference may be in what was left out.
         existing = Table(self._connection, native.open_table(name, timeout))
-        if (dim, optimizer, init, seed) == (None, None, None, None):
+        if (dim, optimizer, init, seed, lifetime) == (None,) * 5:
             return existing
-        return create(dim or existing.dim, existing.optimizer, existing.init, existing.seed)
+        return create(
+            dim or existing.dim, existing.optimizer, existing.init, existing.seed, existing.lifetime
+        )
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""
@@ -172,9 +183,7 @@ def _check_definition(
     if dim is not None and not 1 <= operator.index(dim) <= MAX_DIM:
         raise ValueError(f"dim must be from 1 to {MAX_DIM}, not {dim}")
     if not isinstance(optimizer, Optimizer | None):
-        raise TypeError(
-            f"optimizer must be embedps.SGD(...) or embedps.RowwiseAdagrad(...), not {optimizer!r}"
-        )
+        raise TypeError(f"optimizer must be embedps.SGD(...), .Adagrad(...) or the like, not {optimizer!r}")
     if not isinstance(init, Initializer | None):
         raise TypeError(f"init must be embedps.Zeros(), .Uniform(...) or .Normal(...), not {init!r}")
     if seed is not None and not 0 <= operator.index(seed) < 2**64:

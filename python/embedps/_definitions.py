@@ -1,21 +1,92 @@
-"""A table's optimizer and initializer. Both run on the servers, in float32."""
+"""A table's optimizer, initializer and lifetime. All run on the servers, in float32."""
 
-from dataclasses import astuple, dataclass
+import math
+import operator
+from collections.abc import Callable
+from dataclasses import astuple, dataclass, field
 
 
 @dataclass(frozen=True)
-class SGD:
-    """For a row `w` and its gradient `g`: `w -= lr * g`."""
+class Optimizer:
+    """Changes a row `w` by its gradient `g`. A row that is not pushed does not change, nor does its state.
 
+    Every optimizer starts with `g = clip(g, -max_gradient, max_gradient) + weight_decay * w`.
+    """
+
+    weight_decay: float = field(default=0.0, kw_only=True)
+    max_gradient: float = field(default=math.inf, kw_only=True)
     lr: float
 
+    def __repr__(self) -> str:
+        own = dict(vars(self))
+        shared = {name: own.pop(name) for name in ("weight_decay", "max_gradient")}
+        own |= {name: value for name, value in shared.items() if value != getattr(Optimizer, name)}
+        return f"{type(self).__name__}({', '.join(f'{name}={value}' for name, value in own.items())})"
 
-@dataclass(frozen=True)
-class RowwiseAdagrad:
+
+@dataclass(frozen=True, repr=False)
+class SGD(Optimizer):
+    """`w -= lr * g`."""
+
+
+@dataclass(frozen=True, repr=False)
+class RowwiseAdagrad(Optimizer):
     """Adagrad with one number of state a row: `s += mean(g * g); w -= lr * g / (sqrt(s) + eps)`."""
 
-    lr: float
     eps: float = 1e-8
+
+
+@dataclass(frozen=True, repr=False)
+class Adagrad(Optimizer):
+    """`s = decay * s + g * g; w -= lr * g / (sqrt(s) + eps)`, with an `s` for each weight.
+
+    With `decay` 1 it is `torch.optim.Adagrad`. Below 1, say 0.9999, steps do not dwindle on an endless stream.
+    """
+
+    eps: float = 1e-10
+    decay: float = 1.0
+
+
+@dataclass(frozen=True, repr=False)
+class Adam(Optimizer):
+    """`torch.optim.Adam` for each row by itself, counting that row's steps. Its state is `m`, `v`, the count."""
+
+    beta1: float = 0.9
+    beta2: float = 0.999
+    eps: float = 1e-8
+
+
+@dataclass(frozen=True, repr=False)
+class FTRL(Optimizer):
+    """FTRL-Proximal (McMahan et al., 2013), with `lr` for its alpha. `l1` makes weights exactly zero.
+
+    It derives the weights from its state, `z` and `n`, so it forgets most of an initial or assigned value.
+    """
+
+    beta: float = 1.0
+    l1: float = 0.0
+    l2: float = 0.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Lifetime:
+    """When rows come and go. An ID without a row reads as its initial value.
+
+    Attributes:
+        admit_after: The push of an ID that creates its row, from 1 to 255. Earlier ones are only counted.
+        expire_after: Whole seconds without a push or an assignment, after which a row is deleted.
+        candidates: How many IDs without a row each shard counts at once, in four bytes each: a power of two
+            from 2**14 to 2**26. Beyond that, those pushed longest ago are forgotten.
+    """
+
+    admit_after: int = 1
+    expire_after: int | None = None
+    candidates: int = 2**20
+
+    def __post_init__(self) -> None:
+        for name, limit in ("admit_after", 255), ("expire_after", 2**32 - 1), ("candidates", 2**26):
+            if (value := getattr(self, name)) is not None and not 1 <= operator.index(value) <= limit:
+                raise ValueError(f"{name} must be from 1 to {limit}, not {value}")
 
 
 @dataclass(frozen=True)
@@ -39,10 +110,11 @@ class Normal:
     std: float = 1.0
 
 
-Optimizer = SGD | RowwiseAdagrad
 Initializer = Zeros | Uniform | Normal
 
-OPTIMIZERS: dict[str, type[Optimizer]] = {"SGD": SGD, "RowwiseAdagrad": RowwiseAdagrad}
+OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
+    kind.__name__: kind for kind in (SGD, RowwiseAdagrad, Adagrad, Adam, FTRL)
+}
 INITIALIZERS: dict[str, type[Initializer]] = {"Zeros": Zeros, "Uniform": Uniform, "Normal": Normal}
 
 

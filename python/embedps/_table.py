@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -9,8 +10,11 @@ from numpy.typing import ArrayLike, NDArray
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
 from embedps._connection import Connection
-from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Optimizer
+from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Lifetime, Optimizer
 from embedps._handles import Handle
+
+# What `load` sends in one call.
+LOAD_CHUNK_BYTES = 16 << 20
 
 
 class Table:
@@ -34,8 +38,21 @@ class Table:
 
     @property
     def optimizer(self) -> Optimizer:
-        kind, fields = self._native.optimizer
-        return OPTIMIZERS[kind](*fields)
+        """As the table was created."""
+        kind, (weight_decay, max_gradient, *fields) = self._native.optimizer
+        return OPTIMIZERS[kind](*fields, weight_decay=weight_decay, max_gradient=max_gradient)
+
+    @property
+    def lr(self) -> float:
+        """The learning rate when this object was opened, or after its last `set_lr`."""
+        return self._native.lr
+
+    @property
+    def lifetime(self) -> Lifetime:
+        pushes, candidates, seconds = self._native.lifetime
+        return Lifetime(
+            admit_after=pushes, expire_after=seconds, candidates=candidates or Lifetime.candidates
+        )
 
     @property
     def init(self) -> Initializer:
@@ -100,6 +117,61 @@ class Table:
         ids = as_ids(ids)
         ack, skipped = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
         return ack, ~np.isin(self.shard_of(ids), skipped) if skipped else np.ones(len(ids), dtype=np.bool_)
+
+    def set_lr(self, lr: float, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Changes the learning rate for all workers. It is meant for every few seconds, not for every step.
+
+        It first waits for this client's pushes so far, so they get the old rate and its later ones the new.
+        Other workers' pushes get the new rate once their shard has heard of it, usually within a second.
+        """
+        self._native = self._connection.native.set_lr(self._native, lr, as_seconds(timeout))
+
+    def assign(
+        self,
+        ids: ArrayLike,
+        rows: ArrayLike,
+        state: ArrayLike | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+    ) -> Handle[None]:
+        """Sets rows, float32 `[len(ids), dim]`, without admission. Of a repeated ID's rows the last holds.
+
+        It is a push in all else: in order with this client's others, applied exactly once, and flushed.
+
+        Args:
+            state: The optimizer's, as in the `state` column of an export. Without it the state starts anew.
+        """
+        ids = as_ids(ids)
+        rows = as_gradients(rows, len(ids), self.dim, "rows")
+        if state is not None:
+            rows = np.hstack([rows, as_gradients(state, len(ids), self._native.state_floats, "state")])
+        ack = self._connection.native.edit(self._native, ids, rows, as_seconds(timeout))
+        return Handle(self._connection, ack, lambda: None)
+
+    def delete(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Handle[None]:
+        """Makes the IDs as if they had never been pushed, and frees their memory.
+
+        It is a push in all else, except that a node at its memory limit accepts it.
+        """
+        ack = self._connection.native.edit(self._native, as_ids(ids), None, as_seconds(timeout))
+        return Handle(self._connection, ack, lambda: None)
+
+    def load(self, weight: Any, ids: ArrayLike | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Assigns a matrix of any size, such as an `nn.Embedding`'s `weight`, and flushes.
+
+        Args:
+            weight: An array or a tensor of floats, `[n, dim]`.
+            ids: The ID of each row. The default is 0 to n - 1.
+            timeout: For each wait on the way, not for the whole.
+        """
+        ids = np.arange(len(weight), dtype=np.uint64) if ids is None else as_ids(ids)
+        if tuple(weight.shape) != (len(ids), self.dim):
+            raise ValueError(f"weight must have the shape {(len(ids), self.dim)}, not {tuple(weight.shape)}")
+        step = LOAD_CHUNK_BYTES // (8 + 4 * self.dim)
+        for at in range(0, len(ids), step):
+            rows = weight[at : at + step]
+            rows = rows.detach().float().cpu() if hasattr(rows, "detach") else rows
+            self.assign(ids[at : at + step], np.asarray(rows).astype(np.float32, copy=False), timeout=timeout)
+        self._connection.native.flush(as_seconds(timeout))
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""

@@ -134,7 +134,7 @@ impl Status {
         }
         let tables = map.tables.tables.iter().map(|table| TableStatus {
             name: table.name.clone(),
-            spec: table.spec,
+            spec: table.present_spec(),
             rows: rows.get(&table.id).copied().unwrap_or(0),
         });
 

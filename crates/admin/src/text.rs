@@ -3,7 +3,6 @@
 use std::fmt::{self, Display};
 
 use embedps_protocol::{Durability, NodeState, Phase, ShardId};
-use embedps_table::Optimizer;
 
 use crate::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 
@@ -65,10 +64,7 @@ impl Display for Status {
 /// One line for each table, under a heading.
 pub fn tables_text(tables: &[TableStatus]) -> String {
     let lines = tables.iter().map(|table| {
-        let optimizer = match table.spec.optimizer {
-            Optimizer::Sgd { lr } => format!("SGD, lr {lr}"),
-            Optimizer::RowwiseAdagrad { lr, .. } => format!("row-wise Adagrad, lr {lr}"),
-        };
+        let optimizer = format!("{}, lr {}", table.spec.optimizer.name(), table.spec.optimizer.lr());
         [table.name.clone(), table.spec.dim.to_string(), table.rows.to_string(), optimizer]
     });
     columns(["TABLE", "DIM", "ROWS", "OPTIMIZER"], lines)

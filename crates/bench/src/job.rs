@@ -12,12 +12,12 @@ use crate::options::{RunOptions, Workload};
 pub(crate) const DIM: usize = 64;
 
 /// The definition of the table under load.
-pub(crate) const TABLE_SPEC: TableSpec = TableSpec {
-    dim: DIM as u32,
-    optimizer: Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 },
-    init: Init::Uniform { low: -0.01, high: 0.01 },
-    seed: 0,
-};
+pub(crate) const TABLE_SPEC: TableSpec = TableSpec::new(
+    DIM as u32,
+    Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 },
+    Init::Uniform { low: -0.01, high: 0.01 },
+    0,
+);
 
 /// The table keeps its name and IDs from run to run, so that one preload serves them all.
 pub(crate) fn table_name(rows: u64) -> String {

@@ -22,7 +22,7 @@ const MAX_WINDOW: usize = 8;
 pub(crate) const DIM: usize = 2 * TEAM_SIZE as usize;
 
 pub(crate) const TABLE_SPEC: TableSpec =
-    TableSpec { dim: DIM as u32, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+    TableSpec::new(DIM as u32, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 
 /// Oracle rows must start at zero, so every run has a table of its own.
 pub(crate) fn table_name(job: &Job) -> String {

@@ -11,8 +11,7 @@ use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
 const EMBEDPS: &str = env!("CARGO_BIN_EXE_embedps");
 const PATIENCE: Duration = Duration::from_secs(90);
-const SPEC: TableSpec =
-    TableSpec { dim: 2, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+const SPEC: TableSpec = TableSpec::new(2, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 
 struct Raw(Connection, u64);
 

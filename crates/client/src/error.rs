@@ -32,7 +32,7 @@ pub enum Error {
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
     TableDropped(String),
     #[error("table {name:?} exists as {existing:?}, not as {asked:?}; open it by its name alone, or drop it")]
-    TableConflict { name: String, existing: TableSpec, asked: TableSpec },
+    TableConflict { name: String, existing: Box<TableSpec>, asked: Box<TableSpec> },
     #[error("cannot connect to the cluster: {0}")]
     Connect(String),
     #[error("the client is closed")]

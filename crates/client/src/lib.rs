@@ -16,5 +16,5 @@ mod socket;
 pub use self::core::{CallId, Core, Output, Skip, Stats, TableCall};
 pub use error::{Error, Outage, Outcome, PushReport};
 pub use limits::Limits;
-pub use plan::{Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
+pub use plan::{Edit, Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
 pub use socket::{Ack, Client, Config, Prefetch};

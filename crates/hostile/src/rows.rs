@@ -6,12 +6,12 @@ use embedps_table::{Cursor, Init, Optimizer, Rows, Table, TableId, TableSet, Tab
 use crate::dice::Dice;
 use crate::forge::{forge, mutate};
 
-pub(crate) const SPEC: TableSpec = TableSpec {
-    dim: 3,
-    optimizer: Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 },
-    init: Init::Uniform { low: -1.0, high: 1.0 },
-    seed: 1,
-};
+pub(crate) const SPEC: TableSpec = TableSpec::new(
+    3,
+    Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 },
+    Init::Uniform { low: -1.0, high: 1.0 },
+    1,
+);
 
 /// A sound batch. With `dim` 0 it is the keys of a pull.
 pub(crate) fn sound_batch(dice: &mut Dice, table: TableId, dim: u32) -> Bytes {
@@ -24,7 +24,7 @@ pub(crate) fn sound_batch(dice: &mut Dice, table: TableId, dim: u32) -> Bytes {
 /// Pushes to a shard and copies it, with harm done to some of the batches and pieces.
 pub fn attack_rows(input: &[u8]) {
     let dice = &mut Dice::new(input);
-    let table = |id| Table { id: TableId(id), name: id.to_string(), spec: SPEC };
+    let table = |id| Table::new(TableId(id), id.to_string(), SPEC);
     let tables = TableSet { version: 2, tables: vec![table(1), table(2)] };
     let (mut source, mut copy) = (Rows::new(7), Rows::hollow(7));
     source.set_tables(&tables);

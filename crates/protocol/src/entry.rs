@@ -1,7 +1,7 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use embedps_table::{Cursor, TableId, TableSet};
+use embedps_table::{Cursor, Sweep, TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
@@ -41,7 +41,7 @@ pub struct PushTag {
 pub enum Refusal {
     #[error("the table has been dropped; open it again by its name")]
     TableDropped(TableId),
-    #[error("a node of the shard is at its memory limit; add nodes, drop a table or raise --memory-limit")]
+    #[error("a node of the shard is at its memory limit; add nodes, delete rows or raise --memory-limit")]
     OutOfMemory,
     #[error("{0}")]
     Invalid(String),
@@ -51,9 +51,9 @@ pub enum Refusal {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Command {
-    /// Opens a leader's term.
+    /// Opens a leader's term, or marks a moment in the log.
     Noop,
-    /// Applies the entry's payload, a batch of gradients, if the tag is the next in its session.
+    /// Applies the entry's payload, a batch of gradients, assignments or deletions, if the tag is the next in its session.
     Push(PushTag),
     /// Uses up the tag, if it is the next in its session, so that no retry can be applied either.
     Refuse(PushTag, Refusal),
@@ -76,6 +76,8 @@ pub enum Command {
     Digest(Cursor),
     /// Changes the cluster map. Only in the catalog's log.
     Catalog(Vec<Change>),
+    /// Ages the shard, and deletes the expired rows of a range.
+    Sweep(Sweep),
 }
 
 /// One entry of a log.

@@ -146,6 +146,12 @@ pub enum Change {
     /// Ignored if the name is taken.
     CreateTable(String, TableSpec),
     DropTable(TableId),
+    /// Ignored unless the table still has this [`Table::version`], so that a late copy undoes no later change.
+    SetRate {
+        id: TableId,
+        version: u64,
+        lr: f32,
+    },
 }
 
 /// The changes that turn one version of the map into the next.
@@ -214,13 +220,22 @@ impl ClusterMap {
                 if self.tables.named(name).is_none() {
                     self.tables.version = self.tables.version.saturating_add(1);
                     let id = TableId(self.tables.version);
-                    self.tables.tables.push(Table { id, name: name.clone(), spec: *spec });
+                    self.tables.tables.push(Table::new(id, name.clone(), *spec));
                 }
             }
             Change::DropTable(id) => {
                 if self.tables.get(*id).is_some() {
                     self.tables.version = self.tables.version.saturating_add(1);
                     self.tables.tables.retain(|table| table.id != *id);
+                }
+            }
+            Change::SetRate { id, version, lr } => {
+                if let Some(table) = self.tables.tables.iter_mut().find(|table| table.id == *id)
+                    && table.version == *version
+                    && table.spec.with_lr(*lr).validate().is_ok()
+                {
+                    self.tables.version = self.tables.version.saturating_add(1);
+                    (table.lr, table.version) = (*lr, self.tables.version);
                 }
             }
         }

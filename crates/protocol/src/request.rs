@@ -79,6 +79,13 @@ pub enum Op {
     /// `replica` is drawn by the asker and makes a retry harmless. `above` is the highest index of the group
     /// that any node reports. `map` is the newest that any node holds.
     Recover { shard: ShardId, replica: ReplicaId, above: u64, map: Arc<ClusterMap> },
+
+    /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
+    SetRate { id: TableId, version: u64, lr: f32 },
+    /// To the leader, for an [`Answer::Saved`] whose index is past every push acknowledged before the request.
+    Barrier { shard: ShardId },
+    /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
+    Scan { shard: ShardId, min_index: u64, from: Cursor },
 }
 
 /// From a node.

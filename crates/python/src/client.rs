@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use embedps_client::{Config, Gradients, Keys, Skip};
+use embedps_client::{Config, Edit, Gradients, Keys, Skip};
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
 use pyo3::prelude::*;
 
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::process::{Local, block_on, seconds};
-use crate::table::{self, Choice, Table};
+use crate::table::{self, Definition, Table};
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Client {
@@ -43,15 +43,8 @@ impl Client {
         if new.cluster == self.cluster { Ok(new) } else { Err(errors::other_cluster()) }
     }
 
-    fn create_table(
-        &self,
-        py: Python,
-        name: &str,
-        definition: (u32, Choice, Choice, u64),
-        timeout: f64,
-    ) -> PyResult<Table> {
-        let (dim, optimizer, init, seed) = definition;
-        let spec = table::spec(dim, &optimizer, &init, seed)?;
+    fn create_table(&self, py: Python, name: &str, definition: Definition, timeout: f64) -> PyResult<Table> {
+        let spec = table::spec(definition)?;
         block_on(py, self.client.get()?.create_table(name, spec, seconds(timeout)))?
             .map(Table)
             .map_err(exception)
@@ -68,6 +61,32 @@ impl Client {
 
     fn drop_table(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
         block_on(py, self.client.get()?.drop_table(name, seconds(timeout)))?.map_err(exception)
+    }
+
+    fn set_lr(&self, py: Python, table: &Table, lr: f32, timeout: f64) -> PyResult<Table> {
+        block_on(py, self.client.get()?.set_rate(&table.0, lr, seconds(timeout)))?
+            .map(Table)
+            .map_err(exception)
+    }
+
+    /// Assigns weights or whole rows, as their width says, or without them deletes.
+    fn edit(
+        &self,
+        py: Python,
+        table: &Table,
+        ids: PyReadonlyArray1<u64>,
+        rows: Option<PyReadonlyArray2<f32>>,
+        timeout: f64,
+    ) -> PyResult<Ack> {
+        let edit = match &rows {
+            None => Edit::Delete,
+            Some(rows) if rows.as_array().ncols() == table.0.spec.dim as usize => {
+                Edit::Weights(rows.as_slice()?)
+            }
+            Some(rows) => Edit::WholeRows(rows.as_slice()?),
+        };
+        let editing = self.client.get()?.edit(&table.0, ids.as_slice()?, edit, seconds(timeout));
+        block_on(py, editing)?.map(Ack::new).map_err(exception)
     }
 
     fn shard_of<'py>(

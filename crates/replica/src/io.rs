@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId};
-use embedps_table::{Cursor, Digest, Piece, TableId, TableSet};
+use embedps_table::{Cursor, Digest, Piece, Sweep, TableId, TableSet};
 
 use crate::disk::{CheckpointOp, LogOp, Ticket};
 
@@ -38,6 +38,20 @@ pub enum RowJob {
         whole: bool,
     },
     Tables(TableSet),
+    /// The shard's age in seconds, after a reset.
+    Age(u32),
+    /// Ends in [`RowResult::Applied`].
+    Sweep {
+        ticket: Ticket,
+        index: u64,
+        sweep: Sweep,
+    },
+    /// Ends in [`RowResult::Gathered`].
+    Scan {
+        ticket: Ticket,
+        from: Cursor,
+        max_bytes: usize,
+    },
     Apply {
         ticket: Ticket,
         index: u64,

@@ -27,6 +27,17 @@ impl RowWorker {
                 rows.set_tables(&tables);
                 return None;
             }
+            RowJob::Age(age_s) => {
+                rows.set_age(age_s);
+                return None;
+            }
+            RowJob::Sweep { ticket, index, sweep } => {
+                rows.sweep(index, &sweep);
+                (ticket, RowResult::Applied)
+            }
+            RowJob::Scan { ticket, from, max_bytes } => {
+                (ticket, RowResult::Gathered(rows.scan(from, max_bytes)))
+            }
             RowJob::Apply { ticket, index, batch } => {
                 rows.apply(index, &batch);
                 (ticket, RowResult::Applied)

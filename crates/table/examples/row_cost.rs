@@ -14,9 +14,9 @@ fn main() {
     let count: u64 =
         std::env::args().nth(1).map_or(2_000_000, |text| text.parse().expect("a number of rows"));
     let optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 };
-    let spec = TableSpec { dim: DIM, optimizer, init: Init::Normal { mean: 0.0, std: 0.1 }, seed: 1 };
+    let spec = TableSpec::new(DIM, optimizer, Init::Normal { mean: 0.0, std: 0.1 }, 1);
     let mut rows = Rows::new(1);
-    rows.set_tables(&TableSet { version: 1, tables: vec![Table { id: TABLE, name: "t".into(), spec }] });
+    rows.set_tables(&TableSet { version: 1, tables: vec![Table::new(TABLE, "t".into(), spec)] });
 
     let ids_end = header(TABLE, 0, 0).len() + 8 * BATCH_IDS as usize;
     let mut batch = vec![0; ids_end];

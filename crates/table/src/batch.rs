@@ -3,12 +3,12 @@
 //! A batch is a run of sections, one for each table, all little-endian and with no alignment:
 //!
 //! ```text
-//! table: u64 | dim: u32 | count: u32 | count x id: u64 | count x dim x value: f32
+//! table: u64 | dim: u16 | action: u16 | count: u32 | count x id: u64 | count x dim x value: f32
 //! ```
 //!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 
-use crate::TableId;
+use crate::{TableId, TableSpec};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
@@ -18,11 +18,24 @@ pub const HEADER_BYTES: usize = 16;
 #[error("the batch is cut short or has bytes left over")]
 pub struct Malformed;
 
+/// What a section of a push does to each of its IDs, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Hands a gradient to the optimizer.
+    Update = 0,
+    /// Sets the row: its weights alone, or [the whole of it](TableSpec::whole_row_floats).
+    Assign = 1,
+    /// Deletes the row. There are no values.
+    Delete = 2,
+}
+
 /// One table's part of a batch.
 #[derive(Clone, Copy, Debug)]
 pub struct Section<'a> {
     /// Whose rows these are.
     pub table: TableId,
+    /// Of a push.
+    pub action: Action,
     /// Values for each ID.
     pub dim: u32,
     /// The IDs.
@@ -37,9 +50,49 @@ impl Section<'_> {
         // Without an early exit the loop is vectorized.
         self.values.iter().fold(true, |all, value| all & f32::from_le_bytes(*value).is_finite())
     }
+
+    /// Whether it has as many values for each ID as its action needs in such a table.
+    pub fn fits(&self, spec: &TableSpec) -> bool {
+        match self.action {
+            Action::Update => self.dim == spec.dim,
+            Action::Assign => self.dim == spec.dim || self.dim == spec.whole_row_floats(),
+            Action::Delete => self.dim == 0,
+        }
+    }
+
+    /// Whether it [fits](Self::fits), and assigns no state that the optimizer could not go on from.
+    pub fn has_sound_state(&self, spec: &TableSpec) -> bool {
+        let mut rows = self.values.chunks_exact(self.dim.max(1) as usize);
+        self.fits(spec) && (self.action != Action::Assign || rows.all(|row| spec.has_sound_state(row)))
+    }
 }
 
-/// The bytes that open a section.
+/// The answer to a scan: `next: u64 | section`, where `next` is beyond 32 bits on the last page.
+#[derive(Clone, Copy, Debug)]
+pub struct Page<'a> {
+    /// Whole rows, as an assignment.
+    pub rows: Section<'a>,
+    /// The cursor's hash to go on from.
+    pub next_hash: Option<u32>,
+}
+
+impl<'a> Page<'a> {
+    /// Reads what [`crate::Rows::scan`] wrote.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let (next, rest) = bytes.split_first_chunk().ok_or(Malformed)?;
+        let (rows, []) = split_section(rest).ok_or(Malformed)? else { return Err(Malformed) };
+        Ok(Self { rows, next_hash: u64::from_le_bytes(*next).try_into().ok() })
+    }
+}
+
+impl Action {
+    /// The bytes that open a section with this action.
+    pub fn header(self, table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
+        header(table, dim | (self as u32) << 16, count)
+    }
+}
+
+/// The bytes that open a section of keys or gradients.
 pub fn header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
     (u128::from(table.0) | u128::from(dim) << 64 | u128::from(count) << 96).to_le_bytes()
 }
@@ -59,7 +112,9 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
+    let (dim, action) =
+        (dim & 0xffff, *[Action::Update, Action::Assign, Action::Delete].get(dim as usize >> 16)?);
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;
     let (values, rest) = rest.split_at_checked(count.checked_mul(dim as usize)?.checked_mul(4)?)?;
-    Some((Section { table, dim, ids: ids.as_chunks().0, values: values.as_chunks().0 }, rest))
+    Some((Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0 }, rest))
 }

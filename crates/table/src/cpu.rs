@@ -1,6 +1,8 @@
-//! The two things asked of the CPU by name. Neither can change a result, and they are all the `unsafe` here.
+//! The three things asked of the machine by name. None can change a result, and they are all the `unsafe` here.
 
 #![allow(unsafe_code)]
+
+use memmap2::{MmapMut, UncheckedAdvice};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
@@ -25,6 +27,17 @@ fn prefetch_line(address: *const i8) {
 
 #[cfg(not(target_arch = "x86_64"))]
 fn prefetch_line(_: *const i8) {}
+
+/// Zeroes an anonymous map from a page's start on, and lets the kernel have those pages back.
+pub(crate) fn release(map: &mut MmapMut, from: usize) {
+    let discard = || {
+        // SAFETY: the map is borrowed exclusively, so nobody sees its bytes change. On Linux they become zeros.
+        unsafe { map.unchecked_advise_range(UncheckedAdvice::DontNeed, from, map.len() - from) }
+    };
+    if !cfg!(target_os = "linux") || discard().is_err() {
+        map[from..].fill(0);
+    }
+}
 
 /// Runs `work`, compiled for AVX2 if the CPU has it. Only what is inlined into `work` is affected.
 ///

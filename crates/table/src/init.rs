@@ -102,7 +102,7 @@ mod tests {
     const NORMAL: Init = Init::Normal { mean: 1.0, std: 2.0 };
 
     fn rows(init: Init, dim: u32, count: u64, write: fn(&TableSpec, u64, &mut [f32])) -> Vec<f32> {
-        let spec = TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init, seed: 42 };
+        let spec = TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, init, 42);
         let mut values = vec![f32::NAN; dim as usize * count as usize];
         values.chunks_mut(dim as usize).zip(0..).for_each(|(row, id)| write(&spec, id, row));
         values

@@ -1,4 +1,4 @@
-//! The rows of one shard: how they are stored, initialized, updated and copied.
+//! The rows of one shard: how they are stored, initialized, updated, deleted and copied.
 //!
 //! Everything here is a pure function of its arguments, to the bit and on any CPU. That is what keeps
 //! replicas identical.
@@ -8,8 +8,10 @@
 #[cfg(target_endian = "big")]
 compile_error!("rows are sent and saved as they lie in memory, which must be little-endian");
 
+mod admission;
 pub mod batch;
 pub mod cpu;
+mod expiry;
 mod hash;
 mod index;
 mod init;
@@ -20,8 +22,9 @@ mod slab;
 mod spec;
 mod store;
 
+pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rows::Rows;
-pub use spec::{Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableId, TableSet, TableSpec};
+pub use spec::{Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableId, TableSet, TableSpec};

@@ -1,32 +1,61 @@
 //! Applies one gradient to one row, with the same bits on every CPU, and never leaves a value that is not finite.
 
-use crate::Optimizer;
 use crate::cpu::vectorized;
+use crate::{Optimizer, TableSpec};
 
 /// Squares are summed in this many running sums, whatever the width of the CPU's vectors. Rounding depends
 /// on it, so it can never change.
 const LANES: usize = 16;
 
 impl Optimizer {
-    /// How many floats of state it keeps for a row.
-    pub(crate) fn state_floats(&self) -> usize {
+    /// How many floats of state it keeps for each weight. The last of them is a sum of squares.
+    pub(crate) fn state_per_weight(&self) -> usize {
         match self {
-            Self::Sgd { .. } => 0,
-            Self::RowwiseAdagrad { .. } => 1,
+            Self::Sgd { .. } | Self::RowwiseAdagrad { .. } => 0,
+            Self::Adagrad { .. } => 1,
+            Self::Adam { .. } | Self::Ftrl { .. } => 2,
         }
     }
 
+    /// How many it keeps for the row as a whole.
+    pub(crate) fn state_per_row(&self) -> usize {
+        matches!(self, Self::RowwiseAdagrad { .. } | Self::Adam { .. }).into()
+    }
+
+    /// `record` starts with the weights, and goes on with a like run for each float of their state.
     #[inline]
-    pub(crate) fn update(&self, weights: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
+    pub(crate) fn update(&self, record: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
         vectorized(
             #[inline(always)]
-            || update(self, weights, state, gradient),
+            || update(self, record, state, gradient),
         );
     }
 }
 
+/// The gradient after clipping and then weight decay, in `buffer` if the table has either.
 #[inline(always)]
-fn update(optimizer: &Optimizer, weights: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
+pub(crate) fn regularize<'a>(
+    spec: &TableSpec,
+    weights: &[f32],
+    gradient: &'a [[u8; 4]],
+    buffer: &'a mut Vec<[u8; 4]>,
+) -> &'a [[u8; 4]] {
+    if spec.max_gradient.is_none() && spec.weight_decay == 0.0 {
+        return gradient;
+    }
+    let (limit, decay) = (spec.max_gradient.unwrap_or(f32::MAX), spec.weight_decay);
+    buffer.clear();
+    buffer.extend(gradient.iter().zip(weights).map(|(value, weight)| {
+        let clipped = -at_most(-at_most(f32::from_le_bytes(*value), limit), limit);
+        saturate(clipped + decay * weight).to_le_bytes()
+    }));
+    buffer
+}
+
+#[inline(always)]
+fn update(optimizer: &Optimizer, record: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
+    let (weights, columns) = record.split_at_mut(gradient.len());
+    let pairs = weights.iter_mut().zip(gradient.iter().map(|value| f32::from_le_bytes(*value)));
     let rate = match *optimizer {
         Optimizer::Sgd { lr } => lr,
         Optimizer::RowwiseAdagrad { lr, eps } => {
@@ -34,10 +63,52 @@ fn update(optimizer: &Optimizer, weights: &mut [f32], state: &mut f32, gradient:
             // An infinite rate would turn a gradient of 0 into NaN.
             saturate(lr / (state.sqrt() + eps))
         }
+        Optimizer::Adagrad { lr, eps, decay } => {
+            for ((w, g), s) in pairs.zip(columns) {
+                *s = saturate(decay * *s + g * g);
+                *w = saturate(*w - lr * saturate(g / (s.sqrt() + eps)));
+            }
+            return;
+        }
+        Optimizer::Adam { lr, beta1, beta2, eps } => {
+            // The count stops at 2^24, long after the corrections have faded.
+            *state += 1.0;
+            let rate = saturate(lr / one_minus_power(beta1, *state as u32));
+            let scale = 1.0 / one_minus_power(beta2, *state as u32).sqrt();
+            let (means, squares) = columns.split_at_mut(gradient.len());
+            for (((w, g), m), v) in pairs.zip(means).zip(squares) {
+                *m = saturate(beta1 * *m + (1.0 - beta1) * g);
+                *v = saturate(beta2 * *v + (1.0 - beta2) * g * g);
+                *w = saturate(*w - rate * saturate(*m / (v.sqrt() * scale + eps)));
+            }
+            return;
+        }
+        Optimizer::Ftrl { lr, beta, l1, l2 } => {
+            let (sums, squares) = columns.split_at_mut(gradient.len());
+            for (((w, g), z), n) in pairs.zip(sums).zip(squares) {
+                let old_root = n.sqrt();
+                *n = saturate(*n + g * g);
+                *z = saturate(*z + g - saturate((n.sqrt() - old_root) / lr) * *w);
+                let solution = saturate((l1.copysign(*z) - *z) / ((beta + n.sqrt()) / lr + l2));
+                *w = if z.abs() <= l1 { 0.0 } else { solution };
+            }
+            return;
+        }
     };
-    for (weight, value) in weights.iter_mut().zip(gradient) {
-        *weight = saturate(*weight - rate * f32::from_le_bytes(*value));
+    for (w, g) in pairs {
+        *w = saturate(*w - rate * g);
     }
+}
+
+/// By squaring, because `powi` may round differently from one platform to the next.
+#[inline(always)]
+fn one_minus_power(base: f32, mut exponent: u32) -> f32 {
+    let (mut power, mut square) = (1.0, f64::from(base));
+    while exponent > 0 {
+        power *= if exponent & 1 == 1 { square } else { 1.0 };
+        (square, exponent) = (square * square, exponent >> 1);
+    }
+    (1.0 - power) as f32
 }
 
 #[inline(always)]
@@ -86,11 +157,20 @@ mod tests {
         #[test]
         fn rows_stay_finite_and_are_the_same_with_and_without_wide_vectors(
             row in prop_oneof![vec((finite(), finite()), 1..100), vec((-2.0..2.0f32, -2.0..2.0f32), 1..1025)],
-            (lr, eps, state, sgd) in (finite(), finite(), finite(), any::<bool>()),
+            (lr, eps, state, which) in (finite(), finite(), finite(), 0..5usize),
+            (first, second) in (vec(finite(), 1024), vec(finite(), 1024)),
         ) {
             let (lr, eps) = (lr.abs(), eps.abs().max(f32::from_bits(1)));
-            let optimizer = if sgd { Optimizer::Sgd { lr } } else { Optimizer::RowwiseAdagrad { lr, eps } };
-            let (weights, gradient): (Vec<_>, Vec<_>) = row.iter().map(|(w, g)| (*w, g.to_le_bytes())).unzip();
+            let optimizer = [
+                Optimizer::Sgd { lr },
+                Optimizer::RowwiseAdagrad { lr, eps },
+                Optimizer::Adagrad { lr, eps, decay: 0.9 },
+                Optimizer::Adam { lr, beta1: 0.9, beta2: 0.999, eps },
+                Optimizer::Ftrl { lr: eps, beta: lr, l1: 0.1, l2: 0.0 },
+            ][which];
+            let (mut weights, gradient): (Vec<_>, Vec<_>) = row.iter().map(|(w, g)| (*w, g.to_le_bytes())).unzip();
+            weights.extend(first.iter().take(if optimizer.state_per_weight() == 2 { row.len() } else { 0 }));
+            weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
             update(&optimizer, &mut plain.0, &mut plain.1, &gradient);
             optimizer.update(&mut wide.0, &mut wide.1, &gradient);

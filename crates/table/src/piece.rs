@@ -33,7 +33,7 @@ pub struct Piece {
     pub stamp: u64,
     /// The one table that has rows in the range, if any has.
     pub table: Option<(TableId, TableSpec)>,
-    /// The rows in cursor order, each as `id: u64 | optimizer state: f32s | weights: f32s`, little-endian.
+    /// The rows in cursor order, and the counts of the IDs in the range that await admission.
     /// They travel beside the other fields, uncopied.
     #[serde(skip)]
     pub rows: Bytes,
@@ -57,6 +57,6 @@ pub struct Digest {
     pub to: Cursor,
     /// Rows in the range.
     pub rows: u64,
-    /// Of their IDs, weights and optimizer state.
+    /// Of their IDs, weights, optimizer state and ages, and of the counts for admission.
     pub hash: u64,
 }

@@ -9,11 +9,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
-use crate::batch::sections;
+use crate::batch::{Action, Section, sections};
 use crate::hash::Order;
-use crate::index::Slot;
-use crate::store::{Store, check_encoded, encoded_row_bytes};
-use crate::{BadPiece, Cursor, Digest, Piece, TableId, TableSet, TableSpec, mix};
+use crate::store::{Span, Store, check_encoded, encoded_row_bytes};
+use crate::{BadPiece, Cursor, Digest, Piece, Sweep, TableId, TableSet, TableSpec, mix};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
 const MAX_DIGEST_ROWS: usize = 16 << 10;
@@ -33,13 +32,15 @@ pub struct Rows {
     ahead: VecDeque<(u64, Cursor)>,
     /// The greatest index or stamp so far. An older piece could lack entries that have been skipped.
     newest_index: u64,
+    /// The shard's, as of the last entry.
+    age_s: u32,
 }
 
 /// Some rows of one table, and where the rest of the shard starts.
 struct Range<'a> {
     table: TableId,
     store: &'a Store,
-    slots: Vec<Slot>,
+    span: Span,
     to: Cursor,
 }
 
@@ -59,6 +60,7 @@ impl Rows {
             live_to: Cursor::START,
             ahead: VecDeque::new(),
             newest_index: 0,
+            age_s: 0,
         }
     }
 
@@ -66,46 +68,67 @@ impl Rows {
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
         self.tables.retain(|id, _| id.0 > set.version || set.get(*id).is_some());
-        for table in set.tables.iter().filter(|table| table.spec.validate().is_ok()) {
-            let store = self.tables.entry(table.id).or_insert_with(|| Store::new(table.spec, self.order));
-            if store.fits(&table.spec) {
-                store.spec = table.spec;
+        let specs = set.tables.iter().map(|table| (table.id, table.present_spec()));
+        for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
+            let store = self.tables.entry(id).or_insert_with(|| Store::new(spec, self.order));
+            if store.fits(&spec) {
+                store.spec = spec;
             }
         }
     }
 
-    /// Applies the gradients of the log's entry `index`. Entries must come in order, each once.
+    /// Says how old the shard is at the place in the log from which it is fed.
+    pub fn set_age(&mut self, age_s: u32) {
+        self.age_s = age_s;
+    }
+
+    /// Applies the batch of the log's entry `index`. Entries must come in order, each once.
     ///
     /// A section that is malformed, of an unknown table or of the wrong width is skipped.
     pub fn apply(&mut self, index: u64, batch: &[u8]) {
-        self.newest_index = self.newest_index.max(index);
-        while let Some(&(stamp, to)) = self.ahead.front()
-            && stamp < index
-        {
-            self.live_to = to;
-            self.ahead.pop_front();
-        }
+        self.reach(index);
         for section in sections(batch).flatten() {
-            let Some(store) =
-                self.tables.get_mut(&section.table).filter(|store| store.spec.dim == section.dim)
+            let Some(store) = self.tables.get_mut(&section.table).filter(|store| section.fits(&store.spec))
             else {
                 continue;
             };
             if section.table < self.live_to.table {
-                store.update(section.ids, section.values);
+                act(store, &section, self.age_s);
             } else if section.table == self.live_to.table {
-                let (mut ids, mut gradients) = (Vec::new(), Vec::new());
-                for (id, gradient) in
-                    section.ids.iter().zip(section.values.chunks_exact(section.dim as usize))
-                {
+                let (dim, mut ids, mut values) = (section.dim as usize, Vec::new(), Vec::new());
+                for (at, id) in section.ids.iter().enumerate() {
                     if self.order.cursor_hash(u64::from_le_bytes(*id)) < self.live_to.hash {
                         ids.push(*id);
-                        gradients.extend_from_slice(gradient);
+                        values.extend_from_slice(&section.values[at * dim..][..dim]);
                     }
                 }
-                store.update(&ids, &gradients);
+                act(store, &Section { ids: &ids, values: &values, ..section }, self.age_s);
             }
         }
+    }
+
+    /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.
+    pub fn sweep(&mut self, index: u64, sweep: &Sweep) {
+        self.reach(index);
+        self.age_s = sweep.age_s;
+        for (table, store) in self.tables.range_mut(..=self.live_to.table) {
+            let Some(after_s) = store.spec.expire_after_s else { continue };
+            let mut hashes = sweep.hashes(after_s);
+            if *table == self.live_to.table {
+                hashes.end = hashes.end.min(self.live_to.hash.into());
+            }
+            store.expire(sweep, after_s, hashes);
+        }
+    }
+
+    /// A [`Page`](crate::batch::Page) of about `max_bytes` of one table's rows. Empty for an unknown table.
+    pub fn scan(&self, from: Cursor, max_bytes: usize) -> Bytes {
+        let Some(store) = self.tables.get(&from.table) else { return Bytes::new() };
+        let (slots, next_hash) = store.first_slots(from.hash, max_bytes / encoded_row_bytes(&store.spec));
+        let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
+        out.extend(Action::Assign.header(from.table, store.spec.whole_row_floats(), slots.len() as u32));
+        store.export(&slots, &mut out);
+        out.into()
     }
 
     /// The weights of the rows that `keys` names, in order, as little-endian `f32`s. It creates no row.
@@ -122,11 +145,12 @@ impl Rows {
 
     /// The next piece of a copy. `stamp` is the index of the last entry that was applied.
     ///
-    /// It exceeds `max_bytes` only to hold one row, or rows with the same [`Cursor`].
+    /// It exceeds `max_bytes` only to hold one row, rows with the same [`Cursor`], or those of one bucket
+    /// of counts. The counts may take as much again.
     pub fn cut(&self, from: Cursor, stamp: u64, max_bytes: usize) -> Piece {
         match self.range(from, |spec| max_bytes / encoded_row_bytes(spec)) {
-            Some(Range { table, store, slots, to }) => {
-                Piece { from, to, stamp, table: Some((table, store.spec)), rows: store.encode(&slots).into() }
+            Some(Range { table, store, span, to }) => {
+                Piece { from, to, stamp, table: Some((table, store.spec)), rows: store.encode(&span).into() }
             }
             None => Piece { from, to: Cursor::END, stamp, table: None, rows: Bytes::new() },
         }
@@ -151,8 +175,8 @@ impl Rows {
     /// A fingerprint of the next range of rows. Shards with equal rows choose equal ranges.
     pub fn digest(&self, from: Cursor) -> Digest {
         match self.range(from, |spec| MAX_DIGEST_ROWS.min(MAX_DIGEST_BYTES / encoded_row_bytes(spec))) {
-            Some(Range { table, store, slots, to }) => {
-                Digest { to, rows: slots.len() as u64, hash: mix(table.0) ^ store.fingerprint(&slots) }
+            Some(Range { table, store, span, to }) => {
+                Digest { to, rows: span.slots.len() as u64, hash: mix(table.0) ^ store.fingerprint(&span) }
             }
             None => Digest { to: Cursor::END, rows: 0, hash: 0 },
         }
@@ -163,9 +187,20 @@ impl Rows {
         self.tables.values().map(|store| store.memory_bytes() as u64).sum()
     }
 
-    /// How many rows have been pushed, for each table in order.
+    /// How many rows there are, for each table in order.
     pub fn row_counts(&self) -> Vec<(TableId, u64)> {
         self.tables.iter().map(|(id, store)| (*id, store.len() as u64)).collect()
+    }
+
+    /// Lets the entry at `index` into the ranges whose pieces are older.
+    fn reach(&mut self, index: u64) {
+        self.newest_index = self.newest_index.max(index);
+        while let Some(&(stamp, to)) = self.ahead.front()
+            && stamp < index
+        {
+            self.live_to = to;
+            self.ahead.pop_front();
+        }
     }
 
     fn install_rows(&mut self, table: TableId, spec: &TableSpec, piece: &Piece) -> Result<(), BadPiece> {
@@ -183,15 +218,27 @@ impl Rows {
 
     /// Empty tables are passed over, so that ranges depend on the rows alone.
     fn range(&self, from: Cursor, max_rows: impl Fn(&TableSpec) -> usize) -> Option<Range<'_>> {
-        let has_rows = |(id, store): &(&TableId, &Store)| store.len() > 0 && **id < Cursor::END.table;
+        let has_rows = |(id, store): &(&TableId, &Store)| !store.is_empty() && **id < Cursor::END.table;
         let (&table, store) = self.tables.range(from.table..).find(has_rows)?;
         let from_hash = if table == from.table { from.hash } else { 0 };
-        let (slots, to_hash) = store.range(from_hash, max_rows(&store.spec));
-        let to = to_hash.map(|hash| Cursor { table, hash }).unwrap_or_else(|| {
+        let span = store.span(from_hash, max_rows(&store.spec));
+        let to = span.to_hash.map(|hash| Cursor { table, hash }).unwrap_or_else(|| {
             let next = self.tables.range((Excluded(table), Unbounded)).find(has_rows);
             next.map_or(Cursor::END, |(&table, _)| Cursor { table, hash: 0 })
         });
-        Some(Range { table, store, slots, to })
+        Some(Range { table, store, span, to })
+    }
+}
+
+fn act(store: &mut Store, section: &Section, age_s: u32) {
+    let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
+    match section.action {
+        Action::Update => store.update(section.ids, section.values, age_s),
+        Action::Assign => {
+            let rows = section.values.chunks_exact(section.dim as usize);
+            ids.zip(rows).for_each(|(id, row)| store.assign(id, row, age_s));
+        }
+        Action::Delete => store.delete(ids),
     }
 }
 

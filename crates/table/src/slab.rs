@@ -1,4 +1,4 @@
-//! An array of equal records that grows without a pause and gives its memory back when it is dropped.
+//! An array of equal records that grows without a pause, and gives its memory back when it shrinks or is dropped.
 //!
 //! A small slab lives on the heap, so that a tiny table costs no system call. A large one lives in mapped
 //! chunks, which never move and are resident only as far as they are used.
@@ -9,7 +9,7 @@ use std::marker::PhantomData;
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::cpu::CACHE_LINE_BYTES;
+use crate::cpu::{CACHE_LINE_BYTES, release};
 
 /// The most that is kept on the heap, and so the most that growth ever copies.
 const MAX_HEAP_BYTES: usize = 64 << 10;
@@ -70,7 +70,7 @@ impl<T: Pod> Slab<T> {
         let record = self.len;
         self.len += 1;
         let (bytes, chunk_bytes) = (self.len * self.record_bytes(), self.record_bytes() << self.chunk_bits);
-        if bytes <= MAX_HEAP_BYTES {
+        if bytes <= MAX_HEAP_BYTES && self.chunks.is_empty() {
             self.heap.resize(bytes.div_ceil(CACHE_LINE_BYTES), CacheLine::zeroed());
         } else if self.chunks.is_empty() {
             let (mut chunk, heap) =
@@ -81,6 +81,30 @@ impl<T: Pod> Slab<T> {
             self.chunks.push(Chunk::new(chunk_bytes, 0));
         }
         record
+    }
+
+    /// Drops the records from `len` on.
+    pub(crate) fn truncate(&mut self, len: usize) {
+        let (record_bytes, chunk_bits) = (self.record_bytes(), self.chunk_bits);
+        let last = len.saturating_sub(1) >> chunk_bits;
+        let bytes = |len: usize| (len - (last << chunk_bits)).min(1 << chunk_bits) * record_bytes;
+        let (kept, used) = (bytes(len), bytes(self.len));
+        self.len = len;
+        self.chunks.truncate(last + 1);
+        let Some(Chunk { map, start }) = self.chunks.last_mut() else {
+            return cast_slice_mut::<_, u8>(&mut self.heap)[kept..used].fill(0);
+        };
+        let page_bytes = if last == 0 && kept < SMALL_PAGED_BYTES { MAX_HEAP_BYTES } else { HUGE_PAGE_BYTES };
+        let boundary = *start + kept.next_multiple_of(page_bytes);
+        map[*start + kept..boundary.min(*start + used)].fill(0);
+        if boundary < *start + used {
+            release(map, boundary);
+        }
+    }
+
+    pub(crate) fn copy(&mut self, from: usize, to: usize) {
+        let values = self.get(from).to_vec();
+        self.get_mut(to).copy_from_slice(&values);
     }
 
     #[inline(always)]
@@ -104,7 +128,7 @@ impl<T: Pod> Slab<T> {
     /// What is resident, to within a page.
     pub(crate) fn memory_bytes(&self) -> usize {
         match self.len * self.record_bytes() {
-            ..=MAX_HEAP_BYTES => self.heap.capacity() * CACHE_LINE_BYTES,
+            _ if self.chunks.is_empty() => self.heap.capacity() * CACHE_LINE_BYTES,
             bytes @ ..=SMALL_PAGED_BYTES => bytes,
             bytes => bytes.next_multiple_of(HUGE_PAGE_BYTES),
         }
@@ -127,7 +151,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn records_start_as_zeros_and_keep_their_values_from_the_heap_into_a_second_chunk() {
+    fn records_start_as_zeros_and_keep_their_values_from_the_heap_into_a_second_chunk_and_back() {
         let mut slab = Slab::<u32>::new(1025);
         for record in 0..(1 << slab.chunk_bits) + 3 {
             assert_eq!(slab.push(), record);
@@ -138,6 +162,15 @@ mod tests {
         assert_eq!(slab.chunks.len(), 2);
         for record in 0..slab.len {
             assert!(slab.get(record).iter().all(|value| *value == record as u32 + 1));
+        }
+
+        for len in [slab.len - 1, 5000, 700, 3, 0] {
+            slab.truncate(len);
+            assert!((0..len).all(|record| slab.get(record)[1024] == record as u32 + 1));
+            for record in len..len + 1000 {
+                assert_eq!(slab.push(), record);
+                assert!(slab.get(record).iter().all(|value| *value == 0));
+            }
         }
     }
 }

@@ -1,4 +1,6 @@
-//! What a table is: its width, its optimizer and its initial values.
+//! What a table is: its width, its optimizer, its initial values and the lifetime of its rows.
+
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,72 @@ pub enum Optimizer {
     Sgd { lr: f32 },
     /// `s += mean(g * g); w -= lr * g / (sqrt(s) + eps)`, with one `s` for the whole row.
     RowwiseAdagrad { lr: f32, eps: f32 },
+    /// `s = decay * s + g * g; w -= lr * g / (sqrt(s) + eps)`, with an `s` for each weight.
+    Adagrad { lr: f32, eps: f32, decay: f32 },
+    /// Kingma and Ba's, with each row counting its own steps. Its state is `m`, `v` and that count.
+    Adam { lr: f32, beta1: f32, beta2: f32, eps: f32 },
+    /// FTRL-Proximal of McMahan et al. (2013), whose alpha is `lr`. Its state is `z` and `n`.
+    Ftrl { lr: f32, beta: f32, l1: f32, l2: f32 },
+}
+
+impl Optimizer {
+    /// What people call it.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Sgd { .. } => "SGD",
+            Self::RowwiseAdagrad { .. } => "row-wise Adagrad",
+            Self::Adagrad { .. } => "Adagrad",
+            Self::Adam { .. } => "Adam",
+            Self::Ftrl { .. } => "FTRL",
+        }
+    }
+
+    /// The learning rate.
+    pub fn lr(mut self) -> f32 {
+        *self.lr_mut()
+    }
+
+    fn lr_mut(&mut self) -> &mut f32 {
+        let (Self::Sgd { lr }
+        | Self::RowwiseAdagrad { lr, .. }
+        | Self::Adagrad { lr, .. }
+        | Self::Adam { lr, .. }
+        | Self::Ftrl { lr, .. }) = self;
+        lr
+    }
+
+    fn validate(&self) -> Result<(), InvalidSpec> {
+        require(is_size(self.lr()), "lr must be finite and not negative")?;
+        if let Self::RowwiseAdagrad { eps, .. } | Self::Adagrad { eps, .. } | Self::Adam { eps, .. } = *self {
+            require(is_size(eps) && eps > 0.0, "eps must be finite and positive")?;
+        }
+        match *self {
+            Self::Sgd { .. } | Self::RowwiseAdagrad { .. } => Ok(()),
+            Self::Adagrad { decay, .. } => require((0.0..=1.0).contains(&decay), "decay must be from 0 to 1"),
+            Self::Adam { beta1, beta2, .. } => require(
+                [beta1, beta2].iter().all(|beta| (0.0..1.0).contains(beta)),
+                "beta1 and beta2 must be at least 0 and less than 1",
+            ),
+            Self::Ftrl { lr, beta, l1, l2 } => require(
+                lr > 0.0 && beta > 0.0 && [beta, l1, l2].into_iter().all(is_size),
+                "lr and beta must be positive, l1 and l2 not negative, and all finite",
+            ),
+        }
+    }
+}
+
+/// Gives an ID a row only once it has been pushed often enough. The pushes before that are counted and dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The push that creates the row, and is the first to be applied. At least 2.
+    pub pushes: u8,
+    /// How many IDs without a row each shard can count at once: a power of two in [`Self::CANDIDATES`].
+    pub candidates: u32,
+}
+
+impl Admission {
+    /// With fewer, the rows that share a bucket of counts could be too many for one piece.
+    pub const CANDIDATES: RangeInclusive<u32> = 1 << 14..=1 << 26;
 }
 
 /// The value of a row that was never pushed.
@@ -40,6 +108,14 @@ pub struct TableSpec {
     pub init: Init,
     /// With the row's ID, decides its initial value.
     pub seed: u64,
+    /// Each value of a gradient is first clipped to this magnitude.
+    pub max_gradient: Option<f32>,
+    /// Then this times the weight is added to it.
+    pub weight_decay: f32,
+    /// Without it, the first push of an ID creates its row.
+    pub admission: Option<Admission>,
+    /// A row is deleted once it has gone for this long without a push or an assignment.
+    pub expire_after_s: Option<u32>,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -47,15 +123,66 @@ pub struct TableSpec {
 #[error("{0}")]
 pub struct InvalidSpec(pub &'static str);
 
+fn require(holds: bool, rule: &'static str) -> Result<(), InvalidSpec> {
+    if holds { Ok(()) } else { Err(InvalidSpec(rule)) }
+}
+
+fn is_size(value: f32) -> bool {
+    value.is_finite() && value >= 0.0
+}
+
 impl TableSpec {
+    /// With no clipping or weight decay, and rows that live from their first push until they are deleted.
+    pub const fn new(dim: u32, optimizer: Optimizer, init: Init, seed: u64) -> Self {
+        Self {
+            dim,
+            optimizer,
+            init,
+            seed,
+            max_gradient: None,
+            weight_decay: 0.0,
+            admission: None,
+            expire_after_s: None,
+        }
+    }
+
+    /// The same but for the learning rate.
+    pub fn with_lr(mut self, lr: f32) -> Self {
+        *self.optimizer.lr_mut() = lr;
+        self
+    }
+
+    /// The floats of a *whole row*: its weights, a like run for each float of state that the optimizer keeps
+    /// for a weight, and last the state that it keeps for the row.
+    pub fn whole_row_floats(&self) -> u32 {
+        (self.column_floats() + self.optimizer.state_per_row()) as u32
+    }
+
+    /// Of the weights and their state.
+    pub(crate) fn column_floats(&self) -> usize {
+        self.dim as usize * (1 + self.optimizer.state_per_weight())
+    }
+
+    /// Whether no sum of squares or count is negative, in as much of a whole row as is given.
+    pub(crate) fn has_sound_state(&self, row: &[[u8; 4]]) -> bool {
+        let signed = self.dim as usize * self.optimizer.state_per_weight().max(1);
+        row.iter().skip(signed).fold(true, |all, value| all & (f32::from_le_bytes(*value) >= 0.0))
+    }
+
     /// Checks that the definition can only ever yield finite rows.
     pub fn validate(&self) -> Result<(), InvalidSpec> {
-        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(InvalidSpec(rule)) };
         require((1..=MAX_DIM).contains(&self.dim), "dim must be from 1 to 1024")?;
-        let (Optimizer::Sgd { lr } | Optimizer::RowwiseAdagrad { lr, .. }) = self.optimizer;
-        require(lr.is_finite() && lr >= 0.0, "lr must be finite and not negative")?;
-        if let Optimizer::RowwiseAdagrad { eps, .. } = self.optimizer {
-            require(eps.is_finite() && eps > 0.0, "eps must be finite and positive")?;
+        self.optimizer.validate()?;
+        require(is_size(self.weight_decay), "weight_decay must be finite and not negative")?;
+        require(
+            self.max_gradient.is_none_or(|max| is_size(max) && max > 0.0),
+            "max_gradient must be positive",
+        )?;
+        require(self.expire_after_s != Some(0), "rows must live for at least a second")?;
+        if let Some(Admission { pushes, candidates }) = self.admission {
+            require(pushes >= 2, "admission must take at least 2 pushes")?;
+            let fits = candidates.is_power_of_two() && Admission::CANDIDATES.contains(&candidates);
+            require(fits, "candidates must be a power of two from 2^14 to 2^26")?;
         }
         match self.init {
             Init::Zeros => Ok(()),
@@ -77,7 +204,24 @@ impl TableSpec {
 pub struct Table {
     pub id: TableId,
     pub name: String,
+    /// As it was created.
     pub spec: TableSpec,
+    /// The present learning rate.
+    pub lr: f32,
+    /// The [`TableSet::version`] that created it or last changed its rate.
+    pub version: u64,
+}
+
+impl Table {
+    /// A table that has just been created.
+    pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
+        Self { id, name, spec, lr: spec.optimizer.lr(), version: id.0 }
+    }
+
+    /// Its definition with the present learning rate.
+    pub fn present_spec(&self) -> TableSpec {
+        self.spec.with_lr(self.lr)
+    }
 }
 
 /// All tables at one moment. An ID that is at most `version` and not listed has been dropped.

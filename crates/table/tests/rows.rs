@@ -11,11 +11,11 @@ const SEED: u64 = 7;
 const ADAGRAD: Optimizer = Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 };
 
 fn spec(dim: u32, optimizer: Optimizer) -> TableSpec {
-    TableSpec { dim, optimizer, init: Init::Uniform { low: -1.0, high: 1.0 }, seed: 3 }
+    TableSpec::new(dim, optimizer, Init::Uniform { low: -1.0, high: 1.0 }, 3)
 }
 
 fn only(spec: TableSpec) -> TableSet {
-    TableSet { version: 1, tables: vec![Table { id: TableId(1), name: "t".into(), spec }] }
+    TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] }
 }
 
 fn section(table: TableId, dim: u32, ids: &[u64], values: &[f32]) -> Vec<u8> {
@@ -116,9 +116,10 @@ impl Model {
         for (id, gradient) in ids.iter().zip(values.chunks(dim)) {
             let (mut weights, mut state) = self.row(table, *id);
             state += gradient.iter().map(|g| f64::from(*g).powi(2)).sum::<f64>() / dim as f64;
-            let rate = match table.spec.optimizer {
+            let rate = match table.present_spec().optimizer {
                 Optimizer::Sgd { lr } => f64::from(lr),
                 Optimizer::RowwiseAdagrad { lr, eps } => f64::from(lr) / (state.sqrt() + f64::from(eps)),
+                other => unreachable!("{other:?} is not drawn"),
             };
             weights.iter_mut().zip(gradient).for_each(|(w, g)| *w -= rate * f64::from(*g));
             self.rows.insert((table.id, *id), (weights, state));
@@ -131,13 +132,11 @@ impl Model {
         match step {
             Step::Create(spec) => {
                 let id = TableId(self.set.version + 1);
-                self.set.tables.push(Table { id, name: id.0.to_string(), spec: *spec });
+                self.set.tables.push(Table::new(id, id.0.to_string(), *spec));
             }
             Step::Drop(pick) => drop(self.set.tables.remove(pick.checked_rem(tables)?)),
             Step::HalveRate(pick) => {
-                let (Optimizer::Sgd { lr } | Optimizer::RowwiseAdagrad { lr, .. }) =
-                    &mut self.set.tables[pick.checked_rem(tables)?].spec.optimizer;
-                *lr /= 2.0;
+                self.set.tables[pick.checked_rem(tables)?].lr /= 2.0;
             }
             Step::Push(parts) => {
                 let mut batch = Vec::new();

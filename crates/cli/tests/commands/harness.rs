@@ -12,8 +12,7 @@ use serde_json::Value;
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_embedps");
 pub(crate) const ROWS: usize = 2000;
 const PATIENCE: Duration = Duration::from_secs(60);
-const SPEC: TableSpec =
-    TableSpec { dim: 4, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+const SPEC: TableSpec = TableSpec::new(4, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 
 pub(crate) struct Cluster {
     pub(crate) nodes: LocalCluster,

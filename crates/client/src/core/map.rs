@@ -42,7 +42,7 @@ impl MapState {
     /// What a shard must know to serve a request for these tables. Asking for no more than that keeps the
     /// request from waiting for a table that somebody else has just created.
     pub(super) fn tables_version(&self, tables: &[Table]) -> u64 {
-        tables.iter().map(|table| table.id.0).fold(self.own_tables_version, u64::max)
+        tables.iter().map(|table| table.version).fold(self.own_tables_version, u64::max)
     }
 }
 

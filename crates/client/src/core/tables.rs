@@ -1,4 +1,4 @@
-//! Creates, opens, lists and drops tables.
+//! Creates, opens, lists and drops tables, and changes their learning rates.
 //!
 //! Each call first gets the latest map from the catalog's leader, and changes something only if that map
 //! calls for it. A drop names the table's ID, so a late copy of it cannot hit a newer table of the same name.
@@ -25,6 +25,8 @@ pub enum TableCall {
     List,
     /// Deletes the table and its rows.
     Drop(String),
+    /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
+    SetRate(Table, f32),
 }
 
 impl TableCall {
@@ -34,15 +36,20 @@ impl TableCall {
             Self::Create(name, spec) => {
                 spec.validate().map_err(|why| Error::Invalid(format!("table {name:?}: {why}")))
             }
+            Self::SetRate(Table { name, spec, .. }, lr) => {
+                Self::Create(name.clone(), spec.with_lr(*lr)).validate()
+            }
             _ => Ok(()),
         }
     }
 
     fn opens(&self, table: Table) -> Result<Vec<Table>, Error> {
         match self {
-            Self::Create(_, asked) if *asked != table.spec => {
-                Err(Error::TableConflict { name: table.name, existing: table.spec, asked: *asked })
-            }
+            Self::Create(_, asked) if *asked != table.spec => Err(Error::TableConflict {
+                name: table.name,
+                existing: table.spec.into(),
+                asked: (*asked).into(),
+            }),
             _ => Ok(vec![table]),
         }
     }
@@ -57,6 +64,10 @@ enum Stage {
     Drop(Table),
     /// Fetches the map without the table, so that its handles fail from now on.
     Dropped(Table),
+    SetRate(Table, f32),
+    /// Fetches the map in which the table has a later version than this. If another client's change came first,
+    /// ours was ignored, which is as if it had come just before that one.
+    RateSet(Table),
 }
 
 struct Call {
@@ -122,10 +133,14 @@ impl TableCalls {
                 Break(call.what.opens(table))
             }
             (Stage::Drop(table), Ok(Answer::Done)) => Continue(Stage::Dropped(table.clone())),
-            (Stage::Dropped(table), _) if is_latest && named(cx, &table.name).as_ref() != Some(table) => {
+            (Stage::Dropped(table), _) if is_latest && present(cx, table).is_err() => {
                 let version = cx.map.current.as_ref().map_or(0, |map| map.tables.version);
                 cx.map.own_tables_version = cx.map.own_tables_version.max(version);
                 Break(Ok(vec![table.clone()]))
+            }
+            (Stage::SetRate(table, _), Ok(Answer::Done)) => Continue(Stage::RateSet(table.clone())),
+            (Stage::RateSet(old), _) if is_latest && present(cx, old).ok().as_ref() != Some(old) => {
+                Break(present(cx, old).map(|table| adopt(cx, table)))
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
             _ => {
@@ -159,7 +174,13 @@ impl TableCalls {
 
 impl Call {
     /// With the latest map: the next stage, or else the call's result.
-    fn decide(&self, cx: &Context) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
+    fn decide(&self, cx: &mut Context) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
+        if let TableCall::SetRate(table, lr) = &self.what {
+            return match present(cx, table) {
+                Ok(table) if table.lr != *lr => Continue(Stage::SetRate(table, *lr)),
+                same => Break(same.map(|table| adopt(cx, table))),
+            };
+        }
         let (TableCall::Create(name, _) | TableCall::Open(name) | TableCall::Drop(name)) = &self.what else {
             return Break(Ok(cx.map.current.as_ref().map_or(Vec::new(), |map| map.tables.tables.clone())));
         };
@@ -182,9 +203,10 @@ impl Call {
         self.sent.take_if(|sent| sent.0 != leader.node || sent.1 != connection || sent.2 <= cx.now);
         if self.sent.is_none() {
             let op = match &self.stage {
-                Stage::Look | Stage::Dropped(_) => Op::LatestMap { have: cx.map.have() },
+                Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
                 Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
                 Stage::Drop(table) => Op::DropTable { id: table.id },
+                Stage::SetRate(table, lr) => Op::SetRate { id: table.id, version: table.version, lr: *lr },
             };
             self.attempt = self.attempt.wrapping_add(1);
             cx.send(&leader.node, Topic::Table(id), self.attempt, op);
@@ -193,6 +215,19 @@ impl Call {
         let late_at = self.started + cx.limits.push_late;
         if cx.now < late_at { late_at } else { cx.search_leader(ShardId::CATALOG, self.started) }
     }
+}
+
+/// The table as the client's map has it now.
+fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
+    named(cx, &table.name)
+        .filter(|it| it.id == table.id)
+        .ok_or_else(|| Error::TableDropped(table.name.clone()))
+}
+
+/// Makes the client's later requests wait for this version of the table.
+fn adopt(cx: &mut Context, table: Table) -> Vec<Table> {
+    cx.map.own_tables_version = cx.map.own_tables_version.max(table.version);
+    vec![table]
 }
 
 fn named(cx: &Context, name: &str) -> Option<Table> {

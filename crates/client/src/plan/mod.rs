@@ -3,6 +3,7 @@
 //! It takes linear time and copies each row once. It needs only the map's seed and number of shards, which
 //! never change, so it runs on the caller's thread and under no lock.
 
+mod edit;
 mod pull;
 mod push;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{ClusterMap, ShardId};
 use embedps_table::{Table, batch, mix};
 
+pub use self::edit::Edit;
 pub use self::pull::{Keys, PullPlan, Pulled, Rows};
 pub use self::push::{Gradients, PushPlan};
 use crate::Error;

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
 pub use self::handles::{Ack, Prefetch};
-use crate::{Error, Gradients, Keys, Limits, Outage, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
+use crate::{Edit, Error, Gradients, Keys, Limits, Outage, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
 const INIT_GRACE: Duration = Duration::from_secs(1);
@@ -125,6 +125,15 @@ impl Client {
         self.ask_catalog(TableCall::Drop(name.into()), timeout).await.map(drop)
     }
 
+    /// Changes a table's learning rate, after waiting for this client's pushes so far. Its later ones get the new
+    /// rate, and those of others do as soon as their shard has heard of it.
+    pub async fn set_rate(&self, table: &Table, lr: f32, timeout: Duration) -> Result<Table, Error> {
+        let started = Instant::now();
+        self.settle(timeout).await?;
+        let call = TableCall::SetRate(table.clone(), lr);
+        Ok(self.ask_catalog(call, timeout.saturating_sub(started.elapsed())).await?.remove(0))
+    }
+
     /// The rows of all the keys, at most 200 ms behind and with every push of this client that is saved.
     pub async fn pull_many(&self, keys: &[Keys<'_>], timeout: Duration) -> Result<Rows, Error> {
         self.prefetch(keys, Skip::Nothing, timeout)?.await
@@ -144,7 +153,20 @@ impl Client {
 
     /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.
     pub async fn push_many(&self, gradients: &[Gradients<'_>], timeout: Duration) -> Result<Ack, Error> {
-        Ok(self.push(gradients, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+        let plan = PushPlan::new(&self.map(), gradients)?;
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+    }
+
+    /// As [`Client::push_many`], for an assignment or a deletion.
+    pub async fn edit(
+        &self,
+        table: &Table,
+        ids: &[u64],
+        edit: Edit<'_>,
+        timeout: Duration,
+    ) -> Result<Ack, Error> {
+        let plan = PushPlan::edit(&self.map(), table, ids, edit)?;
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
     }
 
     /// As [`Client::push_many`], but leaves out and names the shards that are unavailable or stay full.
@@ -153,7 +175,7 @@ impl Client {
         gradients: &[Gradients<'_>],
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
-        self.push(gradients, Skip::Unavailable, Skip::Full, timeout).await
+        self.push(PushPlan::new(&self.map(), gradients)?, Skip::Unavailable, Skip::Full, timeout).await
     }
 
     /// Waits for every push so far. Each push that has failed is reported by one `flush` or `close`.
@@ -192,12 +214,11 @@ impl Client {
 
     async fn push(
         &self,
-        gradients: &[Gradients<'_>],
+        plan: PushPlan,
         skip: Skip,
         skip_when_late: Skip,
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
-        let plan = PushPlan::new(&self.map(), gradients)?;
         let admit = |state: &mut State, now, is_late| match state.core.push(
             now,
             &plan,

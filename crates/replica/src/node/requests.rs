@@ -11,7 +11,7 @@ use embedps_table::TableSpec;
 use super::Node;
 use crate::ConnectionId;
 use crate::context::Asker;
-use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover};
+use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
@@ -48,7 +48,18 @@ impl Node {
                 return refuse("the catalog has no rows".into());
             }
             Op::Pull { shard, min_index, tables_version, keys } => {
-                let pull = Pull { asker, arrived: self.cx.now, min_index, tables_version, keys };
+                let pull = Pull {
+                    asker,
+                    arrived: self.cx.now,
+                    min_index,
+                    tables_version,
+                    wanted: Wanted::Keys(keys),
+                };
+                return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
+            }
+            Op::Scan { shard, min_index, from } => {
+                let (tables_version, wanted) = (from.table.0, Wanted::Page(from));
+                let pull = Pull { asker, arrived: self.cx.now, min_index, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
             Op::FindLeader { shard } => {
@@ -71,12 +82,14 @@ impl Node {
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
+            Op::Barrier { shard } => command(shard, Command::Noop),
             Op::LatestMap { .. } => edit(Vec::new()),
             Op::CreateTable { name, spec } => match check_table(map, &name, &spec) {
                 Ok(()) => edit(vec![Change::CreateTable(name, spec)]),
                 Err(why) => return refuse(why),
             },
             Op::DropTable { id } => edit(vec![Change::DropTable(id)]),
+            Op::SetRate { id, version, lr } => edit(vec![Change::SetRate { id, version, lr }]),
             Op::SetNodeState { node, state } => match set_state(map, node, state) {
                 Ok(change) => edit(vec![change]),
                 Err(why) => return refuse(why),

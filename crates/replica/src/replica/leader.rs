@@ -15,6 +15,7 @@ use embedps_protocol::{
 use embedps_table::{TableSet, batch};
 
 use super::Replica;
+use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use crate::context::{Asker, Context};
 
@@ -40,6 +41,7 @@ pub(super) struct Leader {
     tables: Option<TableSet>,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
+    pub(super) aging: Option<Aging>,
 }
 
 struct Pending {
@@ -60,6 +62,7 @@ impl Leader {
             next_sequences: BTreeMap::new(),
             tables: None,
             last_handover: now,
+            aging: None,
         }
     }
 
@@ -199,7 +202,7 @@ impl Replica {
             return Err(Decline::Behind);
         }
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
-        match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx)) {
+        match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),
             Err(refusal) => {
                 cx.cover("push refused");
@@ -209,11 +212,14 @@ impl Replica {
         }
     }
 
-    fn check_memory(&self, cx: &Context) -> Result<(), Refusal> {
+    /// Deletions are the way out of a lack of memory, so they are let through.
+    fn check_memory(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
         let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         let full =
             voters.any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.peer_patience, cx.now));
-        if full || cx.out_of_memory { Err(Refusal::OutOfMemory) } else { Ok(()) }
+        let may_grow =
+            || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
+        if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
     }
 
     /// Tells the followers what is committed, and answers for the entries of which a majority know it.
@@ -277,14 +283,20 @@ fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
     for section in batch::sections(gradients) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
-        if section.dim != table.spec.dim {
+        if !section.fits(&table.spec) {
             return invalid(format!(
                 "table {:?} has {} columns, not {}",
                 table.name, table.spec.dim, section.dim
             ));
         }
         if !section.is_finite() {
-            return invalid(format!("a gradient for table {:?} is NaN or infinite", table.name));
+            return invalid(format!("a value for table {:?} is NaN or infinite", table.name));
+        }
+        if !section.has_sound_state(&table.spec) {
+            return invalid(format!(
+                "optimizer state for table {:?} has a negative sum of squares or count",
+                table.name
+            ));
         }
     }
     Ok(())

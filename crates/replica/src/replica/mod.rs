@@ -12,6 +12,7 @@
 //! [`leader`], [`consensus`], [`journal`], [`state`] and back to [`leader`]; that of a pull is [`pulls`],
 //! on the strength of [`freshness`].
 
+mod aging;
 mod checkpoint;
 mod consensus;
 mod copy;
@@ -51,8 +52,8 @@ pub(crate) use self::leader::Proposal;
 use self::load::Load;
 use self::log::Log;
 use self::peers::{Peers, Standing};
-pub(crate) use self::pulls::Pull;
 use self::pulls::Pulls;
+pub(crate) use self::pulls::{Pull, Wanted};
 use self::recovery::Recovery;
 use self::source::{Fetch, Source};
 use self::state::{RowWork, State};
@@ -245,6 +246,7 @@ impl Replica {
         self.tick_raft(cx);
         self.probe(cx);
         self.steer(cx);
+        self.age(cx);
         self.measure_rows(cx);
         self.peers.forget_strangers(&self.meta.members, &self.state.members);
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{Answer, Decline, Refusal, Time};
-use embedps_table::{TableSet, batch};
+use embedps_table::{Cursor, TableSet, batch};
 
 use super::Replica;
 use crate::RowJob;
@@ -28,7 +28,19 @@ pub(crate) struct Pull {
     pub(crate) arrived: Time,
     pub(crate) min_index: u64,
     pub(crate) tables_version: u64,
-    pub(crate) keys: Bytes,
+    pub(crate) wanted: Wanted,
+}
+
+pub(crate) enum Wanted {
+    Keys(Bytes),
+    /// The next rows of a table, for an export.
+    Page(Cursor),
+}
+
+impl Pull {
+    fn waiting_bytes(&self) -> usize {
+        REQUEST_COST_BYTES + if let Wanted::Keys(keys) = &self.wanted { keys.len() } else { 0 }
+    }
 }
 
 impl Replica {
@@ -48,7 +60,7 @@ impl Replica {
 
     pub(super) fn serve_waiting_pulls(&mut self, cx: &mut Context) {
         for pull in std::mem::take(&mut self.pulls.waiting) {
-            self.pulls.pending_bytes -= pull.keys.len() + REQUEST_COST_BYTES;
+            self.pulls.pending_bytes -= pull.waiting_bytes();
             self.serve_or_hold(cx, pull);
         }
     }
@@ -59,17 +71,28 @@ impl Replica {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
         }
         if !caught_up {
-            self.pulls.pending_bytes += pull.keys.len() + REQUEST_COST_BYTES;
+            self.pulls.pending_bytes += pull.waiting_bytes();
             return self.pulls.waiting.push(pull);
         }
-        match measure(&pull.keys, &self.state.tables) {
+        let (tables, max_bytes) = (&self.state.tables, cx.limits.piece_bytes);
+        let size = match &pull.wanted {
+            Wanted::Keys(keys) => measure(keys, tables),
+            Wanted::Page(from) => {
+                tables.get(from.table).map(|_| (0, max_bytes)).ok_or(Refusal::TableDropped(from.table))
+            }
+        };
+        match size {
             Ok((rows, bytes)) => {
                 cx.counters.pulls += 1;
                 cx.counters.pulled_rows += rows as u64;
                 let (ticket, cost_bytes) = (cx.ticket(), bytes + REQUEST_COST_BYTES);
                 self.pulls.pending_bytes += cost_bytes;
                 self.pulls.gathering.push_back((ticket, pull.asker, cost_bytes));
-                cx.rows(self.shard, RowJob::Gather { ticket, keys: pull.keys });
+                let job = match pull.wanted {
+                    Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
+                    Wanted::Page(from) => RowJob::Scan { ticket, from, max_bytes },
+                };
+                cx.rows(self.shard, job);
             }
             Err(refusal) => self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
         }

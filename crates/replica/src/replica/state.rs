@@ -28,6 +28,8 @@ pub(super) struct State {
     pub(super) members: Membership,
     pub(super) sessions: Sessions,
     pub(super) tables: TableSet,
+    /// See [`super::aging`].
+    pub(super) age_s: u32,
     /// In the catalog's group alone.
     pub(super) map: Option<Arc<ClusterMap>>,
 }
@@ -81,7 +83,12 @@ impl Replica {
     fn apply(&mut self, cx: &mut Context, entry: &Entry) -> Result<Answer, Decline> {
         let index = entry.position.index;
         match &entry.command {
-            Command::Noop => {}
+            Command::Noop => return Ok(Answer::Saved { index }),
+            Command::Sweep(sweep) => {
+                self.state.age_s = sweep.age_s;
+                let ticket = self.begin_applying(cx, entry);
+                cx.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
+            }
             Command::Push(tag) => return self.apply_push(cx, entry, tag, Intent::Apply),
             Command::Refuse(tag, refusal) => return self.apply_push(cx, entry, tag, Intent::Refuse(refusal)),
             Command::Repeat(tag) => return self.apply_push(cx, entry, tag, Intent::Repeat),
@@ -123,10 +130,7 @@ impl Replica {
                     .flatten()
                     .map(|section| section.ids.len() as u64)
                     .sum::<u64>();
-                let ticket = cx.ticket();
-                self.row_work.applying.push_back((ticket, entry.cost_bytes()));
-                self.row_work.applying_bytes += entry.cost_bytes();
-                self.row_work.changed = true;
+                let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
                 Ok(Answer::Saved { index })
             }
@@ -141,6 +145,14 @@ impl Replica {
                 Ok(Answer::SessionEnded)
             }
         }
+    }
+
+    fn begin_applying(&mut self, cx: &mut Context, entry: &Entry) -> Ticket {
+        let ticket = cx.ticket();
+        self.row_work.applying.push_back((ticket, entry.cost_bytes()));
+        self.row_work.applying_bytes += entry.cost_bytes();
+        self.row_work.changed = true;
+        ticket
     }
 
     fn apply_members(&mut self, cx: &mut Context) {
@@ -189,6 +201,7 @@ impl Replica {
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
         cx.rows(self.shard, RowJob::Reset { seed, whole });
         cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
+        cx.rows(self.shard, RowJob::Age(self.state.age_s));
         self.row_work.changed = true;
     }
 

@@ -23,18 +23,17 @@ use crate::ledger::ORACLE_DIM;
 pub(crate) const ORACLE: usize = 0;
 const MODEL: usize = 1;
 pub(super) const SCRATCH: usize = 2;
-const COUNTING: TableSpec =
-    TableSpec { dim: 2, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
+const COUNTING: TableSpec = TableSpec::new(2, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
 pub(crate) const TABLES: [(&str, TableSpec); 3] = [
     ("oracle", TableSpec { dim: ORACLE_DIM as u32, ..COUNTING }),
     (
         "model",
-        TableSpec {
-            dim: 3,
-            optimizer: Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-6 },
-            init: Init::Normal { mean: 0.0, std: 0.1 },
-            seed: 11,
-        },
+        TableSpec::new(
+            3,
+            Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-6 },
+            Init::Normal { mean: 0.0, std: 0.1 },
+            11,
+        ),
     ),
     ("scratch", COUNTING),
 ];

@@ -18,8 +18,8 @@ const NODES: [&str; 3] = ["a", "b", "c"];
 const FOREVER: Duration = Duration::MAX;
 
 pub(crate) fn table(id: u64, dim: u32) -> Table {
-    let spec = TableSpec { dim, optimizer: Optimizer::Sgd { lr: 1.0 }, init: Init::Zeros, seed: 0 };
-    Table { id: TableId(id), name: format!("t{id}"), spec }
+    let spec = TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+    Table::new(TableId(id), format!("t{id}"), spec)
 }
 
 /// Every group is on all three nodes, and `a` should lead it.

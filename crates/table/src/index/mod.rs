@@ -7,6 +7,8 @@
 //! Unlike in extendible hashing, the directory is sized by the number of segments and not by the narrowest
 //! one, and a lookup walks on along a list. So IDs with like hashes cannot blow the directory up.
 
+mod removal;
+
 use bytemuck::{Pod, Zeroable};
 
 use crate::cpu::prefetch;
@@ -43,7 +45,7 @@ impl Slot {
     }
 }
 
-/// Where a slot is, until the next insertion.
+/// Where a slot is, until the next insertion or removal.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Place {
     segment: u32,
@@ -195,6 +197,11 @@ impl Index {
             self.halve_range(segment);
         }
         self.slots.push();
+        self.refill(moved);
+    }
+
+    /// Puts slots where they now belong, which has room for them.
+    fn refill(&mut self, moved: Vec<Slot>) {
         for slot in moved {
             let (Ok(place) | Err(place)) = self.search(slot.id, self.home(slot.id));
             self.fill(place, slot);

@@ -1,0 +1,62 @@
+//! Assignments and deletions. They travel as pushes, so they keep their place among them and apply exactly once.
+
+use bytemuck::cast_slice;
+use embedps_protocol::ClusterMap;
+use embedps_table::Table;
+use embedps_table::batch::{Action, HEADER_BYTES, Section};
+
+use super::{PushPlan, check_size, parts};
+use crate::Error;
+
+/// What to do to some rows, past the optimizer.
+#[derive(Clone, Copy, Debug)]
+pub enum Edit<'a> {
+    /// Sets the weights, a row for each ID, and starts the optimizer's state anew.
+    Weights(&'a [f32]),
+    /// Sets [whole rows](embedps_table::TableSpec::whole_row_floats).
+    WholeRows(&'a [f32]),
+    /// Makes the IDs as if they had never been pushed.
+    Delete,
+}
+
+impl PushPlan {
+    /// Checks the edit, and splits it by shard. Of a repeated ID's values the last holds.
+    pub fn edit(map: &ClusterMap, table: &Table, ids: &[u64], edit: Edit) -> Result<Self, Error> {
+        let (action, dim, values) = match edit {
+            Edit::Weights(values) => (Action::Assign, table.spec.dim, values),
+            Edit::WholeRows(values) => (Action::Assign, table.spec.whole_row_floats(), values),
+            Edit::Delete => (Action::Delete, 0, &[][..]),
+        };
+        let invalid =
+            |why: &str| Err(Error::Invalid(format!("cannot assign rows of {:?}: {why}", table.name)));
+        let (width, all) = (
+            dim as usize,
+            Section { table: table.id, action, dim, ids: cast_slice(ids), values: cast_slice(values) },
+        );
+        if values.len() != ids.len() * width {
+            return invalid(&format!(
+                "{} IDs need {dim} values each, not {} in all",
+                ids.len(),
+                values.len()
+            ));
+        } else if !all.is_finite() {
+            return invalid("a value is NaN or infinite");
+        } else if !all.has_sound_state(&table.spec) {
+            return invalid("the optimizer's state has a negative sum of squares or count");
+        }
+        let mut positions = vec![Vec::new(); map.shards.len()];
+        ids.iter().enumerate().for_each(|(at, id)| positions[map.shard_of(*id).0 as usize].push(at));
+        let mut batches = vec![Vec::new(); positions.len()];
+        for (shard, positions) in positions.iter().enumerate().filter(|(_, positions)| !positions.is_empty())
+        {
+            let batch = &mut batches[shard];
+            batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
+            batch.extend(action.header(table.id, dim, positions.len() as u32));
+            batch.extend(positions.iter().flat_map(|at| all.ids[*at]));
+            positions
+                .iter()
+                .for_each(|at| batch.extend_from_slice(cast_slice(&values[at * width..][..width])));
+        }
+        Ok(Self { tables: vec![table.clone()], parts: parts(batches).collect() })
+    }
+}

@@ -1,0 +1,145 @@
+//! Counts the pushes of IDs that have no row yet, in four bytes an ID and a fixed amount of memory.
+//!
+//! The leading bits of an ID's hash pick a bucket, which lists the last 16 such IDs that were pushed, newest
+//! first, as a fingerprint and a count. A seventeenth pushes the oldest out, which then counts from zero again.
+//!
+//! A bucket depends on the log alone, and on no ID outside its own range of hashes. Pieces of such a table end
+//! only where buckets do, so a bucket and the rows that it admits always carry the same stamp.
+
+use std::ops::Range;
+
+use bytemuck::cast_slice;
+
+use crate::{BadPiece, mix};
+
+const BUCKET_IDS: usize = 16;
+/// A bucket in a piece: its number, and its entries.
+pub(crate) const ENCODED_BUCKET_BYTES: usize = size_of::<u32>() * (1 + BUCKET_IDS);
+/// The most buckets that one piece looks at, however empty they are.
+const MAX_SPAN_BUCKETS: usize = 1 << 16;
+/// An entry is 24 bits of fingerprint above these bits of count. It is 0 if it is unused.
+const COUNT_BITS: u32 = 8;
+
+type Bucket = [u32; BUCKET_IDS];
+
+pub(crate) struct Counts {
+    /// A power of two of them.
+    buckets: Vec<Bucket>,
+    used_buckets: usize,
+}
+
+/// How far a cursor's hash is shifted to give its bucket.
+fn shift(candidates: u32) -> u32 {
+    u32::BITS - (candidates / BUCKET_IDS as u32).ilog2()
+}
+
+impl Counts {
+    pub(crate) fn new(candidates: u32) -> Self {
+        Self { buckets: vec![[0; BUCKET_IDS]; candidates as usize / BUCKET_IDS], used_buckets: 0 }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.used_buckets == 0
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.buckets)
+    }
+
+    /// Counts a push, and says whether it is the one that earns a row. The ID is then forgotten.
+    pub(crate) fn admits(&mut self, hash: u64, pushes: u8) -> bool {
+        let count = self.forget(hash) + 1;
+        if count < u32::from(pushes) {
+            let number = self.number((hash >> 32) as u32);
+            let bucket = &mut self.buckets[number];
+            self.used_buckets += usize::from(bucket[0] == 0);
+            bucket.rotate_right(1);
+            bucket[0] = (hash as u32) << COUNT_BITS | count;
+        }
+        count >= u32::from(pushes)
+    }
+
+    /// Returns the count that the ID had.
+    pub(crate) fn forget(&mut self, hash: u64) -> u32 {
+        let (number, fingerprint) = (self.number((hash >> 32) as u32), (hash as u32) << COUNT_BITS);
+        let bucket = &mut self.buckets[number];
+        let is_ours = |entry: &u32| *entry != 0 && (entry ^ fingerprint) >> COUNT_BITS == 0;
+        let Some(at) = bucket.iter().position(is_ours) else { return 0 };
+        let count = std::mem::take(&mut bucket[at]) ^ fingerprint;
+        bucket[at..].rotate_left(1);
+        self.used_buckets -= usize::from(bucket[0] == 0);
+        count
+    }
+
+    /// The buckets of a piece that starts at `from_hash`, and would like to end at `to_hash` for its rows' sake.
+    /// There is at least one, and at most `max_used` of them are used.
+    pub(crate) fn span(&self, from_hash: u32, to_hash: Option<u32>, max_used: usize) -> Range<usize> {
+        let first = self.number(from_hash);
+        let end = to_hash.map_or(self.buckets.len(), |hash| self.number(hash));
+        let end = end.clamp(first + 1, first + MAX_SPAN_BUCKETS);
+        first..self.used(first..end).nth(max_used.max(1)).map_or(end, |(number, _)| number)
+    }
+
+    /// Where a bucket starts. `None` for the one after the last.
+    pub(crate) fn first_hash(&self, number: usize) -> Option<u32> {
+        (number < self.buckets.len()).then(|| (number as u32) << self.shift())
+    }
+
+    pub(crate) fn encode(&self, span: Range<usize>, out: &mut Vec<u8>) {
+        for (number, bucket) in self.used(span) {
+            out.extend_from_slice(&(number as u32).to_le_bytes());
+            out.extend_from_slice(cast_slice(bucket));
+        }
+    }
+
+    /// Takes in buckets that [`check_encoded`] has passed.
+    pub(crate) fn insert_encoded(&mut self, buckets: &[u8]) {
+        for (number, bucket) in decode(buckets) {
+            self.used_buckets += usize::from(self.buckets[number as usize][0] == 0);
+            self.buckets[number as usize] = bucket;
+        }
+    }
+
+    pub(crate) fn fingerprint(&self, span: Range<usize>) -> u64 {
+        let of_bucket = |(number, bucket): (usize, &Bucket)| {
+            bucket.iter().fold(number as u64, |hash, entry| mix(hash) ^ u64::from(*entry))
+        };
+        self.used(span).map(of_bucket).map(mix).fold(0, u64::wrapping_add)
+    }
+
+    fn used(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &Bucket)> {
+        span.map(|number| (number, &self.buckets[number])).filter(|(_, bucket)| bucket[0] != 0)
+    }
+
+    fn number(&self, cursor_hash: u32) -> usize {
+        (cursor_hash >> self.shift()) as usize
+    }
+
+    fn shift(&self) -> u32 {
+        shift((self.buckets.len() * BUCKET_IDS) as u32)
+    }
+}
+
+/// Checks that the bytes could have come from [`Counts::encode`], and belong where `in_range` says.
+pub(crate) fn check_encoded(
+    candidates: u32,
+    buckets: &[u8],
+    in_range: impl Fn(u32) -> bool,
+) -> Result<(), BadPiece> {
+    BadPiece::unless(
+        buckets.len().is_multiple_of(ENCODED_BUCKET_BYTES),
+        "it ends within a bucket of counts",
+    )?;
+    decode(buckets).try_for_each(|(number, bucket)| {
+        let first_hash = u32::try_from(u64::from(number) << shift(candidates));
+        let is_packed = bucket[0] != 0 && bucket.is_sorted_by_key(|entry| *entry == 0);
+        BadPiece::unless(first_hash.is_ok_and(&in_range) && is_packed, "a bucket of counts is impossible")
+    })
+}
+
+fn decode(buckets: &[u8]) -> impl Iterator<Item = (u32, Bucket)> {
+    buckets.chunks_exact(ENCODED_BUCKET_BYTES).map(|bytes| {
+        let (number, entries) = bytes.split_at(size_of::<u32>());
+        (bytemuck::pod_read_unaligned(number), bytemuck::pod_read_unaligned(entries))
+    })
+}

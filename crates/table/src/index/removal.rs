@@ -1,0 +1,70 @@
+//! Takes rows out of the index, and gives back the room that they leave.
+
+use bytemuck::Zeroable;
+
+use super::{Index, MAX_SEGMENT_SLOTS, Slot};
+
+/// Two neighbours become one segment when they have this few rows, well short of splitting again.
+const MAX_MERGED_SLOTS: u32 = MAX_SEGMENT_SLOTS as u32 / 2;
+
+impl Index {
+    /// Returns the record that the ID had.
+    pub(crate) fn remove(&mut self, id: u64) -> Option<usize> {
+        let place = self.search(id, self.home(id)).ok()?;
+        let slots = self.slots.get_mut(place.segment as usize);
+        let (mask, mut hole) = (slots.len() - 1, place.slot as usize);
+        let (row, mut at) = (slots[hole].row(), (hole + 1) & mask);
+        // A search stops at the first empty slot, so later slots move back, as far as their homes allow.
+        while slots[at].is_used() {
+            let from_home = at.wrapping_sub(self.order.hash(slots[at].id) as usize) & mask;
+            if from_home >= at.wrapping_sub(hole) & mask {
+                (slots[hole], hole) = (slots[at], at);
+            }
+            at = (at + 1) & mask;
+        }
+        slots[hole] = Slot::zeroed();
+        self.segments[place.segment as usize].used_slots -= 1;
+        self.len -= 1;
+        Some(row)
+    }
+
+    pub(crate) fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Merges the segment of this hash with those after it while they are sparse, and lets `relocate` give each
+    /// of its rows another record. Returns the first hash of the next segment, going round at the end.
+    pub(crate) fn tidy(&mut self, hash: u64, mut relocate: impl FnMut(usize) -> usize) -> u64 {
+        while self.merge_with_next(self.segment_of(hash)) {}
+        let segment = self.segment_of(hash) as usize;
+        for slot in self.slots.get_mut(segment).iter_mut().filter(|slot| slot.is_used()) {
+            slot.row_plus_one = relocate(slot.row()) as u32 + 1;
+        }
+        self.segments[segment].last_hash.wrapping_add(1)
+    }
+
+    fn merge_with_next(&mut self, segment: u32) -> bool {
+        let lower = self.segments[segment as usize];
+        let upper = self.segments[lower.next as usize];
+        if lower.last_hash == u64::MAX || lower.used_slots + upper.used_slots > MAX_MERGED_SLOTS {
+            return false;
+        }
+        let merged = &mut self.segments[segment as usize];
+        (merged.last_hash, merged.next) = (upper.last_hash, upper.next);
+        self.enter_in_directory(segment);
+        self.refill(self.used(lower.next).collect());
+
+        // The last segment takes the number that has come free. It is never the first in the order of hashes.
+        let (free, last) = (lower.next, self.segments.len() - 1);
+        if free as usize != last {
+            let before = self.segment_of(self.segments[last].first_hash - 1);
+            self.segments[before as usize].next = free;
+            self.segments[free as usize] = self.segments[last];
+            self.slots.copy(last, free as usize);
+            self.enter_in_directory(free);
+        }
+        self.segments.pop();
+        self.slots.truncate(last);
+        true
+    }
+}

@@ -1,0 +1,247 @@
+//! One table's rows in one shard: an index, and the records that it points to.
+//!
+//! A record is the weights, then the optimizer's state for each of them if it keeps any, and then, if rows
+//! expire, the bits of the shard's age at the last push. So a table pays only for what it uses.
+//!
+//! The time goes to cache misses, one for the slot and then the record. So IDs are looked up a block at a
+//! time, and each kind of miss is started well before its data is needed.
+
+mod ranges;
+mod removal;
+
+use std::collections::BTreeSet;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+
+pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
+use crate::admission::Counts;
+use crate::cpu::prefetch;
+use crate::hash::Order;
+use crate::index::{Index, Place};
+use crate::optimizer::regularize;
+use crate::slab::Slab;
+use crate::{TableSpec, initial_row};
+
+/// Few enough that their slots are still cached when their records are reached.
+const BLOCK_IDS: usize = 256;
+/// How many rows ahead of their use records are fetched.
+const AHEAD_ROWS: usize = 12;
+
+pub(crate) struct Store {
+    /// With the present learning rate. Its layout never changes: see [`Store::fits`].
+    pub(crate) spec: TableSpec,
+    order: Order,
+    index: Index,
+    records: Slab<f32>,
+    /// Records that no row has.
+    holes: BTreeSet<usize>,
+    /// Where tidying goes on.
+    tidy_hash: u64,
+    /// If the table has admission.
+    counts: Option<Counts>,
+    /// A gradient after clipping and weight decay.
+    regularized: Vec<[u8; 4]>,
+}
+
+fn record_floats(spec: &TableSpec) -> usize {
+    spec.column_floats() + usize::from(spec.expire_after_s.is_some())
+}
+
+impl Store {
+    /// The definition must be valid.
+    pub(crate) fn new(spec: TableSpec, order: Order) -> Self {
+        Self {
+            spec,
+            order,
+            index: Index::new(order),
+            records: Slab::new(record_floats(&spec)),
+            holes: BTreeSet::new(),
+            tidy_hash: 0,
+            counts: spec.admission.map(|rule| Counts::new(rule.candidates)),
+            regularized: Vec::new(),
+        }
+    }
+
+    /// Whether rows of that definition are laid out as these are.
+    pub(crate) fn fits(&self, spec: &TableSpec) -> bool {
+        let layout = |spec: &TableSpec| {
+            (spec.dim, std::mem::discriminant(&spec.optimizer), spec.admission, spec.expire_after_s)
+        };
+        layout(&self.spec) == layout(spec)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.index.len()
+    }
+
+    /// Whether it has neither a row nor a count.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.len() == 0 && self.counts.as_ref().is_none_or(Counts::is_empty)
+    }
+
+    /// Without the holes, which are few and are filled first.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let hole_bytes = self.holes.len() * self.records.width() * size_of::<f32>();
+        let count_bytes = self.counts.as_ref().map_or(0, Counts::memory_bytes);
+        size_of::<Self>() + self.index.memory_bytes() + self.records.memory_bytes() - hole_bytes + count_bytes
+    }
+
+    /// Appends the weights of each ID to `out`.
+    pub(crate) fn gather(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
+        let (dim, mut found, mut initial) = (self.spec.dim as usize, Vec::new(), Vec::new());
+        for ids in ids.chunks(BLOCK_IDS) {
+            self.find_block(ids, dim, &mut found);
+            for (at, id) in ids.iter().enumerate() {
+                self.prefetch_record(&found, at + AHEAD_ROWS, dim);
+                let weights = match found[at] {
+                    Found { row: Some(row), .. } => &self.records.get(row as usize)[..dim],
+                    Found { row: None, .. } => {
+                        initial.resize(dim, 0.0);
+                        initial_row(&self.spec, u64::from_le_bytes(*id), &mut initial);
+                        &initial
+                    }
+                };
+                out.extend_from_slice(cast_slice(weights));
+            }
+        }
+    }
+
+    /// Applies one gradient for each ID, creating the rows that are missing and admitted. An ID may repeat.
+    pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], age_s: u32) {
+        let (dim, width, mut found) = (self.spec.dim as usize, self.records.width(), Vec::new());
+        for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * dim)) {
+            self.find_block(ids, width, &mut found);
+            for (at, gradient) in gradients.chunks_exact(dim).enumerate() {
+                self.prefetch_record(&found, at + AHEAD_ROWS, width);
+                if found[at].row.is_some() {
+                    self.update_row(found[at].place, gradient, age_s);
+                }
+            }
+            // Insertions move slots, so they come last. The gradients of any one ID keep their order.
+            for at in (0..ids.len()).filter(|at| found[*at].row.is_none()) {
+                let id = u64::from_le_bytes(ids[at]);
+                if self.admits(id) {
+                    let place =
+                        self.find_or_insert(id, |spec, record| initial_row(spec, id, &mut record[..dim]));
+                    self.update_row(place, &gradients[at * dim..][..dim], age_s);
+                }
+            }
+        }
+    }
+
+    /// Replaces a row or creates it, whatever its count. Without state among the values, the state starts anew.
+    pub(crate) fn assign(&mut self, id: u64, values: &[[u8; 4]], age_s: u32) {
+        self.forget_count(id);
+        let place = self.find_or_insert(id, |_, _| {});
+        let slot = self.index.slot_mut(place);
+        let record = self.records.get_mut(slot.row());
+        let (columns, row_state) = values.split_at(values.len().min(self.spec.column_floats()));
+        cast_slice_mut(&mut record[..columns.len()]).copy_from_slice(columns);
+        record[columns.len()..].fill(0.0);
+        slot.state = row_state.first().map_or(0.0, |state| f32::from_le_bytes(*state));
+        note_age(&self.spec, record, age_s);
+    }
+
+    /// Counts a push of an ID that had no row when its block began.
+    fn admits(&mut self, id: u64) -> bool {
+        let (Some(counts), Some(rule)) = (&mut self.counts, self.spec.admission) else { return true };
+        self.index.search(id, self.index.home(id)).is_ok() || counts.admits(self.order.hash(id), rule.pushes)
+    }
+
+    fn forget_count(&mut self, id: u64) {
+        if let Some(counts) = &mut self.counts {
+            counts.forget(self.order.hash(id));
+        }
+    }
+
+    /// A new row's record is zeros when `initialize` gets it.
+    #[inline(always)]
+    fn find_or_insert(&mut self, id: u64, initialize: impl FnOnce(&TableSpec, &mut [f32])) -> Place {
+        self.index.find_or_insert(id, || {
+            let hole = self.holes.pop_first().inspect(|hole| self.records.get_mut(*hole).fill(0.0));
+            let record = hole.unwrap_or_else(|| self.records.push());
+            initialize(&self.spec, self.records.get_mut(record));
+            record
+        })
+    }
+
+    fn find_block(&self, ids: &[[u8; 8]], floats: usize, found: &mut Vec<Found>) {
+        found.clear();
+        found.extend(ids.iter().map(|id| {
+            let place = self.index.home(u64::from_le_bytes(*id));
+            self.index.prefetch(place);
+            Found { place, row: None }
+        }));
+        for (id, found) in ids.iter().zip(found.iter_mut()) {
+            if let Ok(place) = self.index.search(u64::from_le_bytes(*id), found.place) {
+                *found = Found { place, row: Some(self.index.slot(place).row() as u32) };
+            }
+        }
+        (0..AHEAD_ROWS).for_each(|at| self.prefetch_record(found, at, floats));
+    }
+
+    #[inline(always)]
+    fn prefetch_record(&self, found: &[Found], at: usize, floats: usize) {
+        if let Some(Found { row: Some(row), .. }) = found.get(at) {
+            prefetch(&self.records.get(*row as usize)[..floats]);
+        }
+    }
+
+    #[inline(always)]
+    fn update_row(&mut self, place: Place, gradient: &[[u8; 4]], age_s: u32) {
+        let slot = self.index.slot_mut(place);
+        let record = self.records.get_mut(slot.row());
+        let gradient = regularize(&self.spec, record, gradient, &mut self.regularized);
+        self.spec.optimizer.update(record, &mut slot.state, gradient);
+        note_age(&self.spec, record, age_s);
+    }
+}
+
+#[inline(always)]
+fn note_age(spec: &TableSpec, record: &mut [f32], age_s: u32) {
+    if let (Some(_), [.., last]) = (spec.expire_after_s, record) {
+        *last = f32::from_bits(age_s);
+    }
+}
+
+/// The outcome of looking an ID up.
+#[derive(Clone, Copy)]
+struct Found {
+    /// Of its slot, if it has a row.
+    place: Place,
+    row: Option<u32>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Init, Optimizer};
+
+    /// The ID that has this hash.
+    fn unhash(order: Order, hash: u64) -> u64 {
+        let unmix = |mut x: u64| {
+            x = (x ^ x >> 31 ^ x >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+            x = (x ^ x >> 27 ^ x >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+            x ^ x >> 30 ^ x >> 60
+        };
+        unmix(hash) ^ unmix(order.hash(0))
+    }
+
+    #[test]
+    fn ids_chosen_to_collide_cost_little_memory_and_stay_in_one_range() {
+        let order = Order::new(1);
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
+        let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
+        let mut store = Store::new(spec, order);
+        store.update(&ids, &vec![(-1f32).to_le_bytes(); ids.len()], 0);
+
+        let mut weights = Vec::new();
+        store.gather(&ids, &mut weights);
+        assert_eq!(weights, 1f32.to_le_bytes().repeat(ids.len()));
+        assert!(store.memory_bytes() < 2 << 20);
+        let ranges =
+            [0, 5, u32::MAX].map(|from| store.first_slots(from, 1)).map(|(slots, to)| (slots.len(), to));
+        assert_eq!(ranges, [(1, Some(5)), (3000, Some(u32::MAX)), (1, None)]);
+    }
+}

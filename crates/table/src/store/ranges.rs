@@ -1,0 +1,175 @@
+//! A table's rows range by range: as pieces, as fingerprints, and as the pages of an export.
+//!
+//! A piece holds each row as `id: u64 | the slot's state, if it is used | the record`. If the table has
+//! admission, the rows come behind their count, a `u32`, and before the buckets of counts.
+
+use std::ops::Range;
+
+use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
+
+use super::{AHEAD_ROWS, Store, record_floats};
+use crate::admission::{self, ENCODED_BUCKET_BYTES};
+use crate::cpu::prefetch;
+use crate::hash::{Order, STEP};
+use crate::index::Slot;
+use crate::{BadPiece, TableSpec, mix};
+
+const ID_BYTES: usize = size_of::<u64>();
+
+/// What lies between two cursors.
+pub(crate) struct Span {
+    pub(crate) slots: Vec<Slot>,
+    buckets: Range<usize>,
+    /// Where the rest of the table starts, if there is any.
+    pub(crate) to_hash: Option<u32>,
+}
+
+impl Store {
+    /// The first `max_rows` (at least 1) rows from a cursor's hash on. Rows that a cursor cannot tell apart stay
+    /// together, and so do those of one bucket of counts.
+    pub(crate) fn span(&self, from_hash: u32, max_rows: usize) -> Span {
+        let (slots, to_hash) = self.first_slots(from_hash, max_rows);
+        let Some(counts) = &self.counts else { return Span { slots, buckets: 0..0, to_hash } };
+        let max_buckets = max_rows.saturating_mul(encoded_row_bytes(&self.spec)) / ENCODED_BUCKET_BYTES;
+        let buckets = counts.span(from_hash, to_hash, max_buckets);
+        let to_hash = counts.first_hash(buckets.end);
+        Span { slots: self.slots_between(from_hash, to_hash), buckets, to_hash }
+    }
+
+    /// The rows, and the hash of the row after them.
+    pub(crate) fn first_slots(&self, from_hash: u32, max_rows: usize) -> (Vec<Slot>, Option<u32>) {
+        let mut slots = Vec::with_capacity(max_rows.min(self.len()));
+        let mut last_hash = None;
+        for slot in self.index.ordered(u64::from(from_hash) << 32) {
+            let hash = Some(self.order.cursor_hash(slot.id));
+            if slots.len() >= max_rows.max(1) && hash != last_hash {
+                return (slots, hash);
+            }
+            slots.push(slot);
+            last_hash = hash;
+        }
+        (slots, None)
+    }
+
+    pub(super) fn slots_between(&self, from_hash: u32, to_hash: Option<u32>) -> Vec<Slot> {
+        let is_within = |slot: &Slot| to_hash.is_none_or(|to| self.order.cursor_hash(slot.id) < to);
+        self.index.ordered(u64::from(from_hash) << 32).take_while(is_within).collect()
+    }
+
+    /// The bytes of a piece.
+    pub(crate) fn encode(&self, span: &Span) -> Vec<u8> {
+        let mut out = Vec::with_capacity(span.slots.len() * encoded_row_bytes(&self.spec));
+        if self.counts.is_some() {
+            out.extend_from_slice(&(span.slots.len() as u32).to_le_bytes());
+        }
+        for (slot, record) in self.with_records(&span.slots) {
+            out.extend_from_slice(&slot.id.to_le_bytes());
+            out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
+            out.extend_from_slice(cast_slice(record));
+        }
+        if let Some(counts) = &self.counts {
+            counts.encode(span.buckets.clone(), &mut out);
+        }
+        out
+    }
+
+    /// Appends the IDs and then the whole rows, as an assignment would carry them.
+    pub(crate) fn export(&self, slots: &[Slot], out: &mut Vec<u8>) {
+        out.extend(slots.iter().flat_map(|slot| slot.id.to_le_bytes()));
+        for (slot, record) in self.with_records(slots) {
+            out.extend_from_slice(cast_slice(&record[..self.spec.column_floats()]));
+            out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
+        }
+    }
+
+    /// Takes in the bytes of a piece, which [`check_encoded`] has passed.
+    pub(crate) fn insert_encoded(&mut self, bytes: &[u8]) {
+        let (rows, buckets) = split_encoded(&self.spec, bytes).unwrap_or_default();
+        for (id, state, record) in decode(&self.spec, rows) {
+            let place = self.find_or_insert(id, |_, _| {});
+            let slot = self.index.slot_mut(place);
+            slot.state = state;
+            cast_slice_mut(self.records.get_mut(slot.row())).copy_from_slice(record);
+        }
+        if let Some(counts) = &mut self.counts {
+            counts.insert_encoded(buckets);
+        }
+    }
+
+    /// A sum over the rows, which depends on every bit of each and on where in its row the bit is.
+    pub(crate) fn fingerprint(&self, span: &Span) -> u64 {
+        let of_row = |(slot, record): (&Slot, &[f32])| {
+            let (mut key, mut sum) = (mix(slot.id), 0);
+            for value in record.iter().chain([&slot.state]) {
+                key = key.wrapping_add(STEP);
+                sum = mix(key ^ u64::from(value.to_bits())).wrapping_add(sum);
+            }
+            sum
+        };
+        let of_counts = self.counts.as_ref().map_or(0, |counts| counts.fingerprint(span.buckets.clone()));
+        self.with_records(&span.slots).map(of_row).fold(of_counts, u64::wrapping_add)
+    }
+
+    pub(super) fn with_records<'a>(
+        &'a self,
+        slots: &'a [Slot],
+    ) -> impl Iterator<Item = (&'a Slot, &'a [f32])> {
+        slots.iter().enumerate().map(|(at, slot)| {
+            if let Some(ahead) = slots.get(at + AHEAD_ROWS) {
+                prefetch(self.records.get(ahead.row()));
+            }
+            (slot, self.records.get(slot.row()))
+        })
+    }
+}
+
+pub(crate) fn encoded_row_bytes(spec: &TableSpec) -> usize {
+    ID_BYTES + slot_state_bytes(spec) + record_floats(spec) * size_of::<f32>()
+}
+
+/// Checks that the bytes could have come from [`Store::encode`], and that all belongs where `in_range` says.
+pub(crate) fn check_encoded(
+    spec: &TableSpec,
+    order: Order,
+    bytes: &[u8],
+    in_range: impl Fn(u32) -> bool,
+) -> Result<(), BadPiece> {
+    BadPiece::unless(spec.validate().is_ok(), "its table's definition is invalid")?;
+    let (rows, buckets) = split_encoded(spec, bytes).ok_or(BadPiece("it ends within a row"))?;
+    let mut last_hash = None;
+    for (id, state, record) in decode(spec, rows) {
+        let hash = Some(order.hash(id));
+        BadPiece::unless(last_hash < hash, "its rows are repeated or out of order")?;
+        BadPiece::unless(in_range(order.cursor_hash(id)), "a row is outside its range")?;
+        let columns = &record.as_chunks().0[..spec.column_floats()];
+        let finite =
+            columns.iter().fold(state.is_finite(), |all, it| all & f32::from_le_bytes(*it).is_finite());
+        let sound = finite && state >= 0.0 && spec.has_sound_state(columns);
+        BadPiece::unless(sound, "a row has a value that no update can yield")?;
+        last_hash = hash;
+    }
+    spec.admission.map_or(Ok(()), |rule| admission::check_encoded(rule.candidates, buckets, in_range))
+}
+
+/// The rows, and the buckets of counts.
+fn split_encoded<'a>(spec: &TableSpec, bytes: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+    if spec.admission.is_none() {
+        return bytes.len().is_multiple_of(encoded_row_bytes(spec)).then_some((bytes, &[]));
+    }
+    let (count, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked((u32::from_le_bytes(*count) as usize).checked_mul(encoded_row_bytes(spec))?)
+}
+
+fn slot_state_bytes(spec: &TableSpec) -> usize {
+    spec.optimizer.state_per_row() * size_of::<f32>()
+}
+
+/// The ID, the slot's state and the record of each row.
+fn decode<'a>(spec: &TableSpec, rows: &'a [u8]) -> impl Iterator<Item = (u64, f32, &'a [u8])> + use<'a> {
+    let state_bytes = slot_state_bytes(spec);
+    rows.chunks_exact(encoded_row_bytes(spec)).filter_map(move |row| {
+        let (id, rest) = row.split_first_chunk()?;
+        let (state, record) = rest.split_at(state_bytes);
+        Some((u64::from_le_bytes(*id), state.first_chunk().map_or(0.0, |s| f32::from_le_bytes(*s)), record))
+    })
+}

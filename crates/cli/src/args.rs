@@ -136,7 +136,7 @@ pub(crate) struct Serve {
     /// container's or machine's]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_MEMORY_LIMIT))]
     pub(crate) memory_limit: Option<u64>,
-    /// The most log to keep on disk; less means more checkpoints and quicker restarts [default: an eighth of
+    /// The most log to keep on disk; less means more checkpoints and quicker restarts [default: a sixth of
     /// the free space, or half on a small disk; at most 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_LOG_LIMIT))]
     pub(crate) log_limit: Option<u64>,

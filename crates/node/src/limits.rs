@@ -58,7 +58,7 @@ impl Budget {
 /// Leaves room for checkpoints, and for other nodes on the same disk. The present log counts as room, or
 /// the limit would shrink with every restart.
 pub(crate) fn default_log_bytes(disk: Disk, present_log_bytes: u64) -> u64 {
-    let divisor = if disk.total_bytes < SMALL_DISK_BYTES { 2 } else { 8 };
+    let divisor = if disk.total_bytes < SMALL_DISK_BYTES { 2 } else { 6 };
     ((disk.available_bytes + present_log_bytes) / divisor).clamp(MIN_LOG_BYTES, Limits::default().log_bytes)
 }
 
@@ -87,7 +87,7 @@ mod tests {
             )
         };
         assert_eq!(log(1000, 900, 0), 16 * GIB);
-        assert_eq!(log(100, 60, 4), 8 * GIB);
+        assert_eq!(log(100, 56, 4), 10 * GIB);
         assert_eq!(log(10, 8, 0), 4 * GIB);
         assert_eq!(log(10, 0, 0), MIN_LOG_BYTES);
     }

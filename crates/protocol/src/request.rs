@@ -117,8 +117,10 @@ pub enum Answer {
     /// The rows of the keys, in their order.
     Rows(#[serde(skip)] Bytes),
     /// Acknowledged: every replica that has applied its log up to `index` holds it.
+    /// `credit_bytes` is how much the client should have in flight to this shard, so that none is declined.
     Saved {
         index: u64,
+        credit_bytes: u64,
     },
     /// It was not applied, and never will be. A refused push has used up its sequence number.
     Refused(Refusal),

@@ -77,7 +77,7 @@ impl Default for Limits {
             log_bytes: 16 << 30,
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(45),
-            piece_bytes: 2 << 20,
+            piece_bytes: 1 << 20,
             copy_bytes_per_s: 400 << 20,
         }
     }

@@ -31,6 +31,10 @@ pub(crate) struct Context {
     pub(crate) out_of_memory: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
+    /// Some replica has fallen behind its group, so the node is too slow or too busy to lead.
+    pub(crate) strained: bool,
+    /// What paced checkpoints may still write.
+    pub(crate) checkpoint_credit_bytes: i64,
     /// When the node may next ask for a piece of a copy.
     pub(crate) next_piece_at: Time,
     pub(crate) counters: Counters,
@@ -61,6 +65,8 @@ impl Context {
             stopping: false,
             out_of_memory: false,
             log_full: false,
+            strained: false,
+            checkpoint_credit_bytes: 0,
             next_piece_at: now,
             counters: Counters::default(),
             coverage: BTreeMap::new(),

@@ -231,7 +231,7 @@ impl Witness {
                 "a shard serves without a majority: shard {shard} lost it at {doomed:?}, and was asked at {at:?}"
             );
         }
-        let (Some(tag), Ok(Answer::Saved { index })) = (push, &response.result) else { return };
+        let (Some(tag), Ok(Answer::Saved { index, .. })) = (push, &response.result) else { return };
         let acknowledged = self.acknowledged.entry(shard).or_default();
         if acknowledged.last().is_none_or(|(_, highest)| highest < index) {
             acknowledged.push((now, *index));

@@ -48,7 +48,13 @@ impl Section<'_> {
     /// Whether no value is NaN or infinite.
     pub fn is_finite(&self) -> bool {
         // Without an early exit the loop is vectorized.
-        self.values.iter().fold(true, |all, value| all & f32::from_le_bytes(*value).is_finite())
+        crate::cpu::vectorized(
+            #[inline(always)]
+            || {
+                let magnitudes = self.values.iter().map(|value| u32::from_le_bytes(*value) & !(1 << 31));
+                magnitudes.fold(0, u32::max) < f32::INFINITY.to_bits()
+            },
+        )
     }
 
     /// Whether it has as many values for each ID as its action needs in such a table.

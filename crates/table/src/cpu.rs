@@ -9,7 +9,8 @@ pub(crate) const CACHE_LINE_BYTES: usize = 64;
 /// Of a longer run, the hardware fetches the rest by itself.
 const MAX_PREFETCH_BYTES: usize = 512;
 
-/// Starts loading `values` into the cache.
+/// Starts loading `values` into the second-level cache, which can wait for several times as many misses at
+/// once as the first.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
     for offset in (0..size_of_val(values).min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
@@ -20,9 +21,9 @@ pub fn prefetch<T>(values: &[T]) {
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn prefetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
     // SAFETY: every x86-64 CPU has SSE, and a prefetch cannot fault.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]

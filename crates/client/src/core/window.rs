@@ -61,6 +61,8 @@ pub(super) struct Window {
     /// How many of the first parts have been sent in this round, and their size.
     in_flight: usize,
     in_flight_bytes: usize,
+    /// How much the leader last allowed.
+    credit_bytes: usize,
     /// Rounds that have failed since the last progress. After one, a single part tests the way.
     failures: u32,
     paused_until: Time,
@@ -84,6 +86,7 @@ impl Window {
             flight: None,
             in_flight: 0,
             in_flight_bytes: 0,
+            credit_bytes: usize::MAX,
             failures: 0,
             paused_until: Time::default(),
         }
@@ -154,7 +157,8 @@ impl Window {
             }
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.unwrap_or(*next_sequence);
-                let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
+                let limit_bytes =
+                    if self.failures == 0 { cx.limits.in_flight_bytes.min(self.credit_bytes) } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
                 {
@@ -190,7 +194,10 @@ impl Window {
         let Some(at) = found.ok().filter(|at| self.parts[*at].sent.is_some()) else { return Ended::new() };
         cx.wake(Task::Window(self.shard));
         match result {
-            Ok(Answer::Saved { index }) => vec![(self.take(cx, at), Outcome::Saved { index })],
+            Ok(Answer::Saved { index, credit_bytes }) => {
+                self.credit_bytes = credit_bytes as usize;
+                vec![(self.take(cx, at), Outcome::Saved { index })]
+            }
             Ok(Answer::Refused(refusal)) => vec![(self.take(cx, at), Outcome::Refused(refusal))],
             Ok(Answer::SessionEnded) => {
                 self.session = Session::None;

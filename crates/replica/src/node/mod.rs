@@ -34,6 +34,7 @@ pub struct Node {
     zone: String,
     started: Time,
     next_tick: Time,
+    log_offset_at_tick: u64,
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
     touched: BTreeSet<ShardId>,
@@ -62,6 +63,7 @@ impl Node {
             zone: config.zone,
             started: now,
             next_tick: now,
+            log_offset_at_tick: found.log_bytes,
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,

@@ -3,9 +3,9 @@
 use super::Node;
 use crate::replica::Replica;
 
-/// A checkpoint is due when the log has grown to this many times the rows. Checkpoints then add a quarter
-/// to what the disk writes, and a restart replays at most about this much.
-const LOG_PER_ROW_BYTE: u64 = 4;
+/// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
+/// writes, and a restart reads at most this much.
+const LOG_PER_ROW_BYTE: u64 = 5;
 
 impl Node {
     pub(super) fn row_bytes(&self) -> u64 {
@@ -29,21 +29,46 @@ impl Node {
                 tracing::info!(row_bytes, "below the memory limit again");
             }
         }
-        let due_log_bytes =
-            (row_bytes * LOG_PER_ROW_BYTE).max(limits.min_checkpoint_log_bytes).min(limits.log_bytes / 2);
+        let span_bytes = (row_bytes * LOG_PER_ROW_BYTE)
+            .max(2 * limits.min_checkpoint_log_bytes)
+            .min(limits.log_bytes / 8 * 7);
+        let keep_log_bytes = (2 * span_bytes).min(limits.log_bytes / 16 * 15);
         let cache_bytes: usize = self.replicas.values().map(Replica::cache_bytes).sum();
         let cache_share = limits.log_cache_bytes as f64 / cache_bytes.max(1) as f64;
 
         for replica in self.replicas.values_mut() {
             let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
-            replica.trim(&mut self.cx, keep_cache_bytes, due_log_bytes * 3 / 2);
+            replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
         self.cx.out_of_memory = out_of_memory;
         self.cx.log_full = self.log_bytes() >= self.cx.limits.log_bytes;
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }
-        self.start_checkpoints(due_log_bytes);
+        self.cx.strained = self.replicas.values().any(|replica| replica.is_lagging(&self.cx));
+        self.pace_checkpoints(span_bytes);
+        self.start_checkpoints(span_bytes / 2);
+    }
+
+    /// Lets checkpoints write just fast enough to get round all shards within their period, and before the log
+    /// spans `span_bytes`. In a burst they would take the core and the disk from the workers.
+    fn pace_checkpoints(&mut self, span_bytes: u64) {
+        let (cx, replicas) = (&self.cx, self.replicas.values());
+        // A shard's log is freed only at the end of its checkpoint, so a round must end one shard early.
+        let round_bytes = self.row_bytes() + replicas.clone().map(Replica::row_bytes).max().unwrap_or(0);
+        let logged_bytes = cx.log_offset - self.log_offset_at_tick;
+        let share = cx
+            .limits
+            .tick
+            .div_duration_f64(cx.limits.checkpoint_period)
+            .max(logged_bytes as f64 / span_bytes as f64);
+        let overdue = replicas.map(|replica| replica.uncovered_log_bytes(cx)).any(|bytes| bytes > span_bytes);
+        let earned_bytes = (share * round_bytes as f64) as i64 * if overdue { 4 } else { 1 };
+        let earned_bytes = earned_bytes.max(cx.limits.piece_bytes as i64 / 4);
+        // Credit is not saved up, or it would pay for a burst after all.
+        self.cx.checkpoint_credit_bytes =
+            if cx.log_full { i64::MAX } else { cx.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes };
+        self.log_offset_at_tick = self.cx.log_offset;
     }
 
     /// Checkpoints go one after the other, the most useful first, unless their shards are so small that

@@ -34,6 +34,8 @@ struct Draft {
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
     finishing: bool,
+    /// Whether it waits for the node's credit. One that a replica needs before it can serve does not.
+    paced: bool,
 }
 
 impl Checkpoints {
@@ -55,6 +57,11 @@ impl Replica {
         self.checkpoints.finished.take()
     }
 
+    /// How much the node has written to its log since what this replica's checkpoint covers.
+    pub(crate) fn uncovered_log_bytes(&self, cx: &Context) -> u64 {
+        self.log_bytes_after(cx, self.checkpoints.covered)
+    }
+
     /// If a checkpoint is due, the log it would free and how long ago the last was begun.
     pub(crate) fn checkpoint_due(
         &self,
@@ -62,8 +69,9 @@ impl Replica {
         due_log_bytes: u64,
     ) -> Option<(u64, std::time::Duration)> {
         let Checkpoints { covered, last_begun, retry_at, .. } = self.checkpoints;
-        let (log_bytes, age) = (self.log_bytes_after(cx, covered), cx.now - last_begun);
-        let due = log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period && self.applied > covered);
+        let (log_bytes, age) = (self.uncovered_log_bytes(cx), cx.now - last_begun);
+        let due =
+            log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period / 2 && self.applied > covered);
         let able = matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none();
         (due && able && cx.now >= retry_at).then_some((log_bytes, age))
     }
@@ -72,7 +80,7 @@ impl Replica {
     /// it, by writing them again. Otherwise a shard without a majority would fill the log for all others.
     pub(crate) fn release_log(&mut self, cx: &mut Context) {
         if self.applied > self.checkpoints.covered {
-            return self.begin_checkpoint(cx);
+            return self.begin_checkpoint(cx, true);
         }
         self.trim(cx, usize::MAX, 0);
         if self.log().base().index == self.applied && !self.journal.awaits_sync() {
@@ -86,12 +94,12 @@ impl Replica {
     pub(super) fn secure(&mut self, cx: &mut Context) -> bool {
         let secured = !self.durable || self.checkpoints.covered > 0;
         if !secured && !self.is_checkpointing() && cx.now >= self.checkpoints.retry_at {
-            self.begin_checkpoint(cx);
+            self.begin_checkpoint(cx, false);
         }
         secured
     }
 
-    fn begin_checkpoint(&mut self, cx: &mut Context) {
+    fn begin_checkpoint(&mut self, cx: &mut Context, paced: bool) {
         let head = CheckpointHead {
             replica: self.meta.id,
             position: self.applied_position(),
@@ -106,6 +114,7 @@ impl Replica {
             cutting: None,
             writing: Vec::new(),
             finishing: false,
+            paced,
         });
         self.continue_checkpoint(cx);
     }
@@ -116,7 +125,8 @@ impl Replica {
             return;
         };
         if draft.next != Cursor::END {
-            if draft.writing.len() < MAX_PIECES_IN_FLIGHT {
+            if draft.writing.len() < MAX_PIECES_IN_FLIGHT && (!draft.paced || cx.checkpoint_credit_bytes > 0)
+            {
                 let ticket = cx.ticket();
                 draft.cutting = Some(ticket);
                 let max_bytes = cx.limits.piece_bytes;
@@ -143,6 +153,7 @@ impl Replica {
         let ticket = cx.ticket();
         (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
         draft.writing.push(ticket);
+        cx.checkpoint_credit_bytes -= if draft.paced { piece.rows.len() as i64 } else { 0 };
         cx.counters.disk_written_bytes += piece.rows.len() as u64;
         cx.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
     }

@@ -275,8 +275,7 @@ impl Replica {
 
     /// Whether more entries would take this follower past its bounds. The leader sends them again.
     pub(super) fn is_swamped(&self, cx: &Context) -> bool {
-        let waiting = self.log().cached_after(self.applied.min(self.log().synced));
-        let waiting_bytes: usize = waiting.map(Entry::cost_bytes).sum();
+        let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
         (stalled && waiting_bytes > 4 * cx.limits.replication_bytes)
             || (self.journal.is_open() && cx.log_full)

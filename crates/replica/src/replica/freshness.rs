@@ -97,6 +97,16 @@ impl Replica {
         self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
     }
 
+    /// Whether a majority has answered, but it has not applied for so long what they know that it cannot serve.
+    pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
+        let members = &self.state.members;
+        let answered = |round: &Round| {
+            round.answers.iter().filter(|(id, _)| members.is_voter(*id)).count() >= members.majority()
+        };
+        let oldest = self.proofs.rounds.iter().find(|round| answered(round));
+        members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
+    }
+
     pub(super) fn probe(&mut self, cx: &mut Context) {
         let Some(committed) = self.trusted_commit() else { return };
         let round = self.proofs.begin(cx.now, self.meta.id, committed.index);
@@ -106,7 +116,9 @@ impl Replica {
     }
 
     pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
-        let fit = self.proofs.cover(cx.now) && self.is_able(cx);
+        let fit = self.proofs.cover(cx.now)
+            && self.is_able(cx)
+            && !(cx.strained && self.state.members.is_voter(self.meta.id));
         self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(), fit });
     }
 

@@ -133,13 +133,22 @@ impl Replica {
         entries.into_iter().for_each(|entry| self.write_entry(cx, entry));
     }
 
-    /// Sends the message once all that this replica has written so far is durable.
+    /// Sends the message once all that this replica has written so far is durable, and its rows keep up.
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
-        if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() {
+        if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() && !self.has_backlog(cx) {
             self.send(cx, to, body);
         } else if self.journal.held.len() < MAX_HELD_MESSAGES {
             self.journal.held.push_back((self.journal.last_write, to, body));
         }
+    }
+
+    /// Whether many committed entries wait for the rows. A follower then holds back its confirmations,
+    /// which slows its leader down before anything has to be dropped and sent again.
+    fn has_backlog(&self, cx: &Context) -> bool {
+        let log = self.log();
+        let committed_bytes =
+            log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(self.meta.commit));
+        self.engine.raft().is_some() && committed_bytes > cx.limits.replication_bytes / 2
     }
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
@@ -147,7 +156,9 @@ impl Replica {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);
         }
-        while let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket)) {
+        while !self.has_backlog(cx)
+            && let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket))
+        {
             self.send(cx, to, body);
         }
     }

@@ -4,7 +4,7 @@
 //! That is one round later than Raft needs. No worker waits for it, and it is what lets any replica prove
 //! itself fresh without the leader.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
@@ -18,6 +18,9 @@ use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use crate::context::{Asker, Context};
+
+/// The sessions' credits add up to this fraction of the bound. Each may pass its own by one push.
+const CREDIT_SHARE: usize = 4;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -39,6 +42,8 @@ pub(super) struct Leader {
     /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     tables: Option<TableSet>,
+    /// The sessions that have pushed in this period of counting, and how many did in the one before.
+    pushers: (BTreeSet<u64>, usize),
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Option<Aging>,
@@ -61,6 +66,7 @@ impl Leader {
             pending_bytes: 0,
             next_sequences: BTreeMap::new(),
             tables: None,
+            pushers: Default::default(),
             last_handover: now,
             aging: None,
         }
@@ -76,6 +82,17 @@ impl Leader {
         if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
             self.unacknowledged.push_back((pending, result));
         }
+    }
+
+    /// Starts a new period of counting the sessions that push.
+    pub(super) fn recount_pushers(&mut self) {
+        self.pushers = (BTreeSet::new(), self.pushers.0.len());
+    }
+
+    /// Each session's share of what may be pending. Clients that keep to it queue their pushes at home,
+    /// where that costs nothing. A declined push has crossed the network in vain, and so have those behind it.
+    fn credit_bytes(&self, cx: &Context) -> u64 {
+        (cx.limits.pending_push_bytes / CREDIT_SHARE / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -202,6 +219,7 @@ impl Replica {
             return Err(Decline::Behind);
         }
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
+        self.leader_mut().pushers.0.insert(tag.session.index);
         match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),
             Err(refusal) => {
@@ -240,7 +258,10 @@ impl Replica {
             && self.majority_knows(index)
         {
             let leader = self.leader_mut();
-            let (pending, result) = leader.unacknowledged.pop_front().expect("just seen");
+            let (pending, mut result) = leader.unacknowledged.pop_front().expect("just seen");
+            if let Ok(Answer::Saved { credit_bytes, .. }) = &mut result {
+                *credit_bytes = leader.credit_bytes(cx);
+            }
             leader.pending_bytes -= pending.cost_bytes;
             self.respond(cx, pending.asker, result);
         }

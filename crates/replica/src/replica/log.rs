@@ -19,9 +19,10 @@ pub(super) struct Log {
     last: Position,
     /// The first entry of each term after `base`'s.
     term_starts: VecDeque<Position>,
-    /// Every entry from some index up to `last`.
-    cache: VecDeque<Entry>,
-    cache_bytes: usize,
+    /// Every entry from some index up to `last`, each with a running total of the bytes before it.
+    cache: VecDeque<(usize, Entry)>,
+    /// That total after the last entry. Only differences between totals mean anything, so they may wrap.
+    end_bytes: usize,
     read_back: VecDeque<Vec<Entry>>,
     /// Those set by entries that have not been applied.
     pub(super) memberships: VecDeque<Membership>,
@@ -82,14 +83,18 @@ impl Log {
             self.synced = self.synced.min(before);
             self.term_starts.retain(|start| start.index <= before);
             self.memberships.retain(|members| members.index <= before);
-            self.cache.retain(|cached| cached.position.index <= before);
-            self.cache_bytes = self.cache.iter().map(Entry::cost_bytes).sum();
+            while let Some((start_bytes, _)) =
+                self.cache.pop_back_if(|(_, cached)| cached.position.index > before)
+            {
+                self.end_bytes = start_bytes;
+            }
             self.read_back.clear();
         }
         assert!(self.is_next(entry.position), "{:?} does not follow {:?}", entry.position, self.last);
         self.outline(&entry);
-        self.cache_bytes += entry.cost_bytes();
-        self.cache.push_back(entry);
+        let start_bytes = self.end_bytes;
+        self.end_bytes = start_bytes.wrapping_add(entry.cost_bytes());
+        self.cache.push_back((start_bytes, entry));
     }
 
     fn outline(&mut self, entry: &Entry) {
@@ -114,12 +119,22 @@ impl Log {
     }
 
     pub(super) fn cache_bytes(&self) -> usize {
-        self.cache_bytes
+        self.cached_bytes_after(0)
     }
 
     /// The cached entries after `index`.
     pub(super) fn cached_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
-        self.cache.range(((index + 1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())..)
+        self.cache.range(self.cached_through(index)..).map(|(_, entry)| entry)
+    }
+
+    pub(super) fn cached_bytes_after(&self, index: u64) -> usize {
+        let next = self.cache.get(self.cached_through(index));
+        next.map_or(0, |(start_bytes, _)| self.end_bytes.wrapping_sub(*start_bytes))
+    }
+
+    /// How many entries up to `index` are cached.
+    fn cached_through(&self, index: u64) -> usize {
+        ((index + 1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())
     }
 
     /// The entry, if it is in memory. If it is only on the disk, it becomes [`Self::wanted`].
@@ -133,7 +148,7 @@ impl Log {
 
     fn in_memory(&self, index: u64) -> Option<&Entry> {
         match index.checked_sub(self.cached_from()) {
-            Some(offset) => self.cache.get(offset as usize),
+            Some(offset) => self.cache.get(offset as usize).map(|(_, entry)| entry),
             None => self
                 .read_back
                 .iter()
@@ -158,8 +173,8 @@ impl Log {
         let Some(last) = run.last() else { return };
         if last.position.index + 1 == self.cached_from() {
             for entry in run.into_iter().rev() {
-                self.cache_bytes += entry.cost_bytes();
-                self.cache.push_front(entry);
+                let start_bytes = self.end_bytes.wrapping_sub(self.cache_bytes() + entry.cost_bytes());
+                self.cache.push_front((start_bytes, entry));
             }
         } else {
             self.read_back.truncate(MAX_READ_BACK_RUNS - 1);
@@ -169,9 +184,8 @@ impl Log {
 
     /// Frees the memory of entries up to `through`, oldest first, until `keep_bytes` are left.
     pub(super) fn evict(&mut self, through: u64, keep_bytes: usize) {
-        while self.cache_bytes > keep_bytes && self.cached_from() <= through {
-            let Some(entry) = self.cache.pop_front() else { break };
-            self.cache_bytes -= entry.cost_bytes();
+        while self.cache_bytes() > keep_bytes && self.cached_from() <= through {
+            self.cache.pop_front();
         }
     }
 

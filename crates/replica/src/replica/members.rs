@@ -103,6 +103,16 @@ impl Replica {
             return;
         }
         if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
+            tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
+            cx.cover("leader gives way to its disk");
+            return self.give_way(cx);
+        }
+        if cx.strained
+            && self.shard != ShardId::CATALOG
+            && self.fit_voters(cx).count() + 1 >= self.state.members.voters.len().max(2)
+        {
+            tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
+            cx.cover("leader gives way under strain");
             return self.give_way(cx);
         }
         if !self.may_change_members(cx) {
@@ -201,11 +211,9 @@ impl Replica {
         self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
     }
 
-    /// A leader whose disk is stuck can commit nothing, and must not keep the others from electing another.
+    /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
     fn give_way(&mut self, cx: &mut Context) {
-        tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
-        cx.cover("leader gives way to its disk");
-        let heir = self.fit_voters(cx).next().map(|voter| voter.id);
+        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
         let Some(raft) = self.engine.raft_mut() else { return };
         heir.inspect(|heir| raft.send_timeout_now(heir.0));
         let term = raft.term;
@@ -220,12 +228,15 @@ impl Replica {
         id == self.meta.id || self.peers.get(id).is_some_and(present)
     }
 
+    /// How far the leader knows the replica's log to be its own.
+    fn matched(&self, id: ReplicaId) -> u64 {
+        self.engine.raft().and_then(|raft| raft.prs().get(id.0)).map_or(0, |progress| progress.matched)
+    }
+
     /// Whether the replica is in the group, fresh, and has the leader's entries up to the last change of members.
     fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
-        let matched =
-            self.engine.raft().and_then(|raft| raft.prs().get(id.0)).map_or(0, |progress| progress.matched);
         self.is_present(cx, id)
-            && matched >= self.state.members.index
+            && self.matched(id) >= self.state.members.index
             && self.peers.get(id).is_some_and(|peer| peer.fit_since.is_some())
     }
 }

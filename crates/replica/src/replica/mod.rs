@@ -169,11 +169,20 @@ impl Replica {
             return;
         }
         let peer = self.peers.meet(from, sender.node);
+        let was_heard =
+            peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
         peer.absent = matches!(body, Body::Absent);
+        if let Body::Away { stuck } = body {
+            peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
+        }
+        // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
+        let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
+            && self.meta.members.voters.len() > 3;
         peer.standing = match body {
-            Body::Absent | Body::Away { stuck: true } => Standing::Lost,
-            Body::Away { stuck: false } | Body::Joining | Body::Fetch { .. } => Standing::Away,
+            Body::Absent => Standing::Lost,
+            Body::Away { .. } if is_stuck => Standing::Lost,
+            Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
 
             Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
             _ => peer.standing,
@@ -243,6 +252,11 @@ impl Replica {
             self.applied_lately.pop_front();
         }
         self.applied_lately.push_back(self.applied);
+        if let Some(leader) =
+            self.leader.as_mut().filter(|_| self.ticks.is_multiple_of(cx.limits.election_ticks as u64))
+        {
+            leader.recount_pushers();
+        }
         self.tick_raft(cx);
         self.probe(cx);
         self.steer(cx);
@@ -282,6 +296,7 @@ impl Replica {
                 self.replicate(cx);
                 self.apply_committed(cx);
             }
+            self.take_synced(cx);
             self.acknowledge(cx);
             self.proofs.conclude(&self.state.members, self.applied);
         }

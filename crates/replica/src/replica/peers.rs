@@ -20,6 +20,8 @@ pub(super) struct Peer {
     pub(super) out_of_memory: bool,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
+    /// Since when it has said without a break that it cannot recover.
+    pub(super) stuck_since: Option<Time>,
     /// It needs no entry up to here.
     pub(super) progress: u64,
     /// It has synced the log up to here, and knows that much to be committed.
@@ -62,6 +64,7 @@ impl Peers {
             absent: false,
             out_of_memory: false,
             fit_since: None,
+            stuck_since: None,
             progress: 0,
             knows: 0,
             told: 0,

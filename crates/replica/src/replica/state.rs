@@ -108,7 +108,7 @@ impl Replica {
             Command::Members { .. } => self.apply_members(cx),
             Command::Digest(from) => {
                 self.take_digest(cx, *from);
-                return Ok(Answer::Saved { index });
+                return Ok(Answer::Saved { index, credit_bytes: 0 });
             }
             Command::Catalog(changes) => return Ok(self.apply_catalog(cx, changes)),
         }
@@ -132,11 +132,11 @@ impl Replica {
                     .sum::<u64>();
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
-                Ok(Answer::Saved { index })
+                Ok(Answer::Saved { index, credit_bytes: 0 })
             }
             Verdict::AppliedBefore => {
                 cx.cover("retry of an applied push");
-                Ok(Answer::Saved { index })
+                Ok(Answer::Saved { index, credit_bytes: 0 })
             }
             Verdict::Refused(refusal) => Ok(Answer::Refused(refusal)),
             Verdict::OutOfOrder => Err(Decline::Gap),

@@ -6,7 +6,7 @@ use crate::Outcome;
 const SAVED: Outcome = Outcome::Saved { index: 9 };
 
 fn saved() -> Result<Answer, Decline> {
-    Ok(Answer::Saved { index: 9 })
+    Ok(Answer::Saved { index: 9, credit_bytes: u64::MAX })
 }
 
 #[track_caller]
@@ -44,7 +44,7 @@ impl Story {
 fn a_pull_waits_for_the_last_saved_push() {
     let (mut story, _) = Story::pushing(2, Limits::default());
     let [first, second] = story.expect();
-    story.reply(&second, Ok(Answer::Saved { index: 12 }));
+    story.reply(&second, Ok(Answer::Saved { index: 12, credit_bytes: u64::MAX }));
     story.reply(&first, saved());
     story.pull(&[0], Skip::Nothing, FOREVER);
     assert!(matches!(story.expect::<1>()[0].1.op, Op::Pull { min_index: 12, .. }));

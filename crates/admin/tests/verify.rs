@@ -29,7 +29,7 @@ async fn verdict_with(third_node: Script) -> Verdict {
         tokio::spawn(serve(listener, move |op| match op {
             Op::Map { .. } => Ok(Answer::Map(MapUpdate::Whole(map.clone().into()))),
             Op::Inspect => Ok(Answer::Report(report.clone().into())),
-            Op::StartDigest { from, .. } => Ok(Answer::Saved { index: from.table.0 }),
+            Op::StartDigest { from, .. } => Ok(Answer::Saved { index: from.table.0, credit_bytes: 0 }),
             Op::ReadDigest { index, .. } => {
                 let to = if index < 2 { Cursor { table: TableId(index + 1), hash: 0 } } else { Cursor::END };
                 script(index, Digest { to, rows: 10, hash: index })

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use embedps_protocol::peer::Note;
 use embedps_protocol::{Address, Change, ClusterMap, Membership, NodeInfo, NodeState, ShardId, Time};
 
 use super::Node;
@@ -111,6 +112,11 @@ impl Node {
             steward.since = cx.now;
         }
         if let Some(map) = catalog.settled_map() {
+            // An idle node may know only of a catalog that has since been recovered elsewhere.
+            map.nodes
+                .keys()
+                .filter(|node| !steward.heard.contains_key(node))
+                .for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             let changes = steward.decide(cx, map);
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);

@@ -83,7 +83,7 @@ impl Replica {
     fn apply(&mut self, cx: &mut Context, entry: &Entry) -> Result<Answer, Decline> {
         let index = entry.position.index;
         match &entry.command {
-            Command::Noop => return Ok(Answer::Saved { index }),
+            Command::Noop => return Ok(Answer::Saved { index, credit_bytes: 0 }),
             Command::Sweep(sweep) => {
                 self.state.age_s = sweep.age_s;
                 let ticket = self.begin_applying(cx, entry);

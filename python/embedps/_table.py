@@ -88,8 +88,9 @@ class Table:
     def pull_available(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> tuple[Rows, Mask]:
         """As `pull`, but returns `(rows, ok)`. Where `ok`, bool `[len(ids)]`, is false, the row is NaN.
 
-        A shard is left out once it has been failing for two seconds, or when `timeout` is over. From then on
-        it delays no call, and it is back as soon as it serves again.
+        A shard is left out once it has been failing for two seconds (half a second if most of its nodes
+        refuse connections), or when `timeout` is over. From then on it delays no call, and it is back as soon
+        as it serves again.
         """
         pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True)
         return pull.rows()[self], pull.native.available(0)

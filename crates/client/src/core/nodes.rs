@@ -22,6 +22,8 @@ struct Node {
     /// When the oldest probe since it was last heard from was sent.
     probed_since: Option<Time>,
     last_probe: Option<Time>,
+    /// Since when it has been probed without a break, and in vain.
+    watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
     failure: Option<String>,
     /// Counts its connections. What was sent in an earlier one is lost.
@@ -48,7 +50,7 @@ impl Nodes {
     /// Says whether any task has been waiting for this.
     pub(super) fn heard(&mut self, address: &Address) -> bool {
         let node = self.node(address);
-        node.probed_since = None;
+        (node.probed_since, node.watched_since) = (None, None);
         node.failure = None;
         std::mem::take(&mut node.missed)
     }
@@ -68,6 +70,11 @@ impl Nodes {
     /// Whether it owes the answer to a probe.
     pub(super) fn is_doubted(&self, address: &Address) -> bool {
         self.0.get(address).is_some_and(|node| node.probed_since.is_some())
+    }
+
+    /// Since when it is known to have been silent. An old failure says nothing of a node not probed since.
+    pub(super) fn silent_since(&self, address: &Address) -> Option<Time> {
+        self.0.get(address)?.watched_since
     }
 
     pub(super) fn failure(&self, address: &Address) -> Option<&str> {
@@ -115,6 +122,8 @@ impl Context {
         let silence = now - node.probed_since.unwrap_or(now);
         let period = (silence / 4).max(limits.min_backoff).min(limits.max_backoff);
         if node.last_probe.is_none_or(|last| last + period <= now) {
+            node.watched_since.take_if(|_| node.last_probe.is_some_and(|last| last + limits.resend <= now));
+            node.watched_since.get_or_insert(now);
             node.last_probe = Some(now);
             node.probed_since.get_or_insert(now);
             self.send(address, Topic::Probe(shard), 0, Op::FindLeader { shard });

@@ -117,16 +117,15 @@ impl Pulls {
         let (now, part) = (cx.now, self.parts.get_mut(&serial)?);
         let late_after = self.latency.late_after(part.answer_bytes).max(cx.limits.min_hedge);
         // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
-        let skip_at = match cx.route(part.shard).failing_since {
-            Some(since) if part.skip != Skip::Nothing => {
-                (since + cx.limits.outage).max(part.started + late_after)
-            }
+        let skip_at = match cx.route(part.shard).unavailable_at {
+            Some(at) if part.skip != Skip::Nothing => at.max(part.started + late_after),
             _ => part.deadline,
         };
         let give_up_at = part.deadline.min(skip_at);
         if now >= give_up_at {
             // Replicas that answer probes but never pulls are failing too.
-            cx.route(part.shard).failing_since.get_or_insert(part.started);
+            let at = part.started + cx.limits.outage;
+            cx.route(part.shard).unavailable_at.get_or_insert(at);
             let (call, outage) = (part.call, cx.outage(part.shard));
             self.abandon(cx, serial);
             self.record(cx, call, |pulled| pulled.outages.push(outage));
@@ -155,12 +154,12 @@ impl Pulls {
                     cx.nodes.pull_took(cx.now, &copy.node, (cx.now - copy.at).div_duration_f64(usual));
                 }
                 self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
-                cx.route(shard).failing_since = None;
+                cx.route(shard).unavailable_at = None;
                 self.remove(cx, serial);
                 self.record(cx, call, |pulled| drop(pulled.rows.insert(shard, rows)));
             }
             Ok(Answer::Refused(refusal)) => {
-                cx.route(shard).failing_since = None;
+                cx.route(shard).unavailable_at = None;
                 self.remove(cx, serial);
                 call.into_iter().for_each(|call| self.refuse(cx, call, refusal.clone()));
             }
@@ -207,7 +206,7 @@ impl Pulls {
     /// Stops waiting for a part, but keeps it as a canary if its shard needs one.
     fn abandon(&mut self, cx: &mut Context, serial: u64) {
         let Some(part) = self.parts.get_mut(&serial).filter(|part| part.call.is_some()) else { return };
-        if cx.route(part.shard).failing_since.is_none() || self.canaries.contains_key(&part.shard) {
+        if cx.route(part.shard).unavailable_at.is_none() || self.canaries.contains_key(&part.shard) {
             return self.remove(cx, serial);
         }
         if let Some(Ok(first)) = batch::sections(&part.keys.clone()).next() {
@@ -269,7 +268,7 @@ impl Part {
                 now + late_after
             }
             None if live.is_empty() => {
-                cx.route(shard).failing_since.get_or_insert(now);
+                cx.all_failed(shard);
                 cx.doubt_map();
                 self.declined.clear();
                 self.paused_until = cx.backoff(self.pauses);

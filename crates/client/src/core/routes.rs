@@ -16,8 +16,8 @@ const MAX_DECLINES: usize = 8;
 pub(super) struct Route {
     /// The highest index at which this client's pushes were saved. Pulls wait for it.
     pub saved_index: u64,
-    /// Since when no replica has served a pull, though all were tried or the time ran out.
-    pub failing_since: Option<Time>,
+    /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
+    pub unavailable_at: Option<Time>,
     leader: Option<LeaderHint>,
     next_search: Time,
     /// The last from each node, oldest first.
@@ -117,10 +117,30 @@ impl Context {
         now + period
     }
 
+    /// Notes that every replica has just declined a pull, or is silent.
+    ///
+    /// The shard gets time for an election, unless most of its nodes are silent, when none can help. Their
+    /// silence is then counted from its start, so that the shards that they share cost one wait and not one
+    /// each. The wait is shorter if their connections have failed, which a node that is merely slow does not do.
+    pub(super) fn all_failed(&mut self, shard: ShardId) {
+        let nodes = self.replicas(shard);
+        let given_up_at = |node: &Address| {
+            let is_gone = self.nodes.failure(node).is_some();
+            Some(
+                self.nodes.silent_since(node)?
+                    + if is_gone { self.limits.outage / 4 } else { self.limits.outage },
+            )
+        };
+        let mut times: Vec<_> = nodes.iter().filter_map(given_up_at).collect();
+        times.sort_unstable();
+        let usual = self.now + self.limits.outage;
+        let at = self.route(shard).unavailable_at.get_or_insert(usual);
+        *at = times.get(nodes.len() / 2).map_or(*at, |majority| (*at).min(*majority));
+    }
+
     /// Whether pulls have been failing for longer than an election or a hedge could explain.
     pub(super) fn is_unavailable(&self, shard: ShardId) -> bool {
-        let since = self.routes.get(&shard).and_then(|route| route.failing_since);
-        since.is_some_and(|since| self.now >= since + self.limits.outage)
+        self.routes.get(&shard).and_then(|route| route.unavailable_at).is_some_and(|at| self.now >= at)
     }
 
     /// What each of the shard's nodes last said or did.

@@ -112,6 +112,53 @@ fn an_outage_is_waited_for_once_and_its_end_is_noticed_without_a_call() {
 }
 
 #[test]
+fn shards_that_lack_the_same_nodes_cost_one_wait() {
+    let no_majority = Err(Decline::NoMajority { missing: Vec::new() });
+    // Paused nodes may only be slow, so they are given longer than those whose connections fail.
+    for (killed, not_before_ms) in [(true, 450), (false, 1900)] {
+        let mut story = Story::new(2, Limits::default());
+        for node in ["a", "b"].map(Address::from) {
+            story.pause(&node);
+            if killed {
+                story.disconnect(&node);
+            }
+        }
+        let serve = |story: &mut Story, ms: u64| {
+            for _ in 0..ms {
+                story.take().iter().filter(|(node, _)| node.as_str() == "c").for_each(|sent| {
+                    story.reply(sent, no_majority.clone());
+                });
+                story.wait_ms(1);
+            }
+        };
+        story.pull(&[0], Skip::Unavailable, FOREVER);
+        serve(&mut story, not_before_ms);
+        assert!(story.ended.is_empty());
+        serve(&mut story, 400);
+        assert_eq!(story.pulled().len(), 1);
+
+        story.pull(&[1], Skip::Unavailable, FOREVER);
+        serve(&mut story, 40);
+        assert_eq!(story.pulled().len(), 1);
+    }
+}
+
+#[test]
+fn connections_that_broke_while_the_client_was_idle_are_no_outage() {
+    let mut story = Story::new(1, Limits::default());
+    for node in NODES.map(Address::from) {
+        story.pause(&node);
+        story.disconnect(&node);
+    }
+    story.wait_ms(60_000);
+    story.pull(&[0], Skip::Unavailable, FOREVER);
+    story.wait_ms(200);
+    story.running = NODES.to_vec();
+    story.serve(400, row());
+    assert_eq!(story.pulled(), []);
+}
+
+#[test]
 fn a_pull_ends_at_its_deadline_with_what_it_has() {
     let mut story = Story::new(2, Limits::default());
     story.pull(&[0, 1], Skip::Nothing, Duration::from_millis(5));

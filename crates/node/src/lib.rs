@@ -133,8 +133,12 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
     let (inbox, inputs) = inbox::new(budget.inbox_bytes());
     let disk_events = inbox.clone();
-    let (store, found) =
-        Store::open(&options.data, &address, move |event| disk_events.post(Urgent::Store(event)))?;
+    let mut store_options = embedps_store::Options::default();
+    if let Some(bytes) = options.log_limit_bytes {
+        store_options.log_file_bytes = limits::log_file_bytes(bytes, store_options.log_file_bytes);
+    }
+    let post = move |event| disk_events.post(Urgent::Store(event));
+    let (store, found) = Store::open_with(&options.data, &address, &store_options, post)?;
     let log_bytes = match options.log_limit_bytes {
         Some(bytes) => bytes,
         None => {

@@ -40,8 +40,7 @@ impl Budget {
         Limits {
             row_bytes: self.row_bytes,
             log_cache_bytes: self.share(6, usual.log_cache_bytes),
-            pending_push_bytes: self.share(32, usual.pending_push_bytes),
-            pending_pull_bytes: self.share(32, usual.pending_pull_bytes),
+            queue_bytes: self.share(3, usize::MAX),
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
             log_bytes,
@@ -53,6 +52,11 @@ impl Budget {
     fn share(&self, divisor: u64, at_most: usize) -> usize {
         at_most.min((self.slack_bytes / divisor) as usize)
     }
+}
+
+/// The log is freed file by file, and keeps a few spare ones. So a small log needs small files.
+pub(crate) fn log_file_bytes(log_bytes: u64, at_most: u64) -> u64 {
+    (log_bytes / 8).next_multiple_of(64 << 10).min(at_most)
 }
 
 /// Leaves room for checkpoints, and for other nodes on the same disk. The present log counts as room, or
@@ -67,13 +71,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rows_and_the_full_buffers_of_eight_shards_fit_in_memory() {
+    fn rows_and_all_full_buffers_fit_in_memory() {
         for memory_bytes in [64 << 20, GIB, 4 * GIB, 100 * GIB] {
             let budget = Budget::new(memory_bytes);
             let limits = budget.limits(GIB);
-            let shard = limits.pending_push_bytes + limits.pending_pull_bytes + limits.apply_bytes;
             let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
-            assert!(limits.row_bytes + ((8 * shard + node) as u64) < memory_bytes);
+            assert!(limits.row_bytes + ((limits.queue_bytes + node) as u64) < memory_bytes);
             assert!(limits.row_bytes >= memory_bytes / 2);
         }
     }

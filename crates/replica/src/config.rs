@@ -33,6 +33,8 @@ pub struct Limits {
 
     /// The memory that rows may take before the node's shards refuse pushes.
     pub row_bytes: u64,
+    /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
+    pub queue_bytes: usize,
     /// For each shard: pushes that its leader has taken and not yet answered.
     pub pending_push_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
@@ -68,6 +70,7 @@ impl Default for Limits {
             disk_patience: Duration::from_secs(2),
             peer_patience: Duration::from_secs(2),
             row_bytes: u64::MAX,
+            queue_bytes: usize::MAX,
             pending_push_bytes: 64 << 20,
             pending_pull_bytes: 64 << 20,
             apply_bytes: 4 << 20,

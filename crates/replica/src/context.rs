@@ -14,6 +14,9 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
+/// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
+const QUEUES_PER_REPLICA: usize = 3;
+
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Asker {
@@ -35,6 +38,8 @@ pub(crate) struct Context {
     pub(crate) strained: bool,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
+    /// How many replicas share [`Limits::queue_bytes`].
+    pub(crate) replicas: usize,
     /// When the node may next ask for a piece of a copy.
     pub(crate) next_piece_at: Time,
     pub(crate) counters: Counters,
@@ -67,6 +72,7 @@ impl Context {
             log_full: false,
             strained: false,
             checkpoint_credit_bytes: 0,
+            replicas: 0,
             next_piece_at: now,
             counters: Counters::default(),
             coverage: BTreeMap::new(),
@@ -103,6 +109,12 @@ impl Context {
     /// Silence for this long means that a replica is not there.
     pub(crate) fn election_timeout(&self) -> Duration {
         self.limits.tick * self.limits.election_ticks as u32
+    }
+
+    /// The bound of one of a replica's queues. Each gets an equal share of the node's bound, rather than
+    /// taking from a common pool, so that an overloaded shard cannot starve its neighbours.
+    pub(crate) fn queue_bound(&self, at_most_bytes: usize) -> usize {
+        at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {

@@ -140,6 +140,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         peer_patience: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
         row_bytes: u64::MAX,
+        queue_bytes: tiny(1 << 20, 16 << 20, usual.queue_bytes as u64) as usize,
         pending_push_bytes: tiny(300, 20_000, usual.pending_push_bytes as u64) as usize,
         pending_pull_bytes: tiny(300, 20_000, usual.pending_pull_bytes as u64) as usize,
         apply_bytes: tiny(100, 10_000, usual.apply_bytes as u64) as usize,

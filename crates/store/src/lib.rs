@@ -50,7 +50,7 @@ pub enum StoreEvent {
     Failed(String),
 }
 
-/// What tests choose for themselves.
+/// How the store lays out its files.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The size at which the log moves on to its next file.

@@ -17,6 +17,7 @@ impl Node {
     }
 
     pub(super) fn keep_within_bounds(&mut self) {
+        self.cx.replicas = self.replicas.len();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let out_of_memory = row_bytes >= limits.row_bytes;
         if out_of_memory != self.cx.out_of_memory {

@@ -277,7 +277,7 @@ impl Replica {
     pub(super) fn is_swamped(&self, cx: &Context) -> bool {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
-        (stalled && waiting_bytes > 4 * cx.limits.replication_bytes)
+        (stalled && waiting_bytes > cx.queue_bound(4 * cx.limits.replication_bytes))
             || (self.journal.is_open() && cx.log_full)
     }
 

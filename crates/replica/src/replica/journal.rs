@@ -172,7 +172,7 @@ impl Replica {
             && self.journal.reading.is_none()
             && from > self.log().base().index
         {
-            self.read_back(cx, from, cx.limits.replication_bytes / 2);
+            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2));
         }
     }
 
@@ -238,7 +238,10 @@ impl Replica {
         let log = self.engine.log_mut();
         log.evict(all_have, 0);
         log.evict(not_new, keep_cache_bytes);
-        log.evict(done, keep_cache_bytes.max(MAX_NEWEST_WINDOWS * cx.limits.replication_bytes));
+        log.evict(
+            done,
+            keep_cache_bytes.max(cx.queue_bound(MAX_NEWEST_WINDOWS * cx.limits.replication_bytes)),
+        );
         log.evict_read_back(all_have);
         if !self.journal.open {
             return log.compact(log.cached_from() - 1);

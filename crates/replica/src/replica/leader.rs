@@ -114,7 +114,7 @@ impl Replica {
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
             Some(leader)
-                if leader.pending_bytes >= cx.limits.pending_push_bytes
+                if leader.pending_bytes >= cx.queue_bound(cx.limits.pending_push_bytes)
                     || (is_push && self.durable && cx.log_full) =>
             {
                 cx.cover("push declined as busy");

@@ -49,7 +49,7 @@ impl Replica {
             Decline::Stopping
         } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
-        } else if self.pulls.pending_bytes >= cx.limits.pending_pull_bytes {
+        } else if self.pulls.pending_bytes >= cx.queue_bound(cx.limits.pending_pull_bytes) {
             cx.cover("pull declined as busy");
             Decline::Busy
         } else {

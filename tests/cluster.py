@@ -60,6 +60,8 @@ class Node:
         self.arguments = list(cluster.serve_arguments)
         self.wrapper: list[str] = []
         self.process: subprocess.Popen[bytes] | None = None
+        if cluster.prepare:
+            cluster.prepare(self)
 
     def __repr__(self) -> str:
         return self.address
@@ -100,6 +102,22 @@ class Node:
         """Kills the node, and erases its disk too."""
         self.power_off()
         shutil.rmtree(self.data, ignore_errors=True)
+
+    def save_disk(self) -> Path:
+        """Kills the node, and returns a copy of its folder for `restore_disk`."""
+        self.kill()
+        return shutil.copytree(self.data, Path(tempfile.mkdtemp(dir=self.cluster.folder)) / "data")
+
+    def restore_disk(self, copy: Path) -> None:
+        """Kills the node, and rolls its folder back. Its mark stays."""
+        self.kill()
+        shutil.rmtree(self.data)
+        copy.rename(self.data)
+
+    def status(self) -> dict[str, Any]:
+        """Its entry in `status --json`."""
+        nodes: list[dict[str, Any]] = self.cluster.status()["nodes"]
+        return next(node for node in nodes if node["address"] == self.address)
 
     def restart(self) -> None:
         self.kill()
@@ -143,9 +161,16 @@ class Node:
 class Cluster:
     """Nodes that know of each other. Call `start`, then `init`, and in the end `close`."""
 
-    def __init__(self, nodes: int = 3, token: str | None = None, serve_arguments: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        nodes: int = 3,
+        token: str | None = None,
+        serve_arguments: Sequence[str] = (),
+        prepare: Callable[[Node], None] | None = None,
+    ) -> None:
+        """`prepare` may change each node, its address too, before the node's first start."""
         self.folder = Path(tempfile.mkdtemp(prefix="embedps-test-"))
-        self.serve_arguments = serve_arguments
+        self.serve_arguments, self.prepare = serve_arguments, prepare
         self.nodes: list[Node] = []
         self.nodes.extend(Node(self, self.folder / f"node{nth}") for nth in range(nodes))
         self.address = ",".join(node.address for node in self.nodes)
@@ -198,6 +223,20 @@ class Cluster:
             lambda: status if (status := self.status()).get("healthy") else {}, "a healthy cluster"
         )
 
+    def wait_settled(self, away_from: Sequence[Node] = ()) -> dict[str, Any]:
+        """Returns the first healthy status with no move left to make, and no replica on those nodes."""
+
+        def settled() -> dict[str, Any]:
+            status = self.status()
+            if not status.get("healthy") or status["moving"]:
+                return {}
+            used = {
+                address for group in [*status["shards"], status["catalog"]] for address in group["replicas"]
+            }
+            return {} if used & {node.address for node in away_from} else status
+
+        return eventually(settled, f"a settled cluster with nothing on {list(away_from)}")
+
     def leader(self, shard: int) -> Node:
         return self.node(
             eventually(lambda: self.status()["shards"][shard]["leader"], f"shard {shard}'s leader")
@@ -209,6 +248,11 @@ class Cluster:
     def verify(self) -> None:
         """Asserts that every shard's replicas are identical."""
         self.run("verify", "--timeout", str(PATIENCE_S))
+
+    def assert_none_has_exited(self) -> None:
+        """Apart from those that the test has ended."""
+        codes = {node: node.process.poll() for node in self.nodes if node.process}
+        assert all(code is None for code in codes.values()), f"exit codes: {codes}"
 
     def logs(self, lines: int = 60) -> str:
         """The end of each node's log."""

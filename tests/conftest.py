@@ -1,14 +1,16 @@
 """Fixtures for tests on real processes. A test that fails shows the logs of its clusters."""
 
 import os
+import subprocess
+import sys
 import uuid
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
 
 import pytest
 
 import embedps
-from cluster import Cluster, StartCluster
+from cluster import Cluster, Node, StartCluster
 from load import Load, StartLoad
 
 RUNNING: list[Cluster] = []
@@ -29,8 +31,9 @@ def _clusters() -> Iterator[StartCluster]:
         token: str | None = None,
         serve_arguments: Sequence[str] = (),
         init_arguments: Sequence[str] | None = (),
+        prepare: Callable[[Node], None] | None = None,
     ) -> Cluster:
-        cluster = Cluster(nodes, token, serve_arguments)
+        cluster = Cluster(nodes, token, serve_arguments, prepare)
         mine.append(cluster)
         RUNNING.append(cluster)
         cluster.start()
@@ -82,6 +85,33 @@ def client(cluster: Cluster) -> Iterator[embedps.Client]:
 def name() -> str:
     """For a table that no other test uses."""
     return f"table-{uuid.uuid4().hex[:8]}"
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    """Runs a test marked `isolated` in a process with a network and mounts of its own.
+
+    The namespaces have no names and no route to the outside, and the kernel removes them with their last
+    process. So such tests can run side by side, and leave no links, rules or mounts behind.
+    """
+    if not pyfuncitem.get_closest_marker("isolated") or "EMBEDPS_TEST_ISOLATED" in os.environ:
+        return None
+    unshare = ["unshare", "--net", "--mount"]
+    if os.geteuid() != 0 or subprocess.run([*unshare, "true"], capture_output=True).returncode:
+        pytest.skip("needs root, for network and mount namespaces")
+    test = [sys.executable, "-m", "pytest", "--quiet", "-p", "no:cacheprovider", pyfuncitem.nodeid]
+    done = subprocess.run(
+        [*unshare, "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *test],
+        cwd=pyfuncitem.config.rootpath,
+        env={**os.environ, "EMBEDPS_TEST_ISOLATED": "1"},
+        capture_output=True,
+        text=True,
+    )
+    if done.returncode:
+        pytest.fail(done.stdout + done.stderr, pytrace=False)
+    if "SKIPPED" in done.stdout:
+        pytest.skip(done.stdout.partition("SKIPPED")[2].splitlines()[0])
+    return True
 
 
 @pytest.hookimpl(wrapper=True)

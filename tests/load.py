@@ -28,6 +28,8 @@ STEP_S = 0.015
 STALENESS_S = 0.2
 # The steps that every worker must complete for `Load.advance`.
 STEPS = 10
+# How long a shard is watched to see that it refuses: time for several elections.
+REFUSAL_S = 3.0
 
 
 class Worker(threading.Thread):
@@ -48,6 +50,7 @@ class Worker(threading.Thread):
         self.history: list[dict[str, Any]] = []
         self.pending: list[tuple[embedps.Handle[None], list[dict[str, Any]]]] = []
         self.pushes = 0
+        self.last_pull_ns = 0
         # For each shard: when each saved push was sent, and when each answered pull began.
         self.saved_ns: dict[int, list[int]] = {shard: [] for shard in self.shard_of.tolist()}
         self.pulled_ns: dict[int, list[int]] = {shard: [] for shard in self.saved_ns}
@@ -77,6 +80,7 @@ class Worker(threading.Thread):
         self.history.append({"pull": {"worker": self.number, **times, **got}})
         for shard in set(self.shard_of[ok].tolist()):
             self.pulled_ns[shard].append(begin_ns)
+        self.last_pull_ns = begin_ns
 
     def push(self) -> None:
         # Eleventh powers modulo a prime: distinct, and with no pattern by which a few would cancel.
@@ -145,14 +149,20 @@ class Load:
 
         def is_done() -> bool:
             assert not self.errors, self.errors
+            self.cluster.assert_none_has_exited()
             return all(len(times) >= steps and times[-steps] > since_ns for times in lists)
 
         eventually(is_done, f"the workers to go on with shards {wanted}")
 
-    def served_since(self, since_ns: int) -> set[int]:
-        """The shards that have answered a pull, or saved a push, that was begun after then."""
+    def assert_refused(self, shards: Iterable[int] | None = None) -> None:
+        """The workers keep asking for a while, and these shards answer no pull and save no push."""
+        assert self.through_outages
+        time.sleep(STALENESS_S)
+        since_ns, refusing = time.monotonic_ns(), self.shards if shards is None else list(shards)
+        until_ns = since_ns + REFUSAL_S * 1e9
+        eventually(lambda: all(w.last_pull_ns > until_ns for w in self.workers), "the workers to step on")
         lists = [times for worker in self.workers for times in (worker.saved_ns, worker.pulled_ns)]
-        return {shard for times in lists for shard in times if times[shard] and times[shard][-1] > since_ns}
+        assert not {shard for times in lists for shard in refusing if times[shard][-1] > since_ns}
 
     @contextmanager
     def held(self) -> Iterator[None]:

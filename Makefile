@@ -5,12 +5,14 @@ PYTHON ?= python3
 SEEDS ?= 2000
 # Python tests that run at once. Each starts a cluster, so each gets a few cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# PyTorch takes 6 GB. With TORCH=no, `make test` does not install it, and skips the tests that need it.
+TORCH ?= yes
 
 BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: build demo test test-rust test-sim test-python lint fmt clean
+.PHONY: build demo movielens torch test test-rust test-sim test-python lint fmt clean
 .NOTPARALLEL:
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
@@ -21,7 +23,12 @@ build: .venv/.run
 demo: build
 	target/release/embedps demo
 
-test: lint test-rust test-sim test-python
+movielens: build torch
+	$(BIN)/python examples/movielens/compare.py --plot target/movielens.png
+
+torch: .venv/.torch
+
+test: $(if $(filter yes,$(TORCH)),torch) lint test-rust test-sim test-python
 
 test-rust:
 	cargo test --locked --workspace
@@ -59,3 +66,9 @@ clean:
 .venv/.test: .venv/.run
 	$(PIP) install --group test
 	@touch $@
+
+# TorchRec asks for FBGEMM's CUDA build, so its other needs are listed by hand. Not every platform has these
+# wheels. Where one is missing, the tests that need it skip themselves.
+.venv/.torch: .venv/.run
+	-$(PIP) install --group torch && $(PIP) install --group torchrec && \
+		$(PIP) install --no-deps torchrec==1.9.2 && touch $@

@@ -1,0 +1,15 @@
+"""PyTorch modules whose rows live on the servers. A forward pass pulls them, and `backward()` pushes.
+
+>>> import torch, embedps.torch
+>>> tags = embedps.torch.EmbeddingBag(client.table("tags", dim=2, optimizer=embedps.SGD(lr=0.5)), mode="sum")
+>>> tags(torch.tensor([[7, 42, 7]])).sum().backward()
+>>> client.flush()
+>>> tags.table.pull([7, 42]).tolist()
+[[-1.0, -1.0], [-0.5, -0.5]]
+"""
+
+from embedps.torch._collection import EmbeddingBagCollection, KeyedTensor
+from embedps.torch._loop import accumulate, prefetch
+from embedps.torch._modules import Embedding, EmbeddingBag
+
+__all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "KeyedTensor", "accumulate", "prefetch"]

@@ -1,14 +1,18 @@
-"""`pip install .` gives the package and the command."""
+"""`pip install .` gives the package and the command, and the documented examples work with them."""
 
+import ast
+import importlib.util
 import os
 import re
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+import embedps
 from cluster import PATIENCE_S, ROOT
 
 SCRIPT = """
@@ -21,10 +25,53 @@ with embedps.connect(sys.argv[1]) as client:
     print(table.pull([7]).tolist())
 """
 
+DOCTEST = """
+import doctest, sys, numpy as np, embedps
+with embedps.connect() as client:
+    names = {"np": np, "embedps": embedps, "client": client}
+    sys.exit(doctest.testfile("example", module_relative=False, globs=names).failed)
+"""
+
+
+def examples() -> Iterator[tuple[str, str, list[str]]]:
+    """Yields each one's place, its text, and the arguments for Python that run it from the file `example`."""
+    for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]:
+        if blocks := re.findall(r"^```python\n(.*?)^```", page.read_text(), re.MULTILINE | re.DOTALL):
+            yield page.name, "".join(blocks), ["example"]
+    for module in sorted(ROOT.glob("python/**/*.py")):
+        for node in ast.walk(ast.parse(module.read_text())):
+            if not isinstance(node, ast.Module | ast.ClassDef | ast.FunctionDef):
+                continue
+            if ">>>" in (text := ast.get_docstring(node) or ""):
+                yield f"{module.relative_to(ROOT)}:{getattr(node, 'name', 'top')}", text, ["-c", DOCTEST]
+
+
+def run_examples(python: Path, address: str, folder: Path, subtests: pytest.Subtests) -> None:
+    """Each starts in an empty folder, on a cluster without tables."""
+    # Lends it PyTorch and the like. They come after its own packages, and embedps is not among them.
+    (site,) = python.parents[1].glob("lib/*/site-packages")
+    (site / "lent.pth").write_text("\n".join(path for path in sys.path if path.endswith("site-packages")))
+    found = list(examples())
+    assert {"README.md", "python/embedps/__init__.py:top"} <= {place for place, _, _ in found}
+    for nth, (place, text, arguments) in enumerate(found):
+        with subtests.test(place), embedps.connect(address) as client:
+            for package in ("torch", "torchrec"):
+                if re.search(rf"(import|from) {package}\b", text) and not importlib.util.find_spec(package):
+                    pytest.skip(f"{place} needs {package}; run `make torch`")
+            for table in client.tables():
+                client.drop_table(table)
+            (cwd := folder / f"example{nth}").mkdir()
+            (cwd / "example").write_text(text)
+            subprocess.run(
+                [python, *arguments], cwd=cwd, env={**os.environ, "EMBEDPS_ADDRESS": address}, check=True
+            )
+
 
 # It compiles everything once more, perhaps on two cores.
 @pytest.mark.timeout(1800)
-def test_a_clean_environment_gets_a_working_package_and_command(tmp_path: Path) -> None:
+def test_a_clean_environment_gets_a_working_package_and_command(
+    tmp_path: Path, subtests: pytest.Subtests
+) -> None:
     python, command = tmp_path / "venv/bin/python", tmp_path / "venv/bin/embedps"
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
     # Other tests are using target/release. What is tested here is the packaging, so it need not be optimized.
@@ -51,6 +98,7 @@ def test_a_clean_environment_gets_a_working_package_and_command(tmp_path: Path) 
             subprocess.run(
                 [python, "-m", "embedps", "verify", "--address", address], cwd=tmp_path, check=True
             )
+            run_examples(python, address, tmp_path, subtests)
             up.send_signal(signal.SIGINT)
             assert up.wait(PATIENCE_S) == 0
         finally:

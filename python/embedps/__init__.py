@@ -1,9 +1,10 @@
 """The client of embedps, a replicated parameter server for embedding tables.
 
-with embedps.connect("host-a:7400") as client:
-    videos = client.table("videos", dim=64, optimizer=embedps.RowwiseAdagrad(lr=0.05))
-    rows = videos.pull(ids)
-    videos.push(ids, gradients)
+>>> with embedps.connect() as client:
+...     videos = client.table("videos", dim=2, optimizer=embedps.SGD(lr=0.5))
+...     videos.push([7, 7], np.ones((2, 2), np.float32)).result()
+...     videos.pull([7, 42]).tolist()
+[[-1.0, -1.0], [0.0, 0.0]]
 """
 
 from embedps._client import Client, connect

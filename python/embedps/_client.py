@@ -113,8 +113,10 @@ class Client:
     ) -> dict[Table, Rows]:
         """As `Table.pull` for several tables, with one request to each shard.
 
-        rows = client.pull_many({users: user_ids, videos: video_ids})
-        rows[users].shape  # (len(user_ids), users.dim)
+        >>> users, videos = client.table("users", dim=4), client.table("videos", dim=8)
+        >>> rows = client.pull_many({users: [1], videos: [7, 42]})
+        >>> rows[users].shape, rows[videos].shape
+        ((1, 4), (2, 8))
         """
         return Pull(self._connection, ids, as_seconds(timeout)).rows()
 
@@ -130,7 +132,9 @@ class Client:
     ) -> Handle[None]:
         """As `Table.push` for several tables. Each shard applies its part of all of them, or of none.
 
-        client.push_many({users: (user_ids, user_gradients), videos: (video_ids, video_gradients)})
+        >>> users, videos = client.table("users", dim=4), client.table("videos", dim=4)
+        >>> gradient = np.ones((1, 4), np.float32)
+        >>> client.push_many({users: ([1], gradient), videos: ([7], gradient)}).result()
         """
         return push(self._connection, gradients, as_seconds(timeout))[0]
 

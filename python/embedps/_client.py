@@ -6,6 +6,7 @@ import operator
 import os
 from collections.abc import Mapping, Sequence
 from types import TracebackType
+from typing import Any
 
 from numpy.typing import ArrayLike
 
@@ -156,13 +157,19 @@ class Client:
         """
         self._connection.close(as_seconds(timeout))
 
-    def stats(self) -> dict[str, int]:
-        """Returns this client's counters. A call counts once for each shard that it touches.
+    def stats(self) -> dict[str, Any]:
+        """Returns how this client has fared since it connected, ready for `json.dumps`.
 
-        They are `pulls`, `hedges`, `pull_retries`, `pushes`, `push_resends`, `bytes_sent`, `bytes_received`,
-        and `window_bytes`, the size of the pushes that are unanswered now.
+        - `pull_wait_s`, `push_wait_s`: how long callers were blocked. Time in the background does not count.
+        - `pulls`, `hedges`, `pull_retries`, `pushes`, `push_resends`: one for each shard that a call touched.
+        - `bytes_sent`, `bytes_received`, and `window_bytes`, the size of the pushes that are unanswered now.
+        - `slowest_nodes`: up to five, the slowest first. Each has its `address`, `pull_s`, a running mean,
+          and `hedged`, the pulls that went to another node too because this one was late.
         """
-        return self._connection.native.stats()
+        native = self._connection.native
+        pull_wait_s, push_wait_s = native.waits()
+        nodes = [{"address": node, "pull_s": pull_s, "hedged": late} for node, pull_s, late in native.paces()]
+        return {"pull_wait_s": pull_wait_s, "push_wait_s": push_wait_s, **native.stats(), "slowest_nodes": nodes[:5]}
 
     def __enter__(self) -> "Client":
         return self

@@ -8,6 +8,8 @@ mod ask;
 mod catalog;
 mod group;
 mod init;
+mod lately;
+mod outliers;
 mod plan;
 mod problems;
 mod recover;
@@ -22,6 +24,8 @@ use std::time::Duration;
 use embedps_net::Secret;
 use embedps_protocol::{Address, NodeReport, Refusal};
 
+pub use lately::{EventStatus, HotIdStatus};
+pub use outliers::Times;
 pub use plan::{RecoveryPlan, Restart, Source};
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 pub use survey::Survey;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Counters, Durability, Member, NodeReport, NodeState, Phase, ShardId,
+    Address, ClusterMap, Counters, Durability, Load, Member, NodeReport, NodeState, Phase, ShardId,
 };
 use embedps_table::{TableId, TableSpec};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
-use crate::{Reports, problems};
+use crate::{EventStatus, HotIdStatus, Reports, Times, lately, outliers, problems};
 
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -21,6 +21,8 @@ pub struct Status {
     pub moving: bool,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
+    /// Slow nodes and hot shards, and what to do about them. They cost time, but break no promise.
+    pub warnings: Vec<String>,
     pub cluster: String,
     pub map_version: u64,
     /// Of each shard.
@@ -31,6 +33,10 @@ pub struct Status {
     pub shards: Vec<GroupStatus>,
     pub catalog: GroupStatus,
     pub tables: Vec<TableStatus>,
+    /// The hottest first. `None` for a reader who may not see IDs.
+    pub hot_ids: Option<Vec<HotIdStatus>>,
+    /// The newest first.
+    pub events: Vec<EventStatus>,
 }
 
 /// One node of the map. What only the node itself knows is zero while it is down.
@@ -53,6 +59,10 @@ pub struct NodeStatus {
     pub log_bytes: u64,
     pub disk_trouble: bool,
     pub counters: Counters,
+    pub load: Load,
+    pub times: Times,
+    /// Whether some of its times are far above those of the other nodes.
+    pub slow: bool,
 }
 
 /// A shard, or the catalog.
@@ -75,6 +85,9 @@ pub struct GroupStatus {
     pub rows: u64,
     /// Its voters, and then its learners.
     pub members: Vec<ReplicaStatus>,
+    pub load: Load,
+    /// Whether its load is far above that of the other shards.
+    pub hot: bool,
 }
 
 /// One member of a group.
@@ -93,6 +106,8 @@ pub struct ReplicaStatus {
     pub sessions: u64,
     /// Completed since its node started.
     pub checkpoints: u64,
+    /// From 0 to 1, while its rows are being copied or loaded.
+    pub progress: Option<f32>,
 }
 
 /// One table.
@@ -104,6 +119,8 @@ pub struct TableStatus {
     pub spec: TableSpec,
     /// That have been pushed to, in the shards that could be asked.
     pub rows: u64,
+    /// Of the weights in one replica of those rows.
+    pub weight_bytes: u64,
 }
 
 impl Status {
@@ -126,7 +143,12 @@ impl Status {
                 }
             }
         }
-        let nodes: Vec<_> = nodes.into_values().collect();
+        let mut nodes: Vec<_> = nodes.into_values().collect();
+
+        let (times, loads) = (outliers::times(reports), lately::loads(reports));
+        nodes.iter_mut().for_each(|node| node.times = times.get(&node.address).copied().unwrap_or_default());
+        shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
+        let warnings = outliers::mark(&mut nodes, &mut shards);
 
         let mut rows = BTreeMap::<TableId, u64>::new();
         for (table, count) in groups.values().filter_map(Group::foremost).flat_map(|replica| &replica.rows) {
@@ -136,12 +158,14 @@ impl Status {
             name: table.name.clone(),
             spec: table.present_spec(),
             rows: rows.get(&table.id).copied().unwrap_or(0),
+            weight_bytes: rows.get(&table.id).map_or(0, |rows| rows * u64::from(table.spec.dim) * 4),
         });
 
         Self {
             healthy,
             moving: groups.values().any(Group::is_moving),
             problems: problems::list(&map.settings, &nodes, &groups),
+            warnings,
             cluster: map.cluster.to_string(),
             map_version: map.version,
             replicas: map.settings.replicas,
@@ -151,6 +175,8 @@ impl Status {
             shards,
             catalog,
             tables: tables.collect(),
+            hot_ids: Some(lately::hot_ids(map, reports)),
+            events: lately::events(reports),
         }
     }
 
@@ -162,6 +188,8 @@ impl Status {
 
 impl NodeStatus {
     fn of(address: &Address, zone: &str, state: NodeState, report: Option<&NodeReport>) -> Self {
+        let mut load = Load::default();
+        report.iter().flat_map(|report| &report.activity.loads).for_each(|(_, shard)| load += *shard);
         Self {
             address: address.clone(),
             up: report.is_some(),
@@ -176,6 +204,9 @@ impl NodeStatus {
             log_bytes: report.map_or(0, |report| report.log_bytes),
             disk_trouble: report.is_some_and(|report| report.disk_trouble),
             counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
+            load,
+            times: Times::default(),
+            slow: false,
         }
     }
 }
@@ -192,6 +223,8 @@ impl GroupStatus {
             target: group.target.to_vec(),
             rows: group.foremost().map_or(0, |replica| total(&replica.rows)),
             members: group.members.members().map(|member| ReplicaStatus::of(group, member)).collect(),
+            load: Load::default(),
+            hot: false,
         }
     }
 }
@@ -209,6 +242,7 @@ impl ReplicaStatus {
             rows: report.map_or(0, |report| total(&report.rows)),
             sessions: report.map_or(0, |report| report.sessions),
             checkpoints: report.map_or(0, |report| report.checkpoints),
+            progress: report.and_then(|report| report.gauges.progress),
         }
     }
 }

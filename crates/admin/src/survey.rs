@@ -33,7 +33,7 @@ impl Admin {
     }
 
     /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
-    pub(crate) async fn survey_from(&self, mut map: Arc<ClusterMap>) -> Survey {
+    pub async fn survey_from(&self, mut map: Arc<ClusterMap>) -> Survey {
         let mut reports = Reports::new();
         let mut asked = BTreeSet::new();
         loop {

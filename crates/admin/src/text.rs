@@ -4,12 +4,15 @@ use std::fmt::{self, Display};
 
 use embedps_protocol::{Durability, NodeState, Phase, ShardId};
 
+use crate::lately::keep_newest;
 use crate::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 
 /// Of a longer list, only this many are named.
 const MAX_NAMED: usize = 8;
-/// Of more nodes or shards than this, only those in trouble get a line.
-const MAX_LINES: usize = 64;
+/// Of more nodes or shards than this, only some get a line: those in trouble, and then the busiest.
+const MAX_LINES: usize = 24;
+const MAX_EVENTS: usize = 8;
+const MAX_HOT_IDS: usize = 5;
 
 /// A number of bytes, displayed in the unit that suits it.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +26,18 @@ impl Display for Size {
                 let unit = ["KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][power as usize - 1];
                 write!(f, "{:.1} {unit}", self.0 as f64 / (1u64 << (10 * power)) as f64)
             }
+        }
+    }
+}
+
+/// A rate or a count, displayed in three or four digits.
+pub(crate) struct Count(pub(crate) f64);
+
+impl Display for Count {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match [(1e9, "G"), (1e6, "M"), (1e3, "k")].into_iter().find(|(unit, _)| self.0 >= *unit) {
+            Some((unit, suffix)) => write!(f, "{:.1}{suffix}", self.0 / unit),
+            None => write!(f, "{:.0}", self.0),
         }
     }
 }
@@ -41,43 +56,90 @@ impl Display for Status {
         let kept = if self.durability == Durability::Disk { "on disk" } else { "in memory" };
         let (nodes, shards, replicas) = (self.nodes.len(), self.shards.len(), self.replicas);
         writeln!(f, "Nodes up: {up} of {nodes}. Shards: {shards}. Replicas of each: {replicas}, {kept}.")?;
-        if !self.problems.is_empty() {
+        if !self.problems.is_empty() || !self.warnings.is_empty() {
             writeln!(f)?;
-            self.problems.iter().try_for_each(|problem| writeln!(f, "! {problem}."))?;
+            self.problems.iter().chain(&self.warnings).try_for_each(|problem| writeln!(f, "! {problem}."))?;
         }
 
-        let troubled = |node: &NodeStatus| {
-            !node.up || node.state != NodeState::Active || node.out_of_memory || node.disk_trouble
-        };
-        let shown = self.nodes.iter().filter(|node| nodes <= MAX_LINES || troubled(node));
-        let head = ["NODE", "STATE", "ZONE", "REPLICAS", "LEADS", "ROWS", "LOG"];
+        let shown = select(self.nodes.iter(), |node| {
+            let is_unwell = node.slow || node.out_of_memory || node.disk_trouble;
+            (!node.up || node.state != NodeState::Active || is_unwell, node.load.rows_per_s())
+        });
+        let head =
+            ["NODE", "STATE", "ZONE", "REPLICAS", "LEADS", "MEMORY", "LOG", "ROWS/S", "PING", "PULL", "PUSH"];
         write!(f, "\n{}", columns(head, shown.map(node_line)))?;
-        let shown = self.groups().filter(|group| shards <= MAX_LINES || !group.healthy);
-        write!(f, "\n{}", columns(["SHARD", "ROWS", "REPLICAS (* leads)"], shown.map(group_line)))?;
-        if nodes.max(shards) > MAX_LINES {
-            writeln!(f, "Nodes and shards that are well are left out of long lists; --json has them all.")?;
+        let shown = select(self.groups(), |group| {
+            let is_rebuilt = group.members.iter().any(|member| !member.voter);
+            (!group.healthy || group.hot || is_rebuilt, group.load.rows_per_s())
+        });
+        write!(f, "\n{}", columns(["SHARD", "ROWS", "ROWS/S", "REPLICAS (* leads)"], shown.map(group_line)))?;
+        if nodes.max(shards + 1) > MAX_LINES {
+            writeln!(f, "Long lists show those in trouble and the busiest; --json has them all.")?;
         }
-        if self.tables.is_empty() { Ok(()) } else { write!(f, "\n{}", tables_text(&self.tables)) }
+        if !self.tables.is_empty() {
+            write!(f, "\n{}", tables_text(&self.tables))?;
+        }
+        self.fmt_lately(f)
     }
+}
+
+impl Status {
+    fn fmt_lately(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(ids) = self.hot_ids.as_ref().filter(|ids| !ids.is_empty()) {
+            let lines = ids.iter().take(MAX_HOT_IDS).map(|hot| {
+                [
+                    hot.id.clone(),
+                    hot.table.clone(),
+                    hot.shard.to_string(),
+                    format!("{:.0}%", hot.share * 100.0),
+                ]
+            });
+            write!(f, "\n{}", columns(["HOTTEST ID", "TABLE", "SHARD", "IN ITS PULLS"], lines))?;
+        }
+        let lines = keep_newest(self.events.clone(), MAX_EVENTS).into_iter().map(|event| {
+            let units = [(86_400.0, "d"), (3600.0, "h"), (60.0, "min")];
+            let (seconds, unit) =
+                units.into_iter().find(|unit| event.age_s >= 2.0 * unit.0).unwrap_or((1.0, "s"));
+            [format!("{:.0} {unit}", event.age_s / seconds), event.source, event.text]
+        });
+        if self.events.is_empty() {
+            Ok(())
+        } else {
+            write!(f, "\n{}", columns(["AGO", "ON", "EVENT"], lines))
+        }
+    }
+}
+
+/// All items if they are few. Otherwise the first by `rank`: whether it is in trouble, and its load.
+fn select<T>(items: impl Iterator<Item = T>, rank: impl Fn(&T) -> (bool, f64)) -> impl Iterator<Item = T> {
+    let mut items: Vec<_> = items.collect();
+    if items.len() > MAX_LINES {
+        items.sort_by(|a, b| rank(b).0.cmp(&rank(a).0).then(rank(b).1.total_cmp(&rank(a).1)));
+        let troubled = items.iter().take_while(|item| rank(item).0).count();
+        items.truncate((troubled + MAX_NAMED).min(MAX_LINES));
+    }
+    items.into_iter()
 }
 
 /// One line for each table, under a heading.
 pub fn tables_text(tables: &[TableStatus]) -> String {
     let lines = tables.iter().map(|table| {
         let optimizer = format!("{}, lr {}", table.spec.optimizer.name(), table.spec.optimizer.lr());
-        [table.name.clone(), table.spec.dim.to_string(), table.rows.to_string(), optimizer]
+        [table.name.clone(), table.spec.dim.to_string(), table.rows.to_string(), Size(table.weight_bytes).to_string(), optimizer]
     });
-    columns(["TABLE", "DIM", "ROWS", "OPTIMIZER"], lines)
+    columns(["TABLE", "DIM", "ROWS", "WEIGHTS", "OPTIMIZER"], lines)
 }
 
-fn node_line(node: &NodeStatus) -> [String; 7] {
+fn node_line(node: &NodeStatus) -> [String; 11] {
     let state = match (node.up, node.state) {
         (true, NodeState::Draining) if node.replicas == 0 => "drained",
         (true, NodeState::Draining) => "draining",
+        (true, _) if node.slow => "SLOW",
         (true, _) => "up",
         (false, NodeState::Dead) => "dead",
         (false, _) => "down",
     };
+    let ms = |time: Option<f64>| time.map_or("-".into(), |ms| format!("{ms:.1} ms"));
     let size = |bytes| if node.up { Size(bytes).to_string() } else { "-".into() };
     [
         node.address.to_string(),
@@ -87,10 +149,14 @@ fn node_line(node: &NodeStatus) -> [String; 7] {
         node.leads.to_string(),
         size(node.row_bytes),
         size(node.log_bytes),
+        Count(node.load.rows_per_s()).to_string(),
+        ms(node.times.round_trip_ms),
+        ms(node.times.pull_ms),
+        ms(node.times.push_ms),
     ]
 }
 
-fn group_line(group: &GroupStatus) -> [String; 3] {
+fn group_line(group: &GroupStatus) -> [String; 4] {
     let member = |member: &ReplicaStatus| {
         let remark = match member.phase {
             _ if group.leader.as_ref() == Some(&member.node) => "*",
@@ -102,10 +168,14 @@ fn group_line(group: &GroupStatus) -> [String; 3] {
             Some(_) if !member.fresh => " (behind)",
             Some(_) => " ",
         };
-        format!("{}{remark}", member.node)
+        match member.progress {
+            Some(done) => format!("{}{}, {:.0}%)", member.node, remark.trim_end_matches(')'), done * 100.0),
+            None => format!("{}{remark}", member.node),
+        }
     };
     let rows = if group.id == ShardId::CATALOG { "-".into() } else { group.rows.to_string() };
-    [group.id.to_string(), rows, group.members.iter().map(member).collect::<Vec<_>>().join(" ")]
+    let load = format!("{}{}", Count(group.load.rows_per_s()), if group.hot { " HOT" } else { "" });
+    [group.id.to_string(), rows, load, group.members.iter().map(member).collect::<Vec<_>>().join(" ")]
 }
 
 fn columns<const N: usize>(head: [&str; N], lines: impl Iterator<Item = [String; N]>) -> String {

@@ -2,6 +2,8 @@
 
 use std::io::{self, IsTerminal};
 
+use embedps_net::Secret;
+
 use crate::args::{self, TableAction};
 use crate::{Outcome, show, tell};
 
@@ -12,6 +14,9 @@ pub(crate) async fn init(args: args::Init) -> Outcome {
 
 /// Succeeds whenever it can say how the cluster is, well or not.
 pub(crate) async fn status(args: args::Status) -> Outcome {
+    if args.page_key {
+        return show(Secret::from_env().page_key() + "\n");
+    }
     let status = args.cluster.admin()?.status().await?;
     if args.json { show(serde_json::to_string_pretty(&status)? + "\n") } else { show(status) }
 }

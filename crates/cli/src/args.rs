@@ -18,7 +18,8 @@ const ENVIRONMENT: &str = "\
 Environment:
   EMBEDPS_ADDRESS  The default of --address
   EMBEDPS_TOKEN    The cluster's secret, the same for all nodes, commands and clients
-  EMBEDPS_LOG      How much to log: error, warn, info (the default) or debug";
+  EMBEDPS_LOG      How much to log: error, warn, info (the default) or debug
+  EMBEDPS_LOG_JSON If set, each line of the log is a JSON object";
 
 /// A replicated, sharded parameter server for embedding tables.
 #[derive(Parser)]
@@ -110,6 +111,9 @@ pub(crate) struct Up {
     /// Keep the data here, to start the same cluster again later [default: a temporary folder]
     #[arg(long, value_name = "DIR")]
     pub(crate) data: Option<PathBuf>,
+    /// Have the first node serve the status page and its metrics here
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    pub(crate) http: Option<Address>,
 }
 
 #[derive(Args)]
@@ -140,7 +144,7 @@ pub(crate) struct Serve {
     /// the free space, or half on a small disk; at most 16GiB]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_LOG_LIMIT))]
     pub(crate) log_limit: Option<u64>,
-    /// Serve /metrics, /healthz and a status page here
+    /// Serve a status page, /metrics, /healthz and /readyz here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) http: Option<Address>,
     /// Listen beyond loopback even without $EMBEDPS_TOKEN
@@ -172,6 +176,9 @@ pub(crate) struct Status {
     /// Print everything, as JSON
     #[arg(long)]
     pub(crate) json: bool,
+    /// Only print the key for which the status page shows the hottest IDs
+    #[arg(long, conflicts_with = "json")]
+    pub(crate) page_key: bool,
 }
 
 #[derive(Args)]

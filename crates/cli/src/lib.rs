@@ -16,6 +16,7 @@ use clap::Parser;
 /// spend its time on page faults.
 pub use mimalloc::MiMalloc as Allocator;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::prelude::*;
 
 use crate::args::{Cli, Command};
 
@@ -59,10 +60,19 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
 
 fn start_logging() {
     let level = std::env::var("EMBEDPS_LOG").ok().and_then(|level| level.parse().ok());
-    let logger =
-        tracing_subscriber::fmt().with_writer(io::stderr).with_target(false).log_internal_errors(false);
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_target(false)
+        .log_internal_errors(false);
+    let lines = match std::env::var_os("EMBEDPS_LOG_JSON") {
+        Some(_) => lines.json().flatten_event(true).boxed(),
+        None => lines.boxed(),
+    };
+    let logger = tracing_subscriber::registry()
+        .with(lines.with_filter(level.unwrap_or(LevelFilter::INFO)))
+        .with(embedps_node::EventRing.with_filter(LevelFilter::INFO));
     // A program that embeds this one may have a logger already.
-    let _ = logger.with_max_level(level.unwrap_or(LevelFilter::INFO)).try_init();
+    let _ = logger.try_init();
 }
 
 fn block_on(command: impl Future<Output = Outcome>) -> Outcome {

@@ -31,8 +31,12 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hangup = signal(SignalKind::hangup())?;
-    let mut cluster =
-        LocalCluster::start(Launch { first_port, data: args.data, ..Launch::new(this, nodes) })?;
+    let mut cluster = LocalCluster::start(Launch {
+        first_port,
+        data: args.data,
+        http: args.http,
+        ..Launch::new(this, nodes)
+    })?;
     tokio::select! {
         outcome = form_and_watch(&mut cluster, settings) => outcome,
         _ = interrupt.recv() => Ok(()),

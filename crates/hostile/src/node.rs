@@ -168,7 +168,7 @@ impl<'a> Attack<'a> {
             0..=10 => self.push(),
             11 | 12 => {
                 let keys = sound_batch(&mut self.dice, self.table, 0);
-                Op::Pull { shard: SHARD, min_index: 0, tables_version: self.table.0, keys }
+                Op::Pull { shard: SHARD, min_index: 0, tables_version: self.table.0, hedge: false, keys }
             }
             13 => Op::StartDigest { shard: SHARD, from: Cursor::START },
             14 => Op::CreateTable { name: NAMES[self.dice.below(NAMES.len())].into(), spec: SPEC },

@@ -43,6 +43,8 @@ pub struct Launch {
     pub threads: Option<usize>,
     /// The CPUs of each node. A node with none listed may use all.
     pub cpus: Vec<Vec<usize>>,
+    /// Where the first node serves HTTP.
+    pub http: Option<Address>,
     /// Added to every `embedps serve`.
     pub serve_args: Vec<OsString>,
     /// Whether each node logs to a file beside its folder, instead of to our standard error.
@@ -59,6 +61,7 @@ impl Launch {
             data: None,
             threads: None,
             cpus: Vec::new(),
+            http: None,
             serve_args: Vec::new(),
             log_to_files: false,
         }
@@ -195,6 +198,9 @@ impl LocalCluster {
         command.args(["--listen", self.addresses[node].as_str()]).arg("--data").arg(self.folder(node));
         if let Some(threads) = launch.threads {
             command.args(["--threads", &threads.to_string()]);
+        }
+        if let Some(http) = launch.http.as_ref().filter(|_| node == 0) {
+            command.args(["--http", http.as_str()]);
         }
         // In a group of its own, Ctrl-C reaches only us, and the nodes end when we say so.
         command.args(&launch.serve_args).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
+const PAGE_KEY_LABEL: &[u8] = b"status page";
+
 /// What nodes, commands and clients prove to each other. The default is the empty secret.
 #[derive(Clone, Default)]
 pub struct Secret(Arc<[u8]>);
@@ -28,6 +30,16 @@ impl Secret {
     /// Whether anybody can prove it.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Opens the hottest IDs on the status page, and nothing else. So the secret need not go through a browser.
+    pub fn page_key(&self) -> String {
+        self.prove(&[PAGE_KEY_LABEL])[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    /// Takes the same time wherever the key is wrong.
+    pub fn accepts_page_key(&self, key: &str) -> bool {
+        self.accepts(&[key.as_bytes()], &self.prove(&[self.page_key().as_bytes()]))
     }
 
     pub(crate) fn prove(&self, parts: &[&[u8]]) -> [u8; 32] {

@@ -64,6 +64,10 @@ impl Clients {
         let _ = outbox.send(response);
     }
 
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.outboxes.values().map(Outbox::queued_bytes).sum()
+    }
+
     pub(crate) async fn flush(self) {
         for outbox in self.outboxes.values() {
             outbox.drained_to(0).await;

@@ -7,16 +7,18 @@ use std::io;
 use std::time::Duration;
 
 use embedps_net::now;
-use embedps_protocol::{Answer, Time};
+use embedps_protocol::{Answer, NodeReport, Time};
 use embedps_replica::{Node, Output};
 use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clients::Clients;
+use crate::http::Snapshot;
 use crate::inbox::{FromClient, Inputs, Urgent};
 use crate::peers::Peers;
 use crate::rows::Rows;
+use crate::watch::Watch;
 use crate::{Error, machine};
 
 /// From each queue in one batch, so that none starves another.
@@ -34,6 +36,7 @@ pub(crate) struct Driver {
     pub(crate) clients: Clients,
     pub(crate) peers: Peers,
     pub(crate) rows: Rows,
+    pub(crate) watch: Watch,
 }
 
 impl Driver {
@@ -93,34 +96,56 @@ impl Driver {
     }
 
     fn handle_urgent(&mut self, input: Urgent) -> Result<(), Error> {
+        let now = now();
         match input {
-            Urgent::Frame(frame, _room) => self.node.handle_frame(now(), frame),
-            Urgent::Store(StoreEvent::Disk(event)) => self.node.handle_disk(now(), event),
-            Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
-            Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now(), shard, ticket, result),
-            Urgent::Report(reply) => {
-                let mut report = self.node.report(now());
-                machine::fill_in(&mut report.counters);
-                let _ = reply.send(report);
+            Urgent::Frame(frame, _room) => {
+                self.watch.frame(now, &frame);
+                self.node.handle_frame(now, frame);
             }
+            Urgent::Store(StoreEvent::Disk(event)) => {
+                self.watch.disk(now, &event);
+                self.node.handle_disk(now, event);
+            }
+            Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
+            Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now, shard, ticket, result),
+            Urgent::Snapshot(reply) => drop(reply.send(self.snapshot(now))),
         }
         Ok(())
+    }
+
+    fn snapshot(&self, now: Time) -> Snapshot {
+        let mut report = self.node.report(now);
+        complete(&mut report, &self.watch, now);
+        Snapshot {
+            report,
+            map: self.node.map().cloned(),
+            totals: self.watch.totals.clone(),
+            response_bytes: self.clients.queued_bytes(),
+            peer_bytes: self.peers.queued_bytes(),
+        }
     }
 
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Request(id, request, _room) => self.node.handle_request(now(), id, request),
+            FromClient::Request(id, request, _room) => {
+                let now = now();
+                self.watch.request(now, id, &request);
+                self.node.handle_request(now, id, request);
+            }
             FromClient::Closed(id) => self.clients.close(id),
         }
     }
 
     fn poll(&mut self) -> Result<(), Error> {
-        for output in self.node.poll(now()) {
+        let now = now();
+        self.watch.polling(now, self.node.next_tick());
+        for output in self.node.poll(now) {
+            self.watch.output(now, &output);
             match output {
                 Output::Response(id, mut response) => {
                     if let Ok(Answer::Report(report)) = &mut response.result {
-                        machine::fill_in(&mut report.counters);
+                        complete(report, &self.watch, now);
                     }
                     self.clients.respond(id, response);
                 }
@@ -133,6 +158,12 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+/// Adds what the IO-free node cannot know.
+fn complete(report: &mut NodeReport, watch: &Watch, now: Time) {
+    machine::fill_in(&mut report.counters);
+    report.activity = watch.activity(now);
 }
 
 /// The two ways of asking a node to stop.

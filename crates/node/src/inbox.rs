@@ -9,12 +9,14 @@ use std::sync::Arc;
 
 use embedps_net::Outbox;
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{NodeReport, Request, ShardId};
+use embedps_protocol::{Request, ShardId};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ConnectionId, RowResult};
 use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::http::Snapshot;
 
 /// What a message costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
@@ -24,7 +26,7 @@ pub(crate) enum Urgent {
     Frame(Frame, Room),
     Store(StoreEvent),
     Rows(ShardId, Ticket, RowResult),
-    Report(oneshot::Sender<NodeReport>),
+    Snapshot(oneshot::Sender<Snapshot>),
 }
 
 /// In the order in which it happened on each connection.
@@ -99,10 +101,16 @@ impl Inbox {
     }
 
     /// `None` if the driver has ended.
-    pub(crate) async fn report(&self) -> Option<NodeReport> {
-        let (reply, report) = oneshot::channel();
-        self.post(Urgent::Report(reply));
-        report.await.ok()
+    pub(crate) async fn snapshot(&self) -> Option<Snapshot> {
+        let (reply, snapshot) = oneshot::channel();
+        self.post(Urgent::Snapshot(reply));
+        snapshot.await.ok()
+    }
+
+    /// In all three queues.
+    pub(crate) fn queued_bytes(&self) -> usize {
+        let rooms = [&self.urgent_room, &self.bulk_room, &self.client_room];
+        rooms.iter().map(|room| self.bound_bytes as usize - room.available_permits()).sum()
     }
 
     async fn room(&self, queue: &Arc<Semaphore>, bytes: usize) -> Room {

@@ -19,6 +19,7 @@ mod machine;
 mod peers;
 mod rows;
 mod sockets;
+mod watch;
 
 use std::io;
 use std::path::PathBuf;
@@ -36,6 +37,8 @@ use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
 use crate::peers::Peers;
 use crate::rows::Rows;
+pub use crate::watch::EventRing;
+use crate::watch::Watch;
 
 /// Beyond this the driver's one task is the limit, and more nodes use a machine better.
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -153,12 +156,19 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     tokio::spawn(listener::run(port.listen()?, options.secret.clone(), inbox.clone()));
     if let Some(port) = http_port {
-        tokio::spawn(http::run(port.listen()?, inbox.clone()));
+        http::spawn(port.listen()?, inbox.clone(), options.secret.clone())
+            .map_err(|error| Error::System("start the HTTP server", error))?;
     }
-    tracing::info!("node {address} is listening, with its data in {}", options.data.display());
+    tracing::info!(%address, data = %options.data.display(), "the node is listening");
 
     let clients = Clients::new(budget.response_bytes());
-    let driver =
-        Driver { node, store, clients, peers: Peers::new(options.secret), rows: Rows::new(threads, inbox) };
+    let driver = Driver {
+        watch: Watch::new(embedps_net::now()),
+        node,
+        store,
+        clients,
+        peers: Peers::new(options.secret),
+        rows: Rows::new(threads, inbox),
+    };
     driver.run(inputs, signals).await
 }

@@ -64,6 +64,10 @@ impl Peers {
         });
     }
 
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.links.values().map(|(outbox, _)| outbox.queued_bytes()).sum()
+    }
+
     pub(crate) async fn flush(self) {
         for (outbox, _) in self.links.values() {
             outbox.drained_to(0).await;

@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod activity;
 pub mod codec;
 mod entry;
 mod map;
@@ -11,13 +12,14 @@ mod report;
 mod request;
 mod time;
 
+pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, Position, PushTag, Refusal, SessionId};
 pub use map::{
     Change, ClusterMap, Durability, MapDelta, MapUpdate, Member, Membership, NodeInfo, NodeState, Placement,
     Settings,
 };
 pub use names::{Address, ClusterId, ReplicaId, ShardId};
-pub use report::{Counters, NodeReport, Phase, Relic, ReplicaReport};
+pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
 pub use time::Time;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Membership, Position, ReplicaId, ShardId};
+use crate::{Activity, Address, Membership, Position, ReplicaId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct NodeReport {
     pub counters: Counters,
     pub replicas: Vec<ReplicaReport>,
     pub relics: Vec<Relic>,
+    /// Filled in by the node's driver.
+    pub activity: Activity,
 }
 
 /// Totals since the node started.
@@ -100,6 +102,24 @@ pub struct ReplicaReport {
     pub sessions: u64,
     /// Completed since the node started.
     pub checkpoints: u64,
+    pub gauges: Gauges,
+}
+
+/// How far a replica is behind, and what waits in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gauges {
+    /// It holds every push that was acknowledged this long ago, if it has any proof.
+    pub proof_age: Option<Duration>,
+    /// Known to be committed, and not applied.
+    pub lag_entries: u64,
+    /// Of the pulls that it has taken and not answered.
+    pub pull_bytes: u64,
+    /// Of the pushes that it has taken and not answered.
+    pub push_bytes: u64,
+    /// Of the entries that its rows have yet to take in.
+    pub apply_bytes: u64,
+    /// From 0 to 1, while its rows are being copied or loaded.
+    pub progress: Option<f32>,
 }
 
 /// A checkpoint on a node's disk. Where no whole replica is left, `embedps recover` can start from it.

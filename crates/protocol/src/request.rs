@@ -31,11 +31,12 @@ pub struct Request {
 #[allow(missing_docs)]
 pub enum Op {
     /// To any voter, for [`Answer::Rows`]. `min_index` is the highest [`Answer::Saved`] the client has had
-    /// from the shard.
+    /// from the shard. `hedge` says that another replica is late with it, and is only counted.
     Pull {
         shard: ShardId,
         min_index: u64,
         tables_version: u64,
+        hedge: bool,
         #[serde(skip)]
         keys: Bytes,
     },

@@ -64,7 +64,7 @@ fn a_message_decodes_from_exactly_its_own_bytes() {
     check(Request {
         cluster: None,
         id: 0,
-        op: Op::Pull { shard: ShardId(0), min_index: 1, tables_version: 2, keys },
+        op: Op::Pull { shard: ShardId(0), min_index: 1, tables_version: 2, hedge: false, keys },
     });
     for result in [Ok(Answer::Rows("rows".into())), Ok(Answer::Done), Err(Decline::Redirect("host:2".into()))]
     {

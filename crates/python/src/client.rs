@@ -10,6 +10,7 @@ use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::process::{Local, block_on, seconds};
 use crate::table::{self, Definition, Table};
+use crate::waits::Wait;
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Client {
@@ -17,6 +18,8 @@ pub(crate) struct Client {
     /// With the nodes of the first map after the addresses given.
     config: Config,
     cluster: embedps_protocol::ClusterId,
+    pull_wait: Wait,
+    push_wait: Wait,
 }
 
 impl Client {
@@ -26,7 +29,13 @@ impl Client {
         let map = client.map();
         let others: Vec<_> = map.nodes.keys().filter(|node| !config.addresses.contains(node)).collect();
         config.addresses.extend(others.into_iter().cloned());
-        Ok(Self { client: Local::new(client), config, cluster: map.cluster })
+        Ok(Self {
+            client: Local::new(client),
+            config,
+            cluster: map.cluster,
+            pull_wait: Wait::default(),
+            push_wait: Wait::default(),
+        })
     }
 }
 
@@ -109,7 +118,8 @@ impl Client {
             batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
         let skip = if partial { Skip::Unavailable } else { Skip::Nothing };
-        py.detach(|| client.prefetch(&keys, skip, seconds(timeout))).map(Pull::new).map_err(exception)
+        let prefetch = self.pull_wait.time(|| py.detach(|| client.prefetch(&keys, skip, seconds(timeout))));
+        Ok(Pull::new(prefetch.map_err(exception)?, self.pull_wait.clone()))
     }
 
     /// Also returns the shards that were left out.
@@ -124,20 +134,35 @@ impl Client {
             Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
         });
         let (client, gradients) = (self.client.get()?, gradients.collect::<PyResult<Vec<_>>>()?);
+        let wait = &self.push_wait;
         let pushed = if partial {
-            block_on(py, client.push_available(&gradients, seconds(timeout)))?
+            wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
         } else {
-            block_on(py, client.push_many(&gradients, seconds(timeout)))?.map(|ack| (ack, Vec::new()))
+            wait.time(|| block_on(py, client.push_many(&gradients, seconds(timeout))))?
+                .map(|ack| (ack, Vec::new()))
         };
-        pushed.map(|(ack, skipped)| (Ack::new(ack), errors::shards(&skipped))).map_err(exception)
+        pushed
+            .map(|(ack, skipped)| (Ack::new(ack, wait.clone()), errors::shards(&skipped)))
+            .map_err(exception)
     }
 
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
-        block_on(py, self.client.get()?.flush(seconds(timeout)))?.map_err(exception)
+        self.push_wait.time(|| block_on(py, self.client.get()?.flush(seconds(timeout))))?.map_err(exception)
     }
 
     fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
         block_on(py, self.client.get()?.close(seconds(timeout)))?.map_err(exception)
+    }
+
+    /// For pulls and for pushes, in seconds.
+    fn waits(&self) -> (f64, f64) {
+        (self.pull_wait.seconds(), self.push_wait.seconds())
+    }
+
+    /// Each node, the seconds that a pull takes there, and the pulls that it was late with. The slowest first.
+    fn paces(&self) -> PyResult<Vec<(String, f64, u64)>> {
+        let paces = self.client.get()?.paces().into_iter();
+        Ok(paces.map(|(node, pace)| (node.to_string(), pace.pull.as_secs_f64(), pace.hedged)).collect())
     }
 
     fn stats(&self) -> PyResult<BTreeMap<&'static str, u64>> {

@@ -7,9 +7,10 @@ use tokio::sync::{Mutex, OnceCell};
 
 use crate::errors::exception;
 use crate::process::{Local, block_on, seconds};
+use crate::waits::Wait;
 
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct Pull(Local<Pulling>);
+pub(crate) struct Pull(Local<Pulling>, Wait);
 
 struct Pulling {
     prefetch: Mutex<Prefetch>,
@@ -23,12 +24,15 @@ impl Pulling {
 }
 
 impl Pull {
-    pub(crate) fn new(prefetch: Prefetch) -> Self {
-        Self(Local::new(Pulling { prefetch: Mutex::new(prefetch), result: OnceCell::new() }))
+    pub(crate) fn new(prefetch: Prefetch, wait: Wait) -> Self {
+        Self(Local::new(Pulling { prefetch: Mutex::new(prefetch), result: OnceCell::new() }), wait)
     }
 
     fn rows(&self, py: Python) -> PyResult<&Rows> {
-        block_on(py, self.0.get()?.result())?.as_ref().map_err(|error| exception(error.clone()))
+        self.1
+            .time(|| block_on(py, self.0.get()?.result()))?
+            .as_ref()
+            .map_err(|error| exception(error.clone()))
     }
 }
 
@@ -36,7 +40,7 @@ impl Pull {
 impl Pull {
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
-        ends_within(py, timeout, self.0.get()?.result())
+        self.1.time(|| ends_within(py, timeout, self.0.get()?.result()))
     }
 
     /// Waits, and raises if it has failed.
@@ -56,11 +60,11 @@ impl Pull {
 }
 
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct Ack(Local<embedps_client::Ack>);
+pub(crate) struct Ack(Local<embedps_client::Ack>, Wait);
 
 impl Ack {
-    pub(crate) fn new(ack: embedps_client::Ack) -> Self {
-        Self(Local::new(ack))
+    pub(crate) fn new(ack: embedps_client::Ack, wait: Wait) -> Self {
+        Self(Local::new(ack), wait)
     }
 }
 
@@ -68,12 +72,12 @@ impl Ack {
 impl Ack {
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
-        ends_within(py, timeout, self.0.get()?.wait())
+        self.1.time(|| ends_within(py, timeout, self.0.get()?.wait()))
     }
 
     /// Waits, and raises if it has failed.
     fn check(&self, py: Python) -> PyResult<()> {
-        let report = block_on(py, self.0.get()?.wait())?;
+        let report = self.1.time(|| block_on(py, self.0.get()?.wait()))?;
         if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
     }
 }

@@ -9,6 +9,7 @@ mod errors;
 mod handles;
 mod process;
 mod table;
+mod waits;
 
 #[pyo3::pymodule]
 mod _native {

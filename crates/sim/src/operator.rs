@@ -151,7 +151,8 @@ impl World {
         let header = batch::header(table.id, 0, ids.len() as u32);
         let keys: Bytes = header.into_iter().chain(ids.iter().flat_map(|id| id.to_le_bytes())).collect();
         let began = self.now;
-        match self.ask(node, Op::Pull { shard, min_index: 0, tables_version: table.id.0, keys }) {
+        match self.ask(node, Op::Pull { shard, min_index: 0, tables_version: table.id.0, hedge: false, keys })
+        {
             Some(Ok(Answer::Rows(bytes))) => {
                 let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
                 assert!(values.len() == ids.len() * ORACLE_DIM, "a pull returns too much or too little");

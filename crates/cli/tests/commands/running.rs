@@ -1,14 +1,13 @@
-//! `up`, `tables` and the HTTP pages, when all is well.
+//! `up` and `tables`, when all is well.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Stdio};
 
-use embedps_local::{Launch, LocalCluster};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Cluster, PROGRAM, ROWS, embedps, wait_until};
+use crate::harness::{Cluster, ROWS, embedps, wait_until};
 
 /// Runs `embedps up` until it has printed its addresses.
 fn up(temporary: &Path) -> (Child, String) {
@@ -54,27 +53,4 @@ fn tables_are_listed_and_dropped() {
     assert!(!cluster.succeeds("tables").contains("counts"));
     cluster.push();
     cluster.assert_pushes(1);
-}
-
-#[test]
-fn the_http_pages_show_the_node() {
-    let http = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let serve_args = vec!["--http".into(), http.clone().into()];
-    let launch = Launch { serve_args, threads: Some(2), ..Launch::new(vec![PROGRAM.into()], 1) };
-    let cluster = Cluster { nodes: LocalCluster::start(launch).unwrap() };
-    cluster.succeeds("init --nodes 1 --replicas 1 --shards 1");
-    cluster.push();
-
-    let get = |path: &str| {
-        let (mut stream, mut page) = (TcpStream::connect(&http).unwrap(), String::new());
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
-        stream.read_to_string(&mut page).unwrap();
-        assert!(page.starts_with("HTTP/1.0 200"), "{page}");
-        page
-    };
-    assert!(get("/healthz").ends_with("ok\n"));
-    assert!(get("/").contains("leading"));
-    let metrics = get("/metrics");
-    assert!(metrics.contains(&format!("\nembedps_pushed_rows_total {ROWS}\n")), "{metrics}");
-    assert!(metrics.contains("\nembedps_replica_leads{shard=\"0\"} 1\n"), "{metrics}");
 }

@@ -23,6 +23,7 @@ use embedps_protocol::{Address, Answer, ClusterMap, Decline, Request, Response, 
 use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
+pub use self::nodes::Pace;
 use self::pull::Pulls;
 use self::push::Pushes;
 pub use self::tables::TableCall;
@@ -239,6 +240,11 @@ impl Core {
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         self.cx.stats
+    }
+
+    /// How each node has served the client's pulls, the slowest first.
+    pub fn paces(&self) -> Vec<(Address, Pace)> {
+        self.cx.nodes.paces()
     }
 
     fn begin(&mut self, now: Time) -> CallId {

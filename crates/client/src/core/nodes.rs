@@ -33,6 +33,16 @@ struct Node {
     pulls_in_flight: u32,
     /// How much longer than usual its pulls took, less one, and when that was.
     slowness: (f64, Time),
+    pace: Pace,
+}
+
+/// How one node has served this client's pulls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pace {
+    /// A running mean. A pull that another node answered first counts with the time until then.
+    pub pull: Duration,
+    /// Pulls that went to another node too, because this one was late or silent.
+    pub hedged: u64,
 }
 
 impl Node {
@@ -89,9 +99,21 @@ impl Nodes {
         self.node(address).pulls_in_flight -= 1;
     }
 
-    /// Takes in that a pull took `ratio` times as long as usual.
-    pub(super) fn pull_took(&mut self, now: Time, address: &Address, ratio: f64) {
-        let node = self.node(address);
+    pub(super) fn pull_was_late(&mut self, address: &Address) {
+        self.node(address).pace.hedged += 1;
+    }
+
+    /// Of the nodes that have been asked for rows, the slowest first.
+    pub(super) fn paces(&self) -> Vec<(Address, Pace)> {
+        let asked = self.0.iter().filter(|(_, node)| node.pace != Pace::default());
+        let mut paces: Vec<_> = asked.map(|(address, node)| (address.clone(), node.pace)).collect();
+        paces.sort_by_key(|(_, pace)| std::cmp::Reverse(pace.pull));
+        paces
+    }
+
+    pub(super) fn pull_took(&mut self, now: Time, address: &Address, took: Duration, usual: Duration) {
+        let (node, ratio) = (self.node(address), took.div_duration_f64(usual));
+        node.pace.pull = if node.pace.pull.is_zero() { took } else { (7 * node.pace.pull + took) / 8 };
         node.slowness = (0.75 * node.slowness(now) + 0.25 * (ratio.clamp(0.5, 50.0) - 1.0), now);
     }
 

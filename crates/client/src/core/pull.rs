@@ -151,7 +151,7 @@ impl Pulls {
                 // The copies that were overtaken have taken at least this long.
                 let usual = self.latency.usual(part.answer_bytes).max(Duration::from_micros(1));
                 for copy in &part.copies[..=at] {
-                    cx.nodes.pull_took(cx.now, &copy.node, (cx.now - copy.at).div_duration_f64(usual));
+                    cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
                 }
                 self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
                 cx.route(shard).unavailable_at = None;
@@ -290,7 +290,9 @@ impl Part {
     }
 
     fn send(&mut self, cx: &mut Context, serial: u64, node: Address) {
-        if !self.copies.is_empty() {
+        let hedge = !self.copies.is_empty();
+        if let Some(late) = self.copies.last() {
+            cx.nodes.pull_was_late(&late.node);
             cx.stats.hedges += 1;
         } else if self.attempts > 0 {
             cx.stats.pull_retries += 1;
@@ -300,7 +302,7 @@ impl Part {
         }
         self.attempts = self.attempts.wrapping_add(1);
         let Self { shard, min_index, tables_version, attempts: attempt, .. } = *self;
-        let op = Op::Pull { shard, min_index, tables_version, keys: self.keys.clone() };
+        let op = Op::Pull { shard, min_index, tables_version, hedge, keys: self.keys.clone() };
         cx.send(&node, Topic::Pull(serial), attempt, op);
         cx.nodes.pull_sent(&node);
         self.copies.push(Sent { connection: cx.nodes.connection(&node), node, attempt, at: cx.now });

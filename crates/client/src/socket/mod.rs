@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
 pub use self::handles::{Ack, Prefetch};
-use crate::{Edit, Error, Gradients, Keys, Limits, Outage, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
+use crate::{Edit, Error, Gradients, Keys, Limits, Outage, Pace, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
 const INIT_GRACE: Duration = Duration::from_secs(1);
@@ -103,6 +103,11 @@ impl Client {
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         self.driver().lock().core.stats()
+    }
+
+    /// How each node has served the client's pulls, the slowest first.
+    pub fn paces(&self) -> Vec<(Address, Pace)> {
+        self.driver().lock().core.paces()
     }
 
     /// Creates the table, or opens it if it has this definition.

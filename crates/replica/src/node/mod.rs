@@ -301,6 +301,7 @@ impl Node {
                 .iter()
                 .map(|(shard, head)| Relic { shard: *shard, position: head.position })
                 .collect(),
+            activity: Default::default(),
         }
     }
 }

@@ -47,7 +47,7 @@ impl Node {
             Op::Pull { shard: ShardId::CATALOG, .. } | Op::Push { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
-            Op::Pull { shard, min_index, tables_version, keys } => {
+            Op::Pull { shard, min_index, tables_version, keys, .. } => {
                 let pull = Pull {
                     asker,
                     arrived: self.cx.now,

@@ -53,6 +53,11 @@ impl Proofs {
         self.lease_end.is_some_and(|end| time <= end)
     }
 
+    /// How long ago the question was asked on which the lease rests.
+    pub(super) fn age(&self, now: Time) -> Option<Duration> {
+        self.lease_end.map(|end| (now + LEASE) - end)
+    }
+
     fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
         self.rounds.retain(|round| now - round.asked_at < LEASE);
         let number = self.next_round;

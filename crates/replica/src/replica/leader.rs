@@ -38,7 +38,7 @@ pub(super) struct Leader {
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Result<Answer, Decline>)>,
     /// Of all three queues.
-    pending_bytes: usize,
+    pub(super) pending_bytes: usize,
     /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     tables: Option<TableSet>,

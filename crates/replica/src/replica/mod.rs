@@ -19,6 +19,7 @@ mod copy;
 mod engine;
 mod founding;
 mod freshness;
+mod gauges;
 mod journal;
 mod leader;
 mod load;
@@ -412,6 +413,7 @@ impl Replica {
             row_bytes: self.row_work.bytes,
             sessions: self.state.sessions.len() as u64,
             checkpoints: self.checkpoints.count,
+            gauges: self.gauges(cx.now),
         }
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct Pulls {
     waiting: Vec<Pull>,
     gathering: VecDeque<(Ticket, Asker, usize)>,
     /// The keys of those that wait, and the rows of those being gathered.
-    pending_bytes: usize,
+    pub(super) pending_bytes: usize,
 }
 
 pub(crate) struct Pull {

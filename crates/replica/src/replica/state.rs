@@ -49,7 +49,7 @@ impl State {
 #[derive(Default)]
 pub(super) struct RowWork {
     applying: VecDeque<(Ticket, usize)>,
-    applying_bytes: usize,
+    pub(super) applying_bytes: usize,
     digests: VecDeque<TakenDigest>,
     /// Whether the rows may have changed since they were last measured.
     pub(super) changed: bool,

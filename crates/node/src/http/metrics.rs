@@ -1,0 +1,153 @@
+//! The node's metrics, in Prometheus's text format.
+//!
+//! No label names a shard, a table or a client, so a node has some 150 series whatever its cluster holds.
+//! Replicas are summed up, or the worst stands for all; `status` and the page then tell which one it is.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use embedps_protocol::{Gauges, NodeReport, Phase, ReplicaReport, ShardId};
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::{Snapshot, readiness};
+use crate::watch::{Timed, Totals};
+
+/// The slowest this many get a series.
+const MAX_PEERS: usize = 8;
+
+pub(super) fn text(snapshot: &Snapshot, inbox_bytes: usize) -> String {
+    let (mut registry, node) = (Registry::with_prefix("embedps"), &snapshot.report);
+    register_counters(&mut registry, node);
+    register_totals(&mut registry, &snapshot.totals);
+    register_node(&mut registry, snapshot);
+    register_replicas(&mut registry, node);
+
+    let sum =
+        |bytes: fn(&Gauges) -> u64| node.replicas.iter().map(|at| bytes(&at.gauges)).sum::<u64>() as f64;
+    let queues = [
+        ("inbox", inbox_bytes as f64),
+        ("pulls", sum(|gauges| gauges.pull_bytes)),
+        ("pushes", sum(|gauges| gauges.push_bytes)),
+        ("apply", sum(|gauges| gauges.apply_bytes)),
+        ("to_clients", snapshot.response_bytes as f64),
+        ("to_peers", snapshot.peer_bytes as f64),
+    ];
+    registry.register("queue_bytes", "Waiting in each of the node's queues", family("queue", queues));
+
+    let mut peers: Vec<_> = node.activity.round_trips.iter().collect();
+    peers.sort_by_key(|(_, time)| Reverse(*time));
+    let peers = peers.into_iter().take(MAX_PEERS).map(|(peer, time)| (peer, time.as_secs_f64()));
+    let help = "The median of the last seconds, for the slowest peers";
+    registry.register("peer_round_trip_seconds", help, family("peer", peers));
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a String accepts everything");
+    text
+}
+
+#[rustfmt::skip]
+fn register_counters(registry: &mut Registry, node: &NodeReport) {
+    let totals = &node.counters;
+    for (name, value, help) in [
+        ("pulls", totals.pulls, "Pulls answered"),
+        ("pulled_rows", totals.pulled_rows, "Rows in those pulls"),
+        ("pushes", totals.pushes, "Pushes applied, as leader or follower"),
+        ("pushed_rows", totals.pushed_rows, "Rows in those pushes"),
+        ("refused_pushes", totals.refused_pushes, "Pushes turned down for good"),
+        ("repeated_pushes", totals.repeated_pushes, "Retries of pushes that had arrived before"),
+        ("elections_won", totals.elections_won, "Elections that a replica here won"),
+        ("full_recoveries", totals.full_recoveries, "Replicas that could not prove their disk current"),
+        ("copies", totals.copies, "Shards copied from other replicas"),
+        ("checkpoints", totals.checkpoints, "Checkpoints completed"),
+        ("disk_written_bytes", totals.disk_written_bytes, "Written to the log and to checkpoints"),
+        ("sent_bytes", totals.sent_bytes, "Sent to clients and nodes"),
+        ("received_bytes", totals.received_bytes, "Received from clients and nodes"),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry.register("cpu_seconds", "CPU time of the process", ConstCounter::new(totals.cpu.as_secs_f64()));
+}
+
+fn register_totals(registry: &mut Registry, totals: &Totals) {
+    for (name, what, help) in [
+        ("pull_seconds", Timed::Pull, "From taking a pull to having its rows"),
+        ("push_seconds", Timed::Push, "From taking a push to acknowledging it"),
+        ("sync_seconds", Timed::Sync, "From writing to the log until that is synced"),
+        ("stall_seconds", Timed::Stall, "How late timers run, which grows when CPU time is short"),
+    ] {
+        registry.register(name, help, totals.times[what as usize].clone());
+    }
+    registry.register("hedges", "Pulls that came because another replica was late", totals.hedges.clone());
+    registry.register("declines", "Requests that the client had to send again", totals.declines.clone());
+}
+
+#[rustfmt::skip]
+fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
+    let node = &snapshot.report;
+    let is_ready = readiness::judge(node, snapshot.map.as_deref()).is_ok();
+    let pulled = node.activity.loads.iter().map(|(shard, load)| (load.pulled_rows_per_s as u64, *shard));
+    let (busiest_rows_per_s, busiest) = pulled.max().unwrap_or((0, ShardId(0)));
+    for (name, value, help) in [
+        ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
+        ("ready", is_ready.into(), "1 while /readyz says so"),
+        ("map_version", node.map_version, "Of the cluster map here; 0 before init"),
+        ("row_bytes", node.row_bytes, "Memory held by rows and their indexes"),
+        ("row_limit_bytes", node.memory_limit_bytes, "Memory that rows may take"),
+        ("resident_bytes", node.counters.resident_bytes, "Memory held by the process"),
+        ("log_bytes", node.log_bytes, "Log on disk that is still needed"),
+        ("out_of_memory", node.out_of_memory.into(), "1 while pushes are refused for lack of memory"),
+        ("disk_trouble", node.disk_trouble.into(), "1 while the disk is full or does not answer"),
+        ("busiest_shard", busiest.0.into(), "The shard of which the most rows were pulled here lately"),
+        ("busiest_shard_pulled_rows_per_second", busiest_rows_per_s, "How many that were"),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    let about = [("address", node.address.as_str()), ("zone", &node.zone), ("version", env!("CARGO_PKG_VERSION"))];
+    let about = about.map(|(label, value)| (label, escaped(value)));
+    registry.register("node", "The node's name", prometheus_client::metrics::info::Info::new(about));
+}
+
+#[rustfmt::skip]
+fn register_replicas(registry: &mut Registry, node: &NodeReport) {
+    let replicas = || node.replicas.iter();
+    let count = |test: &dyn Fn(&ReplicaReport) -> bool| replicas().filter(|replica| test(replica)).count() as f64;
+    let phases = [Phase::Loading, Phase::Recovering, Phase::Copying, Phase::Following, Phase::Leading];
+    let phases = phases.map(|phase| (format!("{phase:?}").to_lowercase(), count(&|at| at.phase == phase)));
+    registry.register("replicas", "On this node, that of the catalog included", family("phase", phases));
+
+    let lack_majority = |at: &ReplicaReport| at.missing.len() + at.members.majority() > at.members.voters.len();
+    let age = replicas().filter_map(|at| at.gauges.proof_age).max().unwrap_or(Duration::ZERO);
+    let progress: Vec<_> = replicas().filter_map(|at| at.gauges.progress).collect();
+    let progress = if progress.is_empty() { 1.0 } else { progress.iter().sum::<f32>() / progress.len() as f32 };
+    for (name, value, help) in [
+        ("replicas_not_serving", count(&|at| !at.fresh), "Replicas that answer no pulls"),
+        ("replicas_missing_a_voter", count(&|at| !at.missing.is_empty()), "Replicas that do not hear all others"),
+        ("replicas_without_majority", count(&lack_majority), "Replicas that hear too few others to go on"),
+        ("freshness_age_seconds", age.as_secs_f64(), "Of the oldest freshness proof; at 0.2 pulls stop"),
+        ("replication_lag_entries", replicas().map(|at| at.gauges.lag_entries).max().unwrap_or(0) as f64,
+            "Committed and not applied, on the replica that is furthest behind"),
+        ("rebuild_progress_ratio", progress.into(), "Of the replicas being copied or loaded; 1 if there are none"),
+        ("rows", replicas().flat_map(|at| &at.rows).map(|(_, rows)| rows).sum::<u64>() as f64, "In all replicas"),
+        ("sessions", replicas().map(|at| at.sessions).sum::<u64>() as f64, "Open, in all replicas"),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+type Labelled = Family<[(&'static str, String); 1], Gauge<f64, std::sync::atomic::AtomicU64>>;
+
+fn family(label: &'static str, values: impl IntoIterator<Item = (impl ToString, f64)>) -> Labelled {
+    let family = Labelled::default();
+    for (name, value) in values {
+        family.get_or_create(&[(label, escaped(&name.to_string()))]).set(value);
+    }
+    family
+}
+
+/// One odd character in a zone's name must not spoil the whole scrape.
+fn escaped(value: &str) -> String {
+    value.replace(['"', '\\', '\n'], "_")
+}

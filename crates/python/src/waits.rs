@@ -1,0 +1,23 @@
+//! How long a client's callers have been kept waiting. Work that goes on in the background does not count.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+/// A total over all threads. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct Wait(Arc<AtomicU64>);
+
+impl Wait {
+    /// Adds the time that `blocking` takes.
+    pub(crate) fn time<T>(&self, blocking: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let result = blocking();
+        self.0.fetch_add(began.elapsed().as_nanos() as u64, Ordering::Relaxed);
+        result
+    }
+
+    pub(crate) fn seconds(&self) -> f64 {
+        self.0.load(Ordering::Relaxed) as f64 / 1e9
+    }
+}

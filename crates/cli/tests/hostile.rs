@@ -65,8 +65,13 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
         let tag = PushTag { session, sequence, answered_below: 0 };
         Op::Push { shard, tag, tables_version, batch: batch.to_vec().into() }
     };
-    let pull =
-        |shard, keys: &[u8]| Op::Pull { shard, min_index: 0, tables_version, keys: keys.to_vec().into() };
+    let pull = |shard, keys: &[u8]| Op::Pull {
+        shard,
+        min_index: 0,
+        tables_version,
+        hedge: false,
+        keys: keys.to_vec().into(),
+    };
 
     // Each starts with a good section, which must not be applied either.
     let good = section(table.id, 2, &[7], &[1.0, 1.0]);

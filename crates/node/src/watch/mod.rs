@@ -152,7 +152,7 @@ impl Watch {
             (Ok(Answer::Rows(_)), Some(ours)) => self.took(Timed::Pull, now - ours.started),
             (Ok(Answer::Saved { .. }), Some(ours)) => self.took(Timed::Push, now - ours.started),
             (Err(decline), _) => {
-                drop(self.totals.declines.get_or_create(&[("reason", reason(decline))]).inc())
+                self.totals.declines.get_or_create(&[("reason", reason(decline))]).inc();
             }
             _ => {}
         }

@@ -1,0 +1,24 @@
+# From the repository's root:
+#   docker build -f deploy/Dockerfile -t embedps:0.1.0 .
+#   docker build -f deploy/Dockerfile --target trainer -t embedps-trainer:0.1.0 .
+
+FROM rust:1-bookworm AS build
+RUN apt-get update && apt-get install -y --no-install-recommends python3-pip
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked --package embedps-cli
+RUN pip wheel --no-deps --wheel-dir dist .
+
+# The Python package, PyTorch and the examples. Start your own training image from these lines.
+FROM python:3.12-slim-bookworm AS trainer
+COPY --from=build /source/dist /dist
+RUN pip install --no-cache-dir /dist/*.whl torch
+COPY examples /examples
+USER 65532:65532
+
+# The server alone.
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/embedps /usr/local/bin/embedps
+USER 65532:65532
+EXPOSE 7400 7480
+ENTRYPOINT ["embedps"]

@@ -1,0 +1,95 @@
+# docs/operations.md says what to do about each, under its name.
+groups:
+  - name: embedps
+    rules:
+      - alert: EmbedpsShardWithoutMajority
+        expr: embedps_replicas_without_majority > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that hear too few others, so their shards refuse requests"
+
+      - alert: EmbedpsNoNodeAnswers
+        expr: max by (job) (up{job=~"embedps.*"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers"
+
+      - alert: EmbedpsOutOfMemory
+        expr: embedps_out_of_memory == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its memory limit, so its shards refuse pushes"
+
+      - alert: EmbedpsDiskTrouble
+        expr: embedps_disk_trouble == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or does not answer"
+
+      - alert: EmbedpsNodeDown
+        expr: up{job=~"embedps.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: EmbedpsNodeNotReady
+        expr: embedps_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that do not catch up, or belongs to no cluster"
+
+      - alert: EmbedpsMemoryNearLimit
+        expr: embedps_row_bytes / embedps_row_limit_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory for rows"
+
+      - alert: EmbedpsSlowNode
+        expr: |
+          min by (job, peer) (embedps_peer_round_trip_seconds) > 0.002
+            and min by (job, peer) (embedps_peer_round_trip_seconds)
+              > on (job) group_left 3 * quantile by (job) (0.5, min by (job, peer) (embedps_peer_round_trip_seconds))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} takes {{ $value | humanizeDuration }} to answer other nodes"
+
+      - alert: EmbedpsSlowDisk
+        expr: rate(embedps_sync_seconds_sum[2m]) / rate(embedps_sync_seconds_count[2m]) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync"
+
+      - alert: EmbedpsHotShard
+        expr: |
+          max by (job) (embedps_busiest_shard_pulled_rows_per_second) > 1000
+            and max by (job) (embedps_busiest_shard_pulled_rows_per_second)
+              > 4 * sum by (job) (rate(embedps_pulled_rows_total[1m])) / sum by (job) (embedps_replicas)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard of {{ $labels.job }} has over four times the usual load"
+
+      - alert: EmbedpsOverloaded
+        expr: rate(embedps_declines_total{reason="busy"}[2m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has full queues, and slows workers down"
+
+      - alert: EmbedpsLeadersUnstable
+        expr: |
+          sum by (job) (increase(embedps_elections_won_total[10m]))
+            > 3 * sum by (job) (embedps_replicas{phase="leading"})
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The shards of {{ $labels.job }} keep changing their leaders"

@@ -1,0 +1,80 @@
+# promtool test rules alerts_test.yml
+# Each story lists every alert that fires, so it also shows which ones stay quiet.
+rule_files: [alerts.yml]
+tests:
+  - name: one node is slow, and finds the others slow
+    interval: 1m
+    input_series:
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="a", peer="b"}', values: 0.0002x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="a", peer="c"}', values: 0.009x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="b", peer="a"}', values: 0.0002x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="b", peer="c"}', values: 0.009x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="c", peer="a"}', values: 0.009x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps", instance="c", peer="b"}', values: 0.009x10}
+      # A cluster whose nodes are all far apart has no slow one.
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps-far", instance="x", peer="y"}', values: 0.02x10}
+      - {series: 'embedps_peer_round_trip_seconds{job="embedps-far", instance="y", peer="x"}', values: 0.02x10}
+    promql_expr_test:
+      - expr: count by (alertname, peer) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="EmbedpsSlowNode", peer="c"}', value: 1}]
+
+  - name: a quick restart wakes nobody, and a lasting outage does
+    interval: 30s
+    input_series:
+      - {series: 'up{job="embedps", instance="a"}', values: 1 1 1 1 1 1 1 1 1 1 1 1 0 0 0 0 0}
+      - {series: 'up{job="embedps", instance="b"}', values: 1 1 0 1 1 1 0x10}
+      - {series: 'up{job="other", instance="z"}', values: 0x16}
+      - {series: 'embedps_replicas_without_majority{job="embedps", instance="a"}', values: 0 0 0 0 0 0 4x5 stale}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: []}
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsNodeDown"}', value: 1}
+          - {labels: '{alertname="EmbedpsShardWithoutMajority"}', value: 1}
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsNodeDown"}', value: 2}
+          - {labels: '{alertname="EmbedpsNoNodeAnswers"}', value: 1}
+
+  - name: everything is wrong in one cluster, and nothing in the other
+    interval: 1m
+    input_series:
+      - {series: 'embedps_out_of_memory{job="bad"}', values: 1x30}
+      - {series: 'embedps_out_of_memory{job="good"}', values: 0x30}
+      - {series: 'embedps_disk_trouble{job="bad"}', values: 1x30}
+      - {series: 'embedps_disk_trouble{job="good"}', values: 0x30}
+      - {series: 'embedps_ready{job="bad"}', values: 0x30}
+      - {series: 'embedps_ready{job="good"}', values: 1x15 0x14}
+      - {series: 'embedps_row_bytes{job="bad"}', values: 90x30}
+      - {series: 'embedps_row_bytes{job="good"}', values: 80x30}
+      - {series: 'embedps_row_limit_bytes{job="bad"}', values: 100x30}
+      - {series: 'embedps_row_limit_bytes{job="good"}', values: 100x30}
+      - {series: 'embedps_sync_seconds_sum{job="bad"}', values: 0+20x30}
+      - {series: 'embedps_sync_seconds_sum{job="good"}', values: 0+1x30}
+      - {series: 'embedps_sync_seconds_count{job="bad"}', values: 0+100x30}
+      - {series: 'embedps_sync_seconds_count{job="good"}', values: 0+100x30}
+      - {series: 'embedps_declines_total{job="bad", reason="busy"}', values: 0+600x30}
+      - {series: 'embedps_declines_total{job="good", reason="wrong_node"}', values: 0+600x30}
+      - {series: 'embedps_replicas{job="bad", phase="leading"}', values: 10x30}
+      - {series: 'embedps_replicas{job="good", phase="leading"}', values: 10x30}
+      - {series: 'embedps_elections_won_total{job="bad"}', values: 0+5x30}
+      - {series: 'embedps_elections_won_total{job="good"}', values: 0+1x30}
+      - {series: 'embedps_pulled_rows_total{job="bad"}', values: 0+6000000x30}
+      - {series: 'embedps_pulled_rows_total{job="good"}', values: 0+6000000x30}
+      - {series: 'embedps_busiest_shard_pulled_rows_per_second{job="bad"}', values: 53000x30}
+      - {series: 'embedps_busiest_shard_pulled_rows_per_second{job="good"}', values: 12000x30}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsOutOfMemory", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsDiskTrouble", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsNodeNotReady", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsMemoryNearLimit", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsSlowDisk", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsOverloaded", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsLeadersUnstable", job="bad"}', value: 1}
+          - {labels: '{alertname="EmbedpsHotShard", job="bad"}', value: 1}

@@ -1,0 +1,9 @@
+# One job for each cluster, with a name that starts with "embedps". The targets are the nodes' --http addresses.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: embedps
+    static_configs:
+      - targets: ["host-a:7480", "host-b:7480", "host-c:7480"]

@@ -1,0 +1,82 @@
+"""A real Prometheus scrapes real nodes, and the shipped alerts and dashboard fit what it gets."""
+
+import json
+import re
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlencode
+
+import numpy as np
+
+from cluster import ROOT, StartCluster, eventually
+from web import free_address, get, needs, open_http
+
+RULES = ROOT / "deploy/prometheus/alerts.yml"
+DASHBOARD = ROOT / "deploy/grafana/dashboard.json"
+
+
+def test_promtool_accepts_the_alerts_and_their_stories() -> None:
+    subprocess.run([needs("promtool"), "check", "config", RULES.with_name("prometheus.yml")], check=True)
+    subprocess.run([needs("promtool"), "test", "rules", RULES.with_name("alerts_test.yml")], check=True)
+
+
+def test_every_alert_has_a_story_and_a_place_in_the_runbook() -> None:
+    for alert in re.findall(r"alert: (\w+)", RULES.read_text()):
+        assert f'"{alert}"' in RULES.with_name("alerts_test.yml").read_text()
+        assert f"`{alert}`" in (ROOT / "docs/operations.md").read_text()
+
+
+def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartCluster, tmp_path: Path) -> None:
+    program, cluster = needs("prometheus"), start_cluster(init_arguments=None)
+    targets = [url.removeprefix("http://") for url in open_http(cluster)]
+    cluster.init()
+    job = {"job_name": "embedps", "static_configs": [{"targets": targets}]}
+    periods = {"scrape_interval": "1s", "evaluation_interval": "1s"}
+    config = {"global": periods, "rule_files": [str(RULES)], "scrape_configs": [job]}
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+
+    with cluster.connect() as client, free_address() as address:
+        table = client.table("t", dim=4)
+        table.push(np.arange(1000), np.ones((1000, 4), np.float32)).result()
+
+        def query(expression: str) -> list[Any]:
+            code, body = get(f"http://{address}/api/v1/query?{urlencode({'query': expression})}")
+            assert code in (0, 200, 503), f"{expression}: {body}"
+            return list(json.loads(body)["data"]["result"]) if code == 200 else []
+
+        flags = [f"--web.listen-address={address}", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+        with subprocess.Popen([program, *flags], cwd=tmp_path) as prometheus:
+            try:
+                eventually(lambda: query("sum(up) == 3 and sum(embedps_rows) == 3000"), "three scraped nodes")
+                assert query("sum(embedps_pushed_rows_total) == 3000")
+                assert query("sum(embedps_push_seconds_count) >= 4")
+                for panel in json.loads(DASHBOARD.read_text())["panels"]:
+                    for target in panel["targets"]:
+                        text = target["expr"].replace("$job", "embedps").replace("$__rate_interval", "1m")
+                        eventually(lambda text=text: query(text), f"data for {text}")  # type: ignore[misc]
+                for series in set(re.findall(r"embedps_\w+(?:\{.*?\})?", RULES.read_text())):
+                    assert query(series), f"an alert rests on {series}, which no node exports"
+
+                cluster.nodes[1].kill()
+                cluster.nodes[2].kill()
+                eventually(lambda: query('ALERTS{alertname="EmbedpsShardWithoutMajority"}'), "the alert")
+                eventually(lambda: query("embedps_freshness_age_seconds > 0.2"), "the proofs to age")
+            finally:
+                prometheus.kill()
+
+
+def test_the_number_of_series_does_not_grow_with_shards_tables_or_clients(start_cluster: StartCluster) -> None:
+    def series(shards: int) -> set[str]:
+        cluster = start_cluster(1, init_arguments=None)
+        (url,) = open_http(cluster)
+        cluster.init(shards=shards, replicas=1)
+        for nth in range(min(shards, 5)):
+            with cluster.connect() as client:
+                client.table(f"t{nth}", dim=1).pull(np.arange(1000))
+        time.sleep(0.5)  # Outlasts the node's cache.
+        lines = get(f"{url}/metrics")[1].replace(cluster.address, "").splitlines()
+        return {line.split()[0] for line in lines if not line.startswith("#")}
+
+    assert 100 < len(few := series(1)) < 200 and series(64) == few

@@ -1,0 +1,90 @@
+"""`embedps.ray` on a real Ray cluster, whose nodes have a loopback address each."""
+
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, PROGRAM, eventually, reserve_port
+
+ray = pytest.importorskip("ray")
+IDS = np.arange(1000)
+
+
+@pytest.fixture
+def machines(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Any]:
+    """A head without CPUs, and four more Ray nodes."""
+    from ray.cluster_utils import Cluster
+
+    monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
+    monkeypatch.setenv("EMBEDPS_TOKEN", "sesame")
+    monkeypatch.setenv("EMBEDPS_MARK_DIR", str(tmp_path))
+    machines, small = Cluster(), {"object_store_memory": 80 << 20, "include_dashboard": False}
+    try:
+        machines.add_node(num_cpus=0, node_ip_address="127.0.0.2", **small)
+        for nth in range(3, 7):
+            zone = {"ray.io/availability-zone": f"zone-{nth}"}
+            machines.add_node(num_cpus=2, node_ip_address=f"127.0.0.{nth}", labels=zone, **small)
+        ray.init(address=machines.address, _node_ip_address="127.0.0.2")
+        yield machines
+    finally:
+        ray.shutdown()
+        machines.shutdown()
+
+
+def pid_of(address: str, data: Path) -> int | None:
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            line = (process / "cmdline").read_bytes().decode(errors="replace")
+        except OSError:
+            continue
+        if f"--listen\0{address}\0" in line and str(data) in line:
+            return int(process.name)
+    return None
+
+
+def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Path) -> None:
+    from embedps.ray import start
+
+    @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
+    def train(address: str) -> list[float]:
+        with embedps.connect(address, timeout=90) as client:
+            table = client.table("t", dim=1, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros(), timeout=90)
+            table.push(IDS, np.full((len(IDS), 1), -1, np.float32)).result(90)
+            return list(np.unique(table.pull(IDS, timeout=90)))
+
+    def holders() -> list[str]:
+        """The nodes that hold shard 0, if the cluster is healthy."""
+        done = subprocess.run([PROGRAM, "status", "--json", "--address", cluster.address], capture_output=True)
+        status = json.loads(done.stdout or "{}")
+        assert all(node["zone"].startswith("zone-") for node in status.get("nodes", []))
+        return sorted(status["shards"][0]["replicas"]) if status.get("healthy") else []
+
+    with reserve_port() as reservation:
+        options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
+        with pytest.raises(embedps.Error, match="did not start"):
+            start("/dev/null/no-folder", **options)
+        with start(str(tmp_path), **options, init_arguments=["--shards", "4", "--grace", "5s"]) as cluster:
+            crashed, lost, _ = first = cluster.address.split(",")
+            assert holders() == first and ray.get(train.remote(cluster.address)) == [1]
+
+            assert (pid := pid_of(crashed, tmp_path))
+            os.kill(pid, signal.SIGKILL)
+            eventually(lambda: pid_of(crashed, tmp_path) not in (None, pid) and holders(), "the restart")
+
+            (machine,) = (at for at in machines.worker_nodes if lost.startswith(f"{at.node_ip_address}:"))
+            machines.remove_node(machine, allow_graceful=False)
+            assert ray.get(train.remote(cluster.address), timeout=PATIENCE_S) == [2]
+            eventually(lambda: (now := holders()) and lost not in now, "the spare to take over")
+            last = cluster.address.split(",")
+        assert not any(pid_of(address, tmp_path) for address in first + last)
+
+        with start(str(tmp_path), **options) as cluster:
+            assert ray.get(train.remote(cluster.address), timeout=PATIENCE_S) == [3]

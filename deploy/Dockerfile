@@ -13,7 +13,10 @@ RUN pip wheel --no-deps --wheel-dir dist .
 FROM python:3.12-slim-bookworm AS trainer
 COPY --from=build /source/dist /dist
 RUN pip install --no-cache-dir /dist/*.whl torch
-COPY examples /examples
+COPY --chown=65532:65532 examples /app/examples
+# The example downloads its data set into this folder.
+RUN install -d -o 65532 -g 65532 /app/target
+WORKDIR /app
 USER 65532:65532
 
 # The server alone.

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
@@ -55,7 +56,7 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
                 for panel in json.loads(DASHBOARD.read_text())["panels"]:
                     for target in panel["targets"]:
                         text = target["expr"].replace("$job", "embedps").replace("$__rate_interval", "1m")
-                        eventually(lambda text=text: query(text), f"data for {text}")  # type: ignore[misc]
+                        eventually(partial(query, text), f"data for {text}")
                 for series in set(re.findall(r"embedps_\w+(?:\{.*?\})?", RULES.read_text())):
                     assert query(series), f"an alert rests on {series}, which no node exports"
 

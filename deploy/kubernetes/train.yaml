@@ -31,7 +31,7 @@ spec:
             - --nproc-per-node=4
             - --node-rank=$(RANK_OF_POD)
             - --master-addr=train-0.train
-            - /examples/train.py
+            - examples/movielens/train.py
           env:
             - name: RANK_OF_POD
               valueFrom: {fieldRef: {fieldPath: "metadata.annotations['batch.kubernetes.io/job-completion-index']"}}

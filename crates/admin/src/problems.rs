@@ -9,6 +9,7 @@ use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
 const RECOVER: &str = "Bring back what is missing; only if it is gone for good, run `embedps recover`";
+const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile";
 
 /// The gravest first.
 pub(crate) fn list(
@@ -61,14 +62,14 @@ fn cause(group: &Group) -> String {
         let recovering = group.in_phase(Phase::Recovering);
         let loading = group.in_phase(Phase::Loading);
         return if !loading.is_empty() {
-            format!("no leader while loading from disk on {}", listed(&loading))
+            format!("no leader while loading from disk on {}. {WAIT}", listed(&loading))
         } else if !recovering.is_empty() && !missing.is_empty() {
             let (recovering, missing) = (listed(&recovering), listed(&missing));
             format!(
                 "no leader: {recovering} cannot trust its disk without the replicas on {missing}. {RECOVER}"
             )
         } else if !recovering.is_empty() {
-            format!("no leader while checking the disk of {} against the other replicas", listed(&recovering))
+            format!("no leader while checking the disk of {} against the others. {WAIT}", listed(&recovering))
         } else {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()
         };
@@ -76,14 +77,14 @@ fn cause(group: &Group) -> String {
     let behind = sorted(group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node));
     let learners: Vec<_> = group.members.learners.iter().map(|learner| &learner.node).collect();
     if !missing.is_empty() {
-        format!("going on without the replica on {}", listed(&missing))
+        format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {
-        format!("catching up on {}", listed(&behind))
+        format!("catching up on {}. {WAIT}", listed(&behind))
     } else if !learners.is_empty() {
-        format!("{voters} of {wanted} replicas; building another on {}", listed(&learners))
+        format!("{voters} of {wanted} replicas; building another on {}. {WAIT}", listed(&learners))
     } else if voters > wanted {
-        format!("{voters} replicas instead of {wanted}, at the end of a move")
+        format!("{voters} replicas instead of {wanted}, at the end of a move. {WAIT}")
     } else {
-        format!("{voters} of {wanted} replicas")
+        format!("{voters} of {wanted} replicas. If that lasts, add a node with free memory")
     }
 }

@@ -51,7 +51,7 @@ fn any_flaw_in_a_replica_is_unhealthy_and_named() {
         let mut reports = well(NODES);
         flaw(node(&mut reports, "c"));
         let status = Status::assemble(&map(NODES), &reports);
-        assert!(!status.healthy && status.problems[0].ends_with(" on c"), "{status}");
+        assert!(!status.healthy && status.problems[0].contains(" on c. "), "{status}");
     }
 }
 
@@ -63,7 +63,7 @@ fn a_replica_knows_the_members_better_than_an_old_map() {
     members.voters.pop();
     let status = Status::assemble(&map(NODES), &reports);
     assert!(!status.healthy && status.moving);
-    assert_eq!(status.problems, ["shard 0: 2 of 3 replicas"]);
+    assert_eq!(status.problems, ["shard 0: 2 of 3 replicas. If that lasts, add a node with free memory"]);
 }
 
 #[test]

@@ -54,7 +54,9 @@ impl Visit for Line {
         match field.name() {
             "message" => self.message = format!("{value:?}"),
             "shard" => self.shard = Some(format!("{value:?}").parse().map_or(ShardId::CATALOG, ShardId)),
-            name => drop(write!(self.fields, " {name}={value:?}")),
+            // Without these, the starts of a thousand nodes are one event.
+            "address" | "data" => {}
+            name => drop(write!(self.fields, ", {name}={value:?}")),
         }
     }
 }

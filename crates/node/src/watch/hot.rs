@@ -2,8 +2,7 @@
 //!
 //! A pull names each ID once, so even the hottest is a tiny share of all IDs that arrive, and a sample of
 //! single IDs would not find it. Instead a *round* follows one shard for some whole pulls, and counts exactly
-//! how many of them name each of the first IDs that it met. The next round takes the shard of whichever pull
-//! comes next, so busy shards get the most rounds.
+//! how many of them name each of the first IDs that it met. The shards take turns.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -22,7 +21,7 @@ const ROUND_TIME: Duration = Duration::from_secs(2);
 /// An ID that is in fewer of a round's pulls may be there by chance.
 const MIN_SIGHTINGS: u32 = 4;
 const MAX_REPORTED: usize = 10;
-const KEPT_FOR: Duration = Duration::from_secs(30);
+const KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct HotIds {
@@ -34,6 +33,8 @@ pub(super) struct HotIds {
 
 struct Round {
     shard: ShardId,
+    /// Of the other shards that were pulled meanwhile, the next by number, round and round.
+    successor: Option<ShardId>,
     began: Time,
     pulls: u32,
     ids: usize,
@@ -44,11 +45,15 @@ struct Round {
 impl HotIds {
     /// `keys` are those of a pull, and name `rows` IDs.
     pub(super) fn offer(&mut self, now: Time, shard: ShardId, keys: &[u8], rows: usize) {
-        if now < self.paused_until || self.round.as_ref().is_some_and(|round| round.shard != shard) {
+        let round = self.round.get_or_insert_with(|| Round::new(shard, now));
+        if shard != round.shard {
+            let candidates = round.successor.into_iter().chain([shard]);
+            round.successor = candidates.min_by_key(|other| other.0.wrapping_sub(round.shard.0));
             return;
         }
-        let begin = || Round { shard, began: now, pulls: 0, ids: 0, candidates: HashMap::new() };
-        let round = self.round.get_or_insert_with(begin);
+        if now < self.paused_until {
+            return;
+        }
         let ids_before = round.ids;
         for section in batch::sections(keys).flatten() {
             // Each table gets its share of what is read.
@@ -67,6 +72,7 @@ impl HotIds {
             self.round.take_if(|round| round.ids >= ROUND_IDS || now - round.began >= ROUND_TIME)
         {
             self.results.insert(round.shard, (now, round.result()));
+            self.round = round.successor.map(|shard| Round::new(shard, now));
         }
         self.results.retain(|_, (ended, _)| now - *ended < KEPT_FOR);
     }
@@ -77,6 +83,10 @@ impl HotIds {
 }
 
 impl Round {
+    fn new(shard: ShardId, now: Time) -> Self {
+        Self { shard, successor: None, began: now, pulls: 0, ids: 0, candidates: HashMap::new() }
+    }
+
     fn count(&mut self, key: (TableId, u64), place: f32) {
         self.ids += 1;
         if let Some((sightings, places)) = self.candidates.get_mut(&key) {
@@ -129,5 +139,17 @@ mod tests {
         hot.tick(now + ROUND_TIME);
         hot.tick(now + ROUND_TIME + KEPT_FOR);
         assert_eq!(hot.hottest(), []);
+    }
+
+    #[test]
+    fn every_shard_gets_its_turn_though_each_step_starts_with_the_first() {
+        let (mut hot, mut now) = (HotIds::default(), Time::default());
+        let keys = [&batch::header(TableId(1), 0, 1)[..], &[0; 8]].concat();
+        for _step in 0..100 {
+            (0..4).for_each(|shard| hot.offer(now, ShardId(shard), &keys, 1));
+            now = now + Duration::from_millis(100);
+            hot.tick(now);
+        }
+        assert_eq!(hot.hottest().len(), 4);
     }
 }

@@ -77,8 +77,11 @@ impl Watch {
     pub(crate) fn new(now: Time) -> Self {
         // From 125 µs to 8 s.
         let times = std::array::from_fn(|_| Histogram::new(exponential_buckets(125e-6, 2.0, 17)));
+        let totals = Totals { times, hedges: Counter::default(), declines: Family::default() };
+        // Prometheus sees no rise in a series that begins with its first event.
+        REASONS.iter().for_each(|&reason| drop(totals.declines.get_or_create(&[("reason", reason)])));
         Self {
-            totals: Totals { times, hedges: Counter::default(), declines: Family::default() },
+            totals,
             windows: std::array::from_fn(|_| Window { began: now, ..Window::default() }),
             stopwatches: vec![None; STOPWATCHES],
             syncing: None,
@@ -192,6 +195,8 @@ impl Watch {
         }
     }
 }
+
+const REASONS: [&str; 6] = ["wrong_node", "behind", "no_majority", "busy", "disk_trouble", "other"];
 
 fn reason(decline: &Decline) -> &'static str {
     match decline {

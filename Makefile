@@ -64,7 +64,7 @@ clean:
 	@touch $@
 
 .venv/.test: .venv/.run
-	$(PIP) install --group test
+	$(PIP) install --group test --group deploy
 	@touch $@
 
 # TorchRec asks for FBGEMM's CUDA build, so its other needs are listed by hand. Not every platform has these

@@ -1,4 +1,4 @@
-"""`pip install .` gives the package and the command, and the documented examples work with them."""
+"""The wheel gives the package and the command without Rust, and the documented examples work with them."""
 
 import ast
 import importlib.util
@@ -70,17 +70,21 @@ def run_examples(python: Path, address: str, folder: Path, subtests: pytest.Subt
 # It compiles everything once more, perhaps on two cores.
 @pytest.mark.timeout(1800)
 def test_a_clean_environment_gets_a_working_package_and_command(
-    tmp_path: Path, subtests: pytest.Subtests
+    tmp_path: Path, subtests: pytest.Subtests, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     python, command = tmp_path / "venv/bin/python", tmp_path / "venv/bin/embedps"
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
     # Other tests are using target/release. What is tested here is the packaging, so it need not be optimized.
     build = {"CARGO_TARGET_DIR": str(ROOT / "target/wheel"), "MATURIN_PEP517_ARGS": "--profile dev"}
     subprocess.run(
-        [python, "-m", "pip", "install", "--quiet", ROOT],
+        [python, "-m", "pip", "wheel", "--quiet", "--no-deps", "--wheel-dir", tmp_path, ROOT],
         check=True,
         env={**os.environ, **build, "CARGO_PROFILE_DEV_OPT_LEVEL": "0", "CARGO_PROFILE_DEV_DEBUG": "0"},
     )
+    # From here on there is no Rust, nor any other compiler.
+    monkeypatch.setenv("PATH", str(python.parent))
+    (wheel,) = tmp_path.glob("embedps-*-abi3-*.whl")
+    subprocess.run([python, "-m", "pip", "install", "--quiet", wheel], check=True)
 
     assert subprocess.run([command, "no-such-command"], capture_output=True).returncode == 2
     with subprocess.Popen(

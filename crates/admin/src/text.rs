@@ -125,7 +125,13 @@ fn select<T>(items: impl Iterator<Item = T>, rank: impl Fn(&T) -> (bool, f64)) -
 pub fn tables_text(tables: &[TableStatus]) -> String {
     let lines = tables.iter().map(|table| {
         let optimizer = format!("{}, lr {}", table.spec.optimizer.name(), table.spec.optimizer.lr());
-        [table.name.clone(), table.spec.dim.to_string(), table.rows.to_string(), Size(table.weight_bytes).to_string(), optimizer]
+        [
+            table.name.clone(),
+            table.spec.dim.to_string(),
+            table.rows.to_string(),
+            Size(table.weight_bytes).to_string(),
+            optimizer,
+        ]
     });
     columns(["TABLE", "DIM", "ROWS", "WEIGHTS", "OPTIMIZER"], lines)
 }

@@ -95,7 +95,8 @@ impl Client {
             Some(rows) => Edit::WholeRows(rows.as_slice()?),
         };
         let editing = self.client.get()?.edit(&table.0, ids.as_slice()?, edit, seconds(timeout));
-        block_on(py, editing)?.map(Ack::new).map_err(exception)
+        let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
+        Ok(Ack::new(ack, self.push_wait.clone()))
     }
 
     fn shard_of<'py>(

@@ -18,7 +18,9 @@ use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
 pub use self::handles::{Ack, Prefetch};
-use crate::{Edit, Error, Gradients, Keys, Limits, Outage, Pace, PullPlan, PushPlan, Rows, Skip, Stats, TableCall};
+use crate::{
+    Edit, Error, Gradients, Keys, Limits, Outage, Pace, PullPlan, PushPlan, Rows, Skip, Stats, TableCall,
+};
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
 const INIT_GRACE: Duration = Duration::from_secs(1);

@@ -1,4 +1,4 @@
-"""The Kubernetes manifests are valid and their command lines work; other versions are refused in plain words."""
+"""The Kubernetes manifests are valid and their command lines work. Other versions are refused clearly."""
 
 import random
 import re
@@ -44,12 +44,16 @@ def test_the_manifests_fit_the_schemas(version: str) -> None:
 
 
 class Pods:
-    """Runs the manifests' command lines. Each pod has a loopback address, and all share a private hosts file."""
+    """Runs the manifests' command lines, each pod on a loopback address, under a private hosts file."""
 
     def __init__(self, folder: Path, cleanup: ExitStack) -> None:
         self.folder, self.cleanup = folder, cleanup
-        self.ports = {port: str(cleanup.enter_context(reserve_port()).getsockname()[1]) for port in (7400, 7480)}
-        self.new_ips = (f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{nth}" for nth in range(1, 255))
+        self.ports = {
+            port: str(cleanup.enter_context(reserve_port()).getsockname()[1]) for port in (7400, 7480)
+        }
+        self.new_ips = (
+            f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{nth}" for nth in range(1, 255)
+        )
         self.ips: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen[str]] = {}
         (folder / "hosts").touch()
@@ -73,10 +77,23 @@ class Pods:
                     environment[name] = fields.get(path, "")
                 case {"name": name}:
                     environment[name] = "sesame"
-        private = 'mount --bind hosts /etc/hosts && mount --bind nsswitch.conf /etc/nsswitch.conf && exec "$@"'
-        command = ["unshare", "--mount", "sh", "-c", private, "-", *program, *map(expand, spec.get("args", []))]
+        private = (
+            'mount --bind hosts /etc/hosts && mount --bind nsswitch.conf /etc/nsswitch.conf && exec "$@"'
+        )
+        command = [
+            "unshare",
+            "--mount",
+            "sh",
+            "-c",
+            private,
+            "-",
+            *program,
+            *map(expand, spec.get("args", [])),
+        ]
         pipe = subprocess.PIPE
-        process = subprocess.Popen(command, cwd=self.folder, env=environment, stdin=pipe, stdout=pipe, text=True)
+        process = subprocess.Popen(
+            command, cwd=self.folder, env=environment, stdin=pipe, stdout=pipe, text=True
+        )
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         return process
@@ -96,7 +113,9 @@ class Pods:
         return get(f"http://{self.ips[pod]}:{self.ports[7480]}{path}")[0] == 200
 
     def wait_until_ready(self) -> None:
-        eventually(lambda: all(self.passes(pod, "readinessProbe") for pod in self.ips), "all pods to be ready")
+        eventually(
+            lambda: all(self.passes(pod, "readinessProbe") for pod in self.ips), "all pods to be ready"
+        )
 
 
 @pytest.fixture
@@ -140,7 +159,10 @@ def test_pods_that_come_back_with_new_ip_addresses_rejoin_and_a_worker_follows(p
 
 def test_another_version_is_refused_by_nodes_commands_and_workers(start_cluster: StartCluster) -> None:
     """The other side is a socket that opens as every release does: the magic, and then its version."""
-    greeting, complaint = b"embedps\0" + (99).to_bytes(4, "little") + bytes(33), "speaks version 99 of the wire"
+    greeting, complaint = (
+        b"embedps\0" + (99).to_bytes(4, "little") + bytes(33),
+        "speaks version 99 of the wire",
+    )
 
     def answer(listener: socket.socket) -> None:
         with suppress(OSError):

@@ -47,7 +47,11 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
             assert code in (0, 200, 503), f"{expression}: {body}"
             return list(json.loads(body)["data"]["result"]) if code == 200 else []
 
-        flags = [f"--web.listen-address={address}", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+        flags = [
+            f"--web.listen-address={address}",
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=data",
+        ]
         with subprocess.Popen([program, *flags], cwd=tmp_path) as prometheus:
             try:
                 eventually(lambda: query("sum(up) == 3 and sum(embedps_rows) == 3000"), "three scraped nodes")
@@ -68,7 +72,9 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
                 prometheus.kill()
 
 
-def test_the_number_of_series_does_not_grow_with_shards_tables_or_clients(start_cluster: StartCluster) -> None:
+def test_the_number_of_series_does_not_grow_with_shards_tables_or_clients(
+    start_cluster: StartCluster,
+) -> None:
     def series(shards: int) -> set[str]:
         cluster = start_cluster(1, init_arguments=None)
         (url,) = open_http(cluster)

@@ -62,7 +62,9 @@ def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Pa
 
     def holders() -> list[str]:
         """The nodes that hold shard 0, if the cluster is healthy."""
-        done = subprocess.run([PROGRAM, "status", "--json", "--address", cluster.address], capture_output=True)
+        done = subprocess.run(
+            [PROGRAM, "status", "--json", "--address", cluster.address], capture_output=True
+        )
         status = json.loads(done.stdout or "{}")
         assert all(node["zone"].startswith("zone-") for node in status.get("nodes", []))
         return sorted(status["shards"][0]["replicas"]) if status.get("healthy") else []
@@ -75,7 +77,8 @@ def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Pa
             crashed, lost, _ = first = cluster.address.split(",")
             assert holders() == first and ray.get(train.remote(cluster.address)) == [1]
 
-            assert (pid := pid_of(crashed, tmp_path))
+            pid = pid_of(crashed, tmp_path)
+            assert pid
             os.kill(pid, signal.SIGKILL)
             eventually(lambda: pid_of(crashed, tmp_path) not in (None, pid) and holders(), "the restart")
 

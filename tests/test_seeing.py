@@ -93,6 +93,10 @@ def test_a_slow_node_is_named_by_status_and_by_the_worker(start_cluster: StartCl
     def hedges(url: str) -> int:
         return sum(map(int, re.findall(r"\nembedps_hedges_total (\d+)", get(f"{url}/metrics")[1])))
 
+    def step() -> None:
+        table.pull(np.arange(100))
+        time.sleep(0.005)
+
     def is_blamed() -> bool:
         worst = client.stats()["slowest_nodes"][:1]
         return bool(worst and worst[0]["address"] == slow.address and worst[0]["hedged"])
@@ -100,12 +104,14 @@ def test_a_slow_node_is_named_by_status_and_by_the_worker(start_cluster: StartCl
     with cluster.connect() as client:
         table = client.table("t", dim=2)
         assert client.stats()["pull_wait_s"] == 0
-        with repeating(stutter), repeating(lambda: (table.pull(np.arange(100)), time.sleep(0.005))):
+        with repeating(stutter), repeating(step):
             eventually(lambda: f"! {slow} is slow" in cluster.run("status").stdout, "status to name it")
             eventually(lambda: [at["slow"] for at in cluster.status()["nodes"]].count(True) == 1, "it alone")
             eventually(is_blamed, "the worker to name it")
         assert client.stats()["pull_wait_s"] > 0 and client.stats()["push_wait_s"] == 0
-        eventually(lambda: 0 < sum(map(hedges, urls)) <= client.stats()["hedges"], "the servers to count hedges")
+        eventually(
+            lambda: 0 < sum(map(hedges, urls)) <= client.stats()["hedges"], "the servers to count hedges"
+        )
 
 
 def test_the_log_is_json_and_quiet_until_something_happens(start_cluster: StartCluster) -> None:
@@ -148,7 +154,9 @@ def enlarge(status: dict[str, Any], nodes: int, shards: int) -> dict[str, Any]:
         members = [{**shard["members"][0], "node": at["address"], "fresh": at["up"]} for at in hosts]
         healthy = all(at["up"] for at in hosts)
         if not healthy:
-            members.append({**members[0], "node": names[0], "voter": False, "phase": "copying", "progress": 0.4})
+            members.append(
+                {**members[0], "node": names[0], "voter": False, "phase": "copying", "progress": 0.4}
+            )
         judged = {"healthy": healthy, "hot": nth == 1234, "load": load(2e7 if nth == 1234 else 2e6)}
         status["shards"].append({**shard, **judged, "id": nth, "members": members})
     return {**status, "healthy": False, "problems": [f"problem {nth}" for nth in range(100)]}
@@ -182,6 +190,6 @@ def test_the_page_stays_readable_with_a_thousand_nodes(start_cluster: StartClust
     assert asked == set(files) and not re.search(r"https?://", files["/"])
     overflow, height, cell_width, cell_bottom = json.loads(re.findall(r"<title>(.*)</title>", document)[0])
     assert overflow == 0 and height < 2000 and cell_width >= 10 and cell_bottom < 900
-    assert document.count("rows/s\"") == 1000 + 2000 + 1
+    assert document.count('rows/s"') == 1000 + 2000 + 1
     assert re.search(r">embedps-777</span></td><td[^>]*><span[^>]*>slow<", document)
     assert re.search(r">1234</td><td[^>]*><span[^>]*>hot<", document)

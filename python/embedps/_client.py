@@ -169,7 +169,12 @@ class Client:
         native = self._connection.native
         pull_wait_s, push_wait_s = native.waits()
         nodes = [{"address": node, "pull_s": pull_s, "hedged": late} for node, pull_s, late in native.paces()]
-        return {"pull_wait_s": pull_wait_s, "push_wait_s": push_wait_s, **native.stats(), "slowest_nodes": nodes[:5]}
+        return {
+            "pull_wait_s": pull_wait_s,
+            "push_wait_s": push_wait_s,
+            **native.stats(),
+            "slowest_nodes": nodes[:5],
+        }
 
     def __enter__(self) -> "Client":
         return self

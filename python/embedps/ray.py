@@ -42,7 +42,9 @@ class _Server:
         code = self._process.poll() if self._process else None
         if self._process is None or code is not None:
             command = [sys.executable, "-m", "embedps", "serve", "--exit-with-stdin", *arguments]
-            self._process = subprocess.Popen(command, env={**os.environ, **environment}, stdin=subprocess.PIPE)
+            self._process = subprocess.Popen(
+                command, env={**os.environ, **environment}, stdin=subprocess.PIPE
+            )
         return code
 
     def stop(self) -> None:
@@ -57,7 +59,7 @@ class _Machine(NamedTuple):
 
 
 class Cluster:
-    """A running cluster; `start` makes one. It ends with `stop`, a `with` block, or the process that made it."""
+    """Made by `start`. It ends with `stop`, a `with` block, or the process that made it."""
 
     def __init__(self, nodes: int | None, data: str, port: int, cpus: int, arguments: Sequence[str]) -> None:
         self._data, self._port, self._cpus, self._arguments = data, port, cpus, list(arguments)
@@ -103,7 +105,7 @@ class Cluster:
         return machines
 
     def _tend(self) -> list[str]:
-        """Brings the cluster back to its size, with a running node in each actor. Names those that had ended."""
+        """Restores the number of actors, and a running node in each. Names the nodes that had ended."""
         machines, servers = self._machines(), dict(self._servers)
         alive = {node["NodeID"] for node in ray.nodes() if node["Alive"]}
         for address in [address for address, (machine, _) in servers.items() if machine.node_id not in alive]:
@@ -112,7 +114,9 @@ class Cluster:
         spare = [address for address in machines if address not in servers]
         for address in spare[: self._size - len(servers)]:
             pinned = NodeAffinitySchedulingStrategy(machines[address].node_id, soft=False)
-            actor = ray.remote(_Server).options(num_cpus=self._cpus, max_restarts=-1, scheduling_strategy=pinned)
+            actor = ray.remote(_Server).options(
+                num_cpus=self._cpus, max_restarts=-1, scheduling_strategy=pinned
+            )
             servers[address] = (machines[address], actor.remote())
         self._servers = servers
 

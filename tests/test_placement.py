@@ -32,7 +32,7 @@ def test_a_dead_node_is_replaced_and_does_no_harm_when_it_returns(
 
 
 @pytest.mark.isolated
-@pytest.mark.parametrize("victim", ["target", "source", "leader"])
+@pytest.mark.parametrize("victim", ["target", "target_machine", "source", "leader"])
 def test_a_rebuild_survives_the_death_of(
     start_cluster: StartCluster, start_load: StartLoad, victim: str
 ) -> None:
@@ -57,9 +57,9 @@ def test_a_rebuild_survives_the_death_of(
     eventually(lambda: target.status()["row_bytes"] > shard_bytes // 8, "the copy to be under way")
     leader = cluster.leader(0)
     source = max(cluster.nodes[1:5], key=lambda node: network.bytes_sent(node, target))
-    node = {"target": target, "source": source, "leader": leader}[victim]
+    node = {"source": source, "leader": leader}.get(victim, target)
     assert target not in cluster.replicas(0)
-    node.kill()
+    (node.power_off if victim == "target_machine" else node.kill)()
     network.heal()
 
     if node is target:

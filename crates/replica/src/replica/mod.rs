@@ -178,8 +178,9 @@ impl Replica {
             peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
         }
         // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
+        // A learner can always be replaced.
         let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
-            && self.meta.members.voters.len() > 3;
+            && (self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from));
         peer.standing = match body {
             Body::Absent => Standing::Lost,
             Body::Away { .. } if is_stuck => Standing::Lost,

@@ -69,6 +69,17 @@ fn a_rebuild_survives_the_loss_of_its_target() {
 }
 
 #[test]
+fn a_rebuild_survives_a_reboot_of_its_target() {
+    tell(slow_rebuild, |world| {
+        // It cannot prove its disk current, and the voter that it replaces will never answer.
+        let [_, target] = begin_rebuild(world);
+        world.power_off(target);
+        world.start(target);
+        world.settle();
+    });
+}
+
+#[test]
 fn a_rebuild_whose_target_stays_away_goes_elsewhere() {
     tell(slow_rebuild, |world| {
         let [_, target] = begin_rebuild(world);

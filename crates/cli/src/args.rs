@@ -58,6 +58,16 @@ pub(crate) enum Command {
     /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
     /// again with their disks, do that instead: nothing is lost then.
     Recover(Recover),
+    /// Write a table to Parquet files, while training goes on
+    ///
+    /// The files hold every push that was acknowledged before the export began, and each row whole with its
+    /// optimizer state. An interrupted export can be run again.
+    Export(crate::transfer::Export),
+    /// Load an export, or Parquet files with the columns `id` and `vector`, into a table
+    ///
+    /// An export's table is created if there is none. An unfinished or damaged export is refused. An
+    /// interrupted import can be run again.
+    Import(crate::transfer::Import),
     /// Train on a small local cluster for 20 seconds, and kill a server on the way
     Demo,
     /// Run the training job on a cluster, check the promises, and report speed and step wait
@@ -71,7 +81,7 @@ pub(crate) struct Cluster {
     /// Any of the cluster's nodes, separated by commas
     #[arg(long, env = "EMBEDPS_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     #[arg(global = true, hide_env_values = true)]
-    address: Vec<Address>,
+    pub(crate) address: Vec<Address>,
 }
 
 #[derive(Args)]
@@ -265,7 +275,7 @@ fn address(text: &str) -> Result<Address, &'static str> {
     }
 }
 
-fn duration(text: &str) -> Result<Duration, &'static str> {
+pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {
     const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
     let seconds = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let span = seconds.or_else(|| humantime::parse_duration(text).ok());

@@ -6,6 +6,7 @@
 mod admin;
 mod args;
 mod serve;
+mod transfer;
 mod up;
 
 use std::ffi::OsString;
@@ -45,6 +46,8 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Tables(args) => block_on(admin::tables(args)),
         Command::Drain(args) => block_on(admin::drain(args)),
         Command::Recover(args) => block_on(admin::recover(args)),
+        Command::Export(args) => block_on(transfer::export(args)),
+        Command::Import(args) => block_on(transfer::import(args)),
         Command::Demo => passed(embedps_bench::demo(&this)),
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),
         Command::Check(args) => passed(embedps_bench::check(&args)),

@@ -13,6 +13,7 @@ use tracing::info;
 
 use crate::dice::ms;
 use crate::machine::Machine;
+use crate::worker::MORTAL;
 use crate::{DiskHealth, Weather, World};
 
 /// How long any one stage of healing may take, beyond the grace period.
@@ -95,6 +96,13 @@ impl World {
         for shard in self.shards() {
             self.eventually(|world| {
                 world.compare_replicas(shard).ok_or(format!("replicas give no digests: shard {shard}"))
+            });
+        }
+        if let Some(mortal) = self.map().and_then(|map| Some(map.tables.named(MORTAL)?.id)) {
+            self.eventually(|world| {
+                let replicas = world.reports().into_values().flat_map(|report| report.replicas);
+                let left = replicas.flat_map(|replica| replica.rows).find(|it| it.0 == mortal && it.1 > 0);
+                left.map_or(Ok(()), |(_, rows)| Err(format!("rows do not expire: a replica keeps {rows}")))
             });
         }
     }

@@ -3,6 +3,7 @@
 //! A worker never waits for a call, so its pulls and pushes overlap in every way.
 
 mod steps;
+mod trials;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use tracing::{info, trace};
 
 pub(crate) use self::steps::{ORACLE, TABLES};
 use self::steps::{OpenPull, SCRATCH};
+pub(crate) use self::trials::MORTAL;
+use self::trials::Trials;
 use crate::dice::{ms, us};
 use crate::ledger::MAX_WORKERS;
 use crate::time::Clock;
@@ -45,6 +48,7 @@ pub(crate) struct Worker {
     /// For each shard with oracle rows in the push, its number in the ledger.
     pushes: BTreeMap<CallId, BTreeMap<ShardId, usize>>,
     pushes_made: u64,
+    trials: Trials,
     /// It takes no more steps.
     pub(crate) resting: bool,
     pub(crate) closed: bool,
@@ -52,7 +56,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub(crate) fn open_pushes(&self) -> usize {
-        self.pushes.len()
+        self.pushes.len() + self.trials.open_pushes()
     }
 
     pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
@@ -89,6 +93,7 @@ impl World {
             pulls: BTreeMap::new(),
             pushes: BTreeMap::new(),
             pushes_made: 0,
+trials: Trials::default(),
             resting: false,
             closed: false,
         })));
@@ -160,18 +165,21 @@ impl World {
                 Output::Send(address, request) => {
                     self.request(Host::Worker(number), self.numbers[&address], request)
                 }
+                Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => self.judge_trial(worker, call, result),
                 Output::Pulled(call, result) => {
                     self.record_pull(worker, call, result);
                 }
                 Output::Saved { call, shard } => {
                     trace!(%shard, "{call:?} is saved");
-                    if let Some(push) = worker.pushes[&call].get(&shard) {
+                    if let Some(push) = worker.pushes.get(&call).and_then(|parts| parts.get(&shard)) {
                         self.ledger.settle(self.now, *push, embedps_checker::Outcome::Saved);
                         read_back |= self.dice.chance(0.1);
                     }
                 }
+                Output::Pushed(call, report) if !worker.pushes.contains_key(&call) => worker.trials.answered(self.now, call, &report),
                 Output::Pushed(call, report) => self.record_push(worker, call, &report),
                 Output::Tables(call, result) => {
+worker.trials.opened(call, &result);
                     if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {
                         worker.tables[which] = result.ok().and_then(|mut tables| tables.pop());
                     }

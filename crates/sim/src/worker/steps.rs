@@ -63,6 +63,13 @@ impl World {
         if lacking.is_none_or(|which| which == SCRATCH) {
             self.pull(worker);
             self.push(worker);
+            if self.plan.workload.lifetimes {
+                self.step_trials(worker);
+                if self.dice.chance(0.02) {
+                    let call = TableCall::SetRate(worker.table(MODEL).clone(), self.dice.pick(&[0.1, 0.2, 0.4]));
+                    worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT);
+                }
+            }
         }
     }
 

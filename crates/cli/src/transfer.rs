@@ -1,0 +1,69 @@
+//! `export` and `import`: their arguments, whose comments are their `--help`, and what they print.
+
+use std::time::Duration;
+
+use clap::Args;
+use embedps_client::{Client, Config};
+use embedps_export::{Job, Part};
+
+use crate::args::{Cluster, duration};
+use crate::{Outcome, show};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub(crate) struct Export {
+    /// The table's name
+    table: String,
+    #[command(flatten)]
+    transfer: Transfer,
+}
+
+#[derive(Args)]
+pub(crate) struct Import {
+    #[command(flatten)]
+    transfer: Transfer,
+    /// The table to load into [default: the one that was exported]
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+}
+
+#[derive(Args)]
+struct Transfer {
+    /// A path, or s3://bucket/prefix (set up by AWS_ACCESS_KEY_ID, AWS_ENDPOINT_URL and the like)
+    location: String,
+    /// Do share I of N, counting from 0, so that N machines split the work
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    part: Part,
+    /// How long a shard may fail to serve
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub(crate) async fn export(Export { table, transfer }: Export) -> Outcome {
+    transfer.run(async |job| embedps_export::export(job, &table).await).await
+}
+
+pub(crate) async fn import(Import { table, transfer }: Import) -> Outcome {
+    transfer.run(async |job| embedps_export::import(job, table.as_deref()).await).await
+}
+
+impl Transfer {
+    async fn run<E: std::fmt::Display>(self, work: impl AsyncFnOnce(&Job) -> Result<String, E>) -> Outcome {
+        let (config, admin) = (Config::new(self.cluster.address.clone()), self.cluster.admin()?);
+        let client = Client::connect(config, CONNECT_TIMEOUT).await?;
+        let job = Job {
+            client: &client,
+            admin: &admin,
+            location: &self.location,
+            part: self.part,
+            patience: self.timeout,
+        };
+        let result = work(&job).await;
+        // The work has flushed, or has failed for a reason of its own.
+        let _ = client.close(Duration::ZERO).await;
+        show(result.map_err(|error| format!("{error:#}"))? + "\n")
+    }
+}

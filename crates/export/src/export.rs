@@ -1,0 +1,93 @@
+//! Writes a table to files: every push acknowledged before the export began, and each row whole and once.
+
+use std::mem;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use embedps_protocol::ShardId;
+use embedps_table::Table;
+use embedps_table::batch::Page;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tokio::task::spawn_blocking;
+
+use crate::columns::{Columns, Widths};
+use crate::folder::Folder;
+use crate::manifest::{Listed, Manifest, sha256};
+use crate::{Job, PARALLEL_FILES, progress_bar};
+
+/// A file ends once it has this many bytes of rows.
+const FILE_BYTES: usize = 64 << 20;
+/// Progress is counted in hashes, of which a shard has this many, and over which its rows are spread evenly.
+const SHARD_HASHES: u64 = 1 << 32;
+
+/// Exports this part's shards of a table, and says what it has done.
+pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
+    let (folder, map) = (Folder::open(job.location)?, job.client.map());
+    let table = job.client.open_table(name, job.patience).await?;
+    clear_for(job, &folder).await?;
+
+    let shards: Vec<_> = (0..map.settings.shards).filter(|shard| job.part.takes(*shard as usize)).collect();
+    let bar = progress_bar("Exporting", shards.len() as u64 * SHARD_HASHES);
+    let scans = stream::iter(shards).map(|shard| export_shard(job, &folder, &table, ShardId(shard), &bar));
+    let mut files: Vec<Listed> = scans.buffer_unordered(PARALLEL_FILES).try_concat().await?;
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+
+    let (rows, count) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len());
+    Manifest::write(&folder, format!("{}/{}", map.cluster, table.id.0), table, job.part, files).await?;
+    Ok(format!("Exported {rows} rows of {name:?} to {count} files in {} (part {}).", job.location, job.part))
+}
+
+/// Removes what an interrupted run of this part has left. It touches nothing else, and no finished part.
+async fn clear_for(job: &Job<'_>, folder: &Folder) -> Result<()> {
+    let (present, Job { location, part, .. }) = (folder.list().await?, job);
+    ensure!(
+        !present.contains_key(&part.manifest_name()),
+        "{location} already holds part {part} of an export; name an empty folder"
+    );
+    if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
+        bail!("{location} holds {name}, which is not of this export; name an empty folder");
+    }
+    folder.delete_all(&part.rows_prefix()).await
+}
+
+async fn export_shard(
+    job: &Job<'_>,
+    folder: &Folder,
+    table: &Table,
+    shard: ShardId,
+    bar: &ProgressBar,
+) -> Result<Vec<Listed>> {
+    let (dim, whole) = (table.spec.dim, table.spec.whole_row_floats());
+    let widths = Widths { vector: dim as usize, state: (whole - dim) as usize };
+    let mut scan = job.admin.scan(job.client.map(), shard, table.id, job.patience).await?;
+    let (mut files, mut columns, mut next_hash) = (Vec::new(), Columns::default(), Some(0));
+    while let Some(hash) = next_hash {
+        let bytes = scan.page(hash).await?;
+        let page = Page::parse(&bytes)?;
+        let fits = page.rows.dim == whole && page.next_hash.is_none_or(|next| next > hash);
+        ensure!(fits, "shard {shard} sent rows that do not fit the request");
+        columns.extend(&page.rows, widths);
+        next_hash = page.next_hash;
+        bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
+
+        // Even an empty table gets one file, from which readers learn its columns.
+        let is_last = next_hash.is_none() && (!columns.ids.is_empty() || shard.0 == 0);
+        if is_last || columns.byte_len() >= FILE_BYTES {
+            let name = format!("{}{:05}-{:05}.parquet", job.part.rows_prefix(), shard.0, files.len());
+            files.push(write(folder, name, mem::take(&mut columns), widths).await?);
+        }
+    }
+    Ok(files)
+}
+
+async fn write(folder: &Folder, name: String, columns: Columns, widths: Widths) -> Result<Listed> {
+    let rows = columns.ids.len() as u64;
+    let encode = move || {
+        let bytes = Bytes::from(columns.encode(widths)?);
+        anyhow::Ok((sha256(&*bytes)?, bytes))
+    };
+    let (sha256, bytes) = spawn_blocking(encode).await??;
+    folder.write(&name, bytes.clone()).await?;
+    Ok(Listed { name, rows, bytes: bytes.len() as u64, sha256 })
+}

@@ -1,0 +1,109 @@
+//! A folder on this machine or in S3-compatible storage. A file appears in it whole and durable, or not at all.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::PathBuf;
+use std::io::{Seek, Write};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{GetResultPayload, ObjectStore, ObjectStoreExt};
+
+pub(crate) struct Folder {
+    store: Box<dyn ObjectStore>,
+    path: Path,
+    /// The same, if it is on this machine.
+    local: Option<PathBuf>,
+    /// As the user gave it.
+    pub(crate) location: String,
+}
+
+impl Folder {
+    /// S3 is set up by the usual `AWS_*` variables.
+    pub(crate) fn open(location: &str) -> Result<Self> {
+        let mut local = None;
+        let (store, path): (Box<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
+            // It fails only if another part of the program has chosen already.
+            #[allow(deprecated, reason = "the other provider takes minutes to compile")]
+            let _ = rustls::crypto::ring::default_provider().install_default();
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            // An endpoint is plain HTTP only if the user has named one that is.
+            let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).build()?;
+            (Box::new(store), Path::parse(prefix)?)
+        } else {
+            anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
+            (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(local.insert(resolve(location)?))?)
+        };
+        Ok(Self { store, path, local, location: location.into() })
+    }
+
+    /// The folder and the name, if the location is in fact a file.
+    pub(crate) async fn split_file(&mut self) -> Option<(String, u64)> {
+        let bytes = self.store.head(&self.path).await.ok()?.size;
+        let name = self.path.filename()?.to_owned();
+        self.path = self.path.parent().unwrap_or_default();
+        self.location = self.location.strip_suffix(&name).unwrap_or(&self.location).into();
+        Some((name, bytes))
+    }
+
+    /// The names and sizes of the files directly in it.
+    pub(crate) async fn list(&self) -> Result<BTreeMap<String, u64>> {
+        let listing = self.store.list_with_delimiter(Some(&self.path)).await;
+        let files = listing.with_context(|| format!("cannot list {}", self.location))?.objects.into_iter();
+        Ok(files.filter_map(|file| Some((file.location.filename()?.to_owned(), file.size))).collect())
+    }
+
+    pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let written = self.store.put(&self.child(name)?, bytes.into()).await;
+        written.map(drop).with_context(|| format!("cannot write {name} in {}", self.location))
+    }
+
+    /// Deletes the files whose names start so, and those that an interrupted write has left under such a name.
+    pub(crate) async fn delete_all(&self, prefix: &str) -> Result<()> {
+        let failed = || format!("cannot delete {prefix}* in {}", self.location);
+        for name in self.list().await?.keys().filter(|name| name.starts_with(prefix)) {
+            self.store.delete(&self.child(name)?).await.with_context(failed)?;
+        }
+        // The store hides the latter from its list, but readers of Parquet would stumble on them.
+        for file in self.local.iter().flat_map(std::fs::read_dir).flatten().flatten() {
+            if file.file_name().to_string_lossy().starts_with(prefix) {
+                std::fs::remove_file(file.path()).with_context(failed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A remote file is downloaded to a temporary one, since it may be larger than the memory.
+    pub(crate) async fn read(&self, name: &str) -> Result<File> {
+        let reading = async {
+            match self.store.get(&self.child(name)?).await?.payload {
+                GetResultPayload::File(file, _) => anyhow::Ok(file),
+                GetResultPayload::Stream(mut stream) => {
+                    let mut file = tempfile::tempfile()?;
+                    while let Some(bytes) = stream.try_next().await? {
+                        file.write_all(&bytes)?;
+                    }
+                    file.rewind()?;
+                    Ok(file)
+                }
+            }
+        };
+        reading.await.with_context(|| format!("cannot read {name} in {}", self.location))
+    }
+
+    fn child(&self, name: &str) -> Result<Path> {
+        Ok(Path::parse(format!("{}/{name}", self.path))?)
+    }
+}
+
+/// An absolute path without `..`, whose end need not exist.
+fn resolve(location: &str) -> Result<PathBuf> {
+    let path = std::path::absolute(location)?;
+    let resolved =
+        path.ancestors().find_map(|it| Some(it.canonicalize().ok()?.join(path.strip_prefix(it).ok()?)));
+    Ok(resolved.unwrap_or(path))
+}

@@ -1,0 +1,121 @@
+//! What makes a folder an export: a manifest for each part, with the table's definition and every file's checksum.
+
+use std::collections::BTreeMap;
+use std::io::{BufReader, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use embedps_table::{Table, TableSpec};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::Part;
+use crate::folder::Folder;
+
+/// Grows when an older program would misread an export.
+const FORMAT: u32 = 1;
+/// Readers of Parquet folders pass over names that start with an underscore.
+const MANIFEST_PREFIX: &str = "_manifest-";
+const ROWS_PREFIX: &str = "rows-";
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    format: u32,
+    /// Names the cluster and the table for good, so that parts of different tables are told apart.
+    source: String,
+    pub(crate) table: String,
+    pub(crate) definition: TableSpec,
+    pub(crate) lr: f32,
+    part: Part,
+    pub(crate) files: Vec<Listed>,
+    /// Of the manifest's compact JSON, with this empty.
+    sha256: String,
+}
+
+/// One file of rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub(crate) name: String,
+    pub(crate) rows: u64,
+    pub(crate) bytes: u64,
+    pub(crate) sha256: String,
+}
+
+impl Part {
+    pub(crate) fn manifest_name(self) -> String {
+        format!("{MANIFEST_PREFIX}{}-of-{}.json", self.index, self.count)
+    }
+
+    /// The start of the names of its files of rows.
+    pub(crate) fn rows_prefix(self) -> String {
+        format!("{ROWS_PREFIX}{}-of-{}-", self.index, self.count)
+    }
+
+    /// Whether the name is one that this part or another of the same export writes.
+    pub(crate) fn may_share_folder_with(self, name: &str) -> bool {
+        let rest = name.strip_prefix(MANIFEST_PREFIX).or(name.strip_prefix(ROWS_PREFIX));
+        let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
+        count == Some(&self.count.to_string())
+    }
+}
+
+pub(crate) fn sha256(mut bytes: impl Read) -> Result<String> {
+    let mut hasher = Sha256::new();
+    std::io::copy(&mut bytes, &mut hasher)?;
+    Ok(format!("{:x}", hasher.finalize()))
+}
+
+impl Manifest {
+    pub(crate) async fn write(
+        folder: &Folder,
+        source: String,
+        table: Table,
+        part: Part,
+        files: Vec<Listed>,
+    ) -> Result<()> {
+        let Table { name: table, spec: definition, lr, .. } = table;
+        let mut manifest =
+            Self { format: FORMAT, source, table, definition, lr, part, files, sha256: String::new() };
+        manifest.sha256 = sha256(&*serde_json::to_vec(&manifest)?)?;
+        folder.write(&part.manifest_name(), serde_json::to_vec_pretty(&manifest)?.into()).await
+    }
+
+    /// All parts as one, or `None` if the folder has no manifest. Every part must be there, and every file with
+    /// its right size.
+    pub(crate) async fn read(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Option<Self>> {
+        let mut parts = Vec::new();
+        for name in present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX)) {
+            let manifest = Self::parse(name, BufReader::new(folder.read(name).await?));
+            parts.push(manifest.with_context(|| format!("the export is damaged: {name} cannot be used"))?);
+        }
+        let Some(first) = parts.first() else { return Ok(None) };
+        let (source, count) = (&first.source, first.part.count);
+        let is_one = parts.iter().all(|it| (&it.source, it.part.count) == (source, count));
+        ensure!(is_one, "the folder holds parts of different exports; export again into an empty one");
+        if let Some(index) = (0..count).find(|index| parts.iter().all(|it| it.part.index != *index)) {
+            bail!("the export is unfinished: part {index}/{count} is missing; run `embedps export` for it");
+        }
+        for Listed { name, bytes, .. } in parts.iter().flat_map(|part| &part.files) {
+            ensure!(
+                present.get(name) == Some(bytes),
+                "the export is damaged: {name} is missing or has the wrong size"
+            );
+        }
+        Ok(parts.into_iter().reduce(|mut all, part| {
+            all.files.extend(part.files);
+            all
+        }))
+    }
+
+    fn parse(name: &str, json: impl Read) -> Result<Self> {
+        let mut manifest: Self = serde_json::from_reader(json)?;
+        ensure!(
+            manifest.format == FORMAT,
+            "its format is {}; use the embedps that wrote it",
+            manifest.format
+        );
+        let checksum = std::mem::take(&mut manifest.sha256);
+        let is_intact = checksum == sha256(&*serde_json::to_vec(&manifest)?)?;
+        ensure!(is_intact && name == manifest.part.manifest_name(), "it has been changed");
+        Ok(manifest)
+    }
+}

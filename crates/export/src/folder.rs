@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::path::PathBuf;
 use std::io::{Seek, Write};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -36,7 +36,10 @@ impl Folder {
             (Box::new(store), Path::parse(prefix)?)
         } else {
             anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
-            (Box::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(local.insert(resolve(location)?))?)
+            (
+                Box::new(LocalFileSystem::new().with_fsync(true)),
+                Path::from_absolute_path(local.insert(resolve(location)?))?,
+            )
         };
         Ok(Self { store, path, local, location: location.into() })
     }

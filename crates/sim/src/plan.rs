@@ -57,6 +57,8 @@ pub struct Workload {
     pub model_rows: u64,
     /// Whether the steps also use a table that may be dropped at any time.
     pub scratch: bool,
+    /// Whether they also try out the lifetimes of rows, and change a learning rate.
+    pub lifetimes: bool,
 }
 
 impl Plan {
@@ -69,7 +71,14 @@ impl Plan {
             settings: Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: ms(60_000) },
             limits: Limits { piece_bytes: 256, ..Limits::default() },
             client_limits: embedps_client::Limits::default(),
-            workload: Workload { workers: 2, step: ms(40), oracle_rows: 2, model_rows: 400, scratch: false },
+            workload: Workload {
+                workers: 2,
+                step: ms(40),
+                oracle_rows: 2,
+                model_rows: 400,
+                scratch: false,
+                lifetimes: false,
+            },
             weather: Weather::CALM,
             codec: true,
             late_founder: false,
@@ -109,6 +118,7 @@ impl Plan {
                 oracle_rows: dice.pick(&[1, 2, 4]),
                 model_rows: dice.scale(10..=500),
                 scratch: faults.contains(&Fault::DropTable),
+                lifetimes: seed.is_multiple_of(3),
             },
             weather: Weather::draw(dice),
             codec: dice.chance(0.25),

@@ -93,7 +93,7 @@ impl World {
             pulls: BTreeMap::new(),
             pushes: BTreeMap::new(),
             pushes_made: 0,
-trials: Trials::default(),
+            trials: Trials::default(),
             resting: false,
             closed: false,
         })));
@@ -165,7 +165,9 @@ trials: Trials::default(),
                 Output::Send(address, request) => {
                     self.request(Host::Worker(number), self.numbers[&address], request)
                 }
-                Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => self.judge_trial(worker, call, result),
+                Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => {
+                    self.judge_trial(worker, call, result)
+                }
                 Output::Pulled(call, result) => {
                     self.record_pull(worker, call, result);
                 }
@@ -176,10 +178,12 @@ trials: Trials::default(),
                         read_back |= self.dice.chance(0.1);
                     }
                 }
-                Output::Pushed(call, report) if !worker.pushes.contains_key(&call) => worker.trials.answered(self.now, call, &report),
+                Output::Pushed(call, report) if !worker.pushes.contains_key(&call) => {
+                    worker.trials.answered(self.now, call, &report)
+                }
                 Output::Pushed(call, report) => self.record_push(worker, call, &report),
                 Output::Tables(call, result) => {
-worker.trials.opened(call, &result);
+                    worker.trials.opened(call, &result);
                     if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {
                         worker.tables[which] = result.ok().and_then(|mut tables| tables.pop());
                     }

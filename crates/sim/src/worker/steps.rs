@@ -66,7 +66,8 @@ impl World {
             if self.plan.workload.lifetimes {
                 self.step_trials(worker);
                 if self.dice.chance(0.02) {
-                    let call = TableCall::SetRate(worker.table(MODEL).clone(), self.dice.pick(&[0.1, 0.2, 0.4]));
+                    let call =
+                        TableCall::SetRate(worker.table(MODEL).clone(), self.dice.pick(&[0.1, 0.2, 0.4]));
                     worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT);
                 }
             }

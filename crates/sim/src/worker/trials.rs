@@ -90,7 +90,8 @@ impl Trial {
     fn possible_values(&self, time: Duration) -> BTreeSet<u32> {
         let mut rows = BTreeSet::from([Row::Absent { pushes: 0 }]);
         for change in &self.changes {
-            let (outcome, answered) = change.outcome.as_ref().expect("a trial is read when all answers are in");
+            let (outcome, answered) =
+                change.outcome.as_ref().expect("a trial is read when all answers are in");
             let before = rows.iter().flat_map(|row| row.by(time.min(*answered)));
             let changed: BTreeSet<_> = before.map(|row| row.after(change)).collect();
             match outcome {
@@ -132,16 +133,30 @@ impl World {
         };
         if trials.open.len() < MAX_TRIALS {
             let (id, changes_left) = (self.dice.bits(), 1 + self.dice.below(6));
-            trials.open.push(Trial { id, changes: Vec::new(), changes_left, next_at: self.now, reading: None });
+            trials.open.push(Trial {
+                id,
+                changes: Vec::new(),
+                changes_left,
+                next_at: self.now,
+                reading: None,
+            });
         }
         for trial in trials.open.iter_mut().filter(|trial| trial.reading.is_none()) {
             let ids = &[trial.id];
             while trial.changes_left > 0 && self.now >= trial.next_at {
                 // Powers of two, so that no two sets of changes have the same sum.
                 let value = 1 << trial.changes_left;
-                let kind = self.dice.pick(&[Kind::Add(value), Kind::Add(value), Kind::Add(value), Kind::Assign(value), Kind::Delete]);
+                let kind = self.dice.pick(&[
+                    Kind::Add(value),
+                    Kind::Add(value),
+                    Kind::Add(value),
+                    Kind::Assign(value),
+                    Kind::Delete,
+                ]);
                 let plan = match kind {
-                    Kind::Add(_) => PushPlan::new(&map, &[Gradients { table, ids, values: &[-(value as f32)] }]),
+                    Kind::Add(_) => {
+                        PushPlan::new(&map, &[Gradients { table, ids, values: &[-(value as f32)] }])
+                    }
                     Kind::Assign(_) => PushPlan::edit(&map, table, ids, Edit::Weights(&[value as f32])),
                     Kind::Delete => PushPlan::edit(&map, table, ids, Edit::Delete),
                 };
@@ -163,7 +178,8 @@ impl World {
         let open = &mut worker.trials.open;
         let at = open.iter().position(|trial| trial.reading.as_ref().is_some_and(|(ours, _)| *ours == call));
         let mut trial = open.remove(at.expect("a pull has a sender"));
-        let (Ok(pulled), Some((_, plan)), Some(map)) = (result, trial.reading.take(), worker.core.map()) else {
+        let (Ok(pulled), Some((_, plan)), Some(map)) = (result, trial.reading.take(), worker.core.map())
+        else {
             return;
         };
         let value = plan.assemble(pulled).to_vec(0)[0];
@@ -171,8 +187,15 @@ impl World {
             return;
         }
         let possible = trial.possible_values(self.now);
-        assert!(possible.contains(&(value as u32)), "a row does not live by the rules: {value}, not {possible:?}, {trial:?}");
+        assert!(
+            possible.contains(&(value as u32)),
+            "a row does not live by the rules: {value}, not {possible:?}, {trial:?}"
+        );
         let has_expired = !trial.possible_values(Duration::ZERO).contains(&(value as u32));
-        self.count(if has_expired { "worker: row seen to expire" } else { "worker: row seen as it was left" });
+        self.count(if has_expired {
+            "worker: row seen to expire"
+        } else {
+            "worker: row seen as it was left"
+        });
     }
 }

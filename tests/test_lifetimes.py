@@ -1,0 +1,90 @@
+"""Admission, expiry, assignment and deletion on real processes. The simulator tries them under faults."""
+
+import time
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import Cluster, StartCluster, eventually
+
+IDS = np.arange(2000)
+ONES = np.ones((len(IDS), 2), np.float32)
+
+
+def test_a_row_comes_with_its_third_push_and_counts_survive_a_rebuild(start_cluster: StartCluster) -> None:
+    cluster, lifetime = start_cluster(), embedps.Lifetime(admit_after=3)
+    with cluster.connect() as client:
+        table = client.table("t", 2, lifetime=lifetime)
+        assert client.table("t", 2).lifetime == lifetime
+        with pytest.raises(embedps.TableConflict):
+            client.table("t", lifetime=embedps.Lifetime())
+        table.push(IDS, ONES)
+        table.push(IDS[:1000], ONES[:1000]).result()
+        assert not table.pull(IDS).any()
+        cluster.nodes[0].wipe()
+        cluster.nodes[0].start()
+        cluster.wait_healthy()
+        table.push(IDS, ONES).result()
+        assert table.pull(IDS)[:, 0].tolist() == [-1] * 1000 + [0] * 1000
+    cluster.verify()
+
+
+def test_rows_expire_but_not_before_their_time(cluster: Cluster, client: embedps.Client, name: str) -> None:
+    table = client.table(name, 2, lifetime=embedps.Lifetime(expire_after=2))
+    sent = time.monotonic()
+    table.push(IDS, ONES).result()
+    eventually(lambda: not table.pull(IDS).all(), "the first row's expiry")
+    assert time.monotonic() - sent >= 2
+    eventually(lambda: not table.pull(IDS).any(), "the last row's expiry")
+    cluster.verify()
+
+
+def test_assignments_and_deletions_keep_their_place_among_pushes(client: embedps.Client, name: str) -> None:
+    table = client.table(name, 2, optimizer=embedps.Adagrad(lr=1.0), init=embedps.Uniform(5, 6))
+    initial = table.pull([1, 2, 3, 4])
+    table.push([1, 2, 3, 4], 7 * ONES[:4])
+    table.delete([1, 2, 99])
+    table.assign([3, 3], np.array([[1, 1], [10, 20]], np.float32))
+    table.assign([4], 10 * ONES[:1], state=3 * ONES[:1])
+    table.push([2, 3, 4], ONES[:3]).result()
+    assert table.pull([1, 2, 3, 4]).tolist() == [
+        initial[0].tolist(),
+        (initial[1] - 1).tolist(),
+        [9, 19],
+        [9.5, 9.5],
+    ]
+
+    for rows, state in (
+        (np.nan * ONES[:1], None),
+        (ONES[:1], -ONES[:1]),
+        (ONES[:1], ONES[:1, :1]),
+        (ONES[:2], None),
+    ):
+        with pytest.raises(ValueError):
+            table.assign([1], rows, state)
+
+
+def test_a_node_at_its_memory_limit_accepts_deletions_and_then_pushes_again(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    gradients = np.ones((500, 1024), np.float32)
+    with cluster.connect() as client:
+        table, pushed = client.table("t", 1024), 0
+
+        def is_saved() -> bool:
+            nonlocal pushed
+            table.push(np.arange(pushed, pushed := pushed + 500), gradients)
+            with suppress(embedps.PushError):
+                client.flush()
+                return True
+            return False
+
+        for _ in range(2):
+            eventually(lambda: not is_saved(), "a refusal")
+            with pytest.raises(embedps.PushError, match="memory limit"):
+                table.load(gradients)
+            table.delete(np.arange(pushed)).result()
+            eventually(is_saved, "a push that is saved")

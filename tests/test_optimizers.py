@@ -1,0 +1,159 @@
+"""The servers' optimizers against outside implementations, and the changing of the learning rate."""
+
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+from numpy.typing import NDArray
+
+import embedps
+from cluster import Cluster, eventually
+
+ROWS, DIM, STEPS = 12, 20, 40
+IDS = np.arange(ROWS)
+ONES = np.ones((1, 2), np.float32)
+Floats = NDArray[np.float32]
+
+
+def train(table: embedps.Table) -> Iterator[tuple[NDArray[np.int64], Floats]]:
+    """Pushes to a few rows at each step, so that rows count different steps, and yields what it pushed."""
+    random = np.random.default_rng(0)
+    for _ in range(STEPS):
+        ids = random.choice(IDS, 5, replace=False)
+        gradients = random.standard_normal((5, DIM), dtype=np.float32)
+        ack = table.push(ids, gradients)
+        yield ids, gradients
+    ack.result()
+
+
+def create(client: embedps.Client, name: str, optimizer: embedps.Optimizer) -> embedps.Table:
+    return client.table(name, DIM, optimizer=optimizer, init=embedps.Normal())
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [
+        (
+            embedps.SGD(0.1, weight_decay=0.05, max_gradient=0.7),
+            lambda o, p: o.SGD(p, 0.1, weight_decay=0.05),
+        ),
+        (embedps.Adagrad(0.1), lambda o, p: o.Adagrad(p, 0.1)),
+        (
+            embedps.Adagrad(0.1, 0.01, weight_decay=0.05),
+            lambda o, p: o.Adagrad(p, 0.1, eps=0.01, weight_decay=0.05),
+        ),
+        # RMSprop keeps 1 - alpha times the same sum, and the root of that is 0.2.
+        (embedps.Adagrad(0.1, 0.01, decay=0.96), lambda o, p: o.RMSprop(p, 0.02, alpha=0.96, eps=0.002)),
+        (embedps.Adam(0.1), lambda o, p: o.Adam(p, 0.1)),
+        (
+            embedps.Adam(0.1, 0.5, 0.8, 0.01, weight_decay=0.05, max_gradient=0.7),
+            lambda o, p: o.Adam(p, 0.1, (0.5, 0.8), 0.01, weight_decay=0.05),
+        ),
+    ],
+    ids=lambda it: repr(it) if isinstance(it, embedps.Optimizer) else "",
+)
+def test_it_matches_torch_with_a_parameter_for_each_row_and_a_falling_rate(
+    client: embedps.Client, name: str, ours: embedps.Optimizer, theirs: Callable[[Any, Any], Any]
+) -> None:
+    torch = pytest.importorskip("torch")
+    table = create(client, name, ours)
+    assert table.optimizer == ours
+    rows = [torch.nn.Parameter(torch.tensor(row)) for row in table.pull(IDS)]
+    optimizer = theirs(torch.optim, rows)
+    for step, (ids, gradients) in enumerate(train(table)):
+        optimizer.zero_grad()
+        for id, gradient in zip(ids, gradients, strict=True):
+            rows[id].grad = torch.tensor(gradient)
+        torch.nn.utils.clip_grad_value_(rows, ours.max_gradient)
+        optimizer.step()
+        if step % 16 == 15:
+            table.set_lr(table.lr / 2)
+            optimizer.param_groups[0]["lr"] /= 2
+    np.testing.assert_allclose(table.pull(IDS), torch.stack(rows).detach().numpy(), atol=2e-5)
+
+
+@pytest.mark.parametrize(("weight_decay", "max_gradient"), [(0.0, np.inf), (0.05, np.inf), (0.0, 0.7)])
+def test_rowwise_adagrad_matches_fbgemm(
+    client: embedps.Client, name: str, weight_decay: float, max_gradient: float
+) -> None:
+    torch = pytest.importorskip("torch")
+    fbgemm = pytest.importorskip("fbgemm_gpu.split_table_batched_embeddings_ops_training")
+    table = create(
+        client, name, embedps.RowwiseAdagrad(0.1, 0.01, weight_decay=weight_decay, max_gradient=max_gradient)
+    )
+    theirs = fbgemm.SplitTableBatchedEmbeddingBagsCodegen(
+        [(ROWS, DIM, fbgemm.EmbeddingLocation.HOST, fbgemm.ComputeDevice.CPU)],
+        optimizer=fbgemm.OptimType.EXACT_ROWWISE_ADAGRAD,
+        learning_rate=0.1,
+        eps=0.01,
+        weight_decay=weight_decay,
+        weight_decay_mode=fbgemm.WeightDecayMode.L2 if weight_decay else fbgemm.WeightDecayMode.NONE,
+        gradient_clipping=max_gradient < np.inf,
+        max_gradient=min(max_gradient, 1.0),
+    )
+    (weights,) = theirs.split_embedding_weights()
+    weights.copy_(torch.tensor(table.pull(IDS)))
+    for ids, gradients in train(table):
+        theirs(torch.tensor(ids), torch.arange(len(ids) + 1)).backward(torch.tensor(gradients))
+    np.testing.assert_allclose(table.pull(IDS), weights.numpy(), atol=2e-5)
+
+
+def test_ftrl_follows_its_paper_and_leaves_exact_zeros(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    """Algorithm 1 of "Ad Click Prediction: a View from the Trenches", which finds the weights when it needs them."""
+    alpha, beta, l1, l2 = 0.3, 0.5, 1.5, 0.2
+    table = client.table(name, DIM, optimizer=embedps.FTRL(alpha, beta, l1, l2))
+    z, n = np.zeros((2, ROWS, DIM))
+
+    def weights() -> Any:
+        return np.where(abs(z) <= l1, 0, -(z - np.sign(z) * l1) / ((beta + np.sqrt(n)) / alpha + l2))
+
+    for ids, g in train(table):
+        sigma = (np.sqrt(n[ids] + g * g) - np.sqrt(n[ids])) / alpha
+        z[ids] += g - sigma * weights()[ids]
+        n[ids] += g * g
+    np.testing.assert_allclose(table.pull(IDS), weights(), atol=2e-5)
+    assert np.array_equal(table.pull(IDS) == 0, weights() == 0) and 0.1 < (weights() == 0).mean() < 0.9
+    cluster.verify()
+
+
+def test_a_new_rate_reaches_other_workers_and_the_first_definition_still_opens_the_table(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    table = client.table(name, 2, optimizer=embedps.SGD(lr=1.0))
+    with cluster.connect() as other:
+        theirs = other.table(name)
+        table.push([1], ONES)
+        table.set_lr(0.25)
+        table.push([1], ONES).result()
+        assert table.pull([1]).tolist() == [[-1.25, -1.25]]
+        theirs.push([1], ONES).result()
+        eventually(lambda: table.pull([1]).tolist() == [[-1.5, -1.5]], "the other worker's push")
+    with cluster.connect() as restarted:
+        again = restarted.table(name, 2, optimizer=embedps.SGD(lr=1.0))
+        assert (again.lr, again.optimizer.lr) == (0.25, 1.0)
+    with pytest.raises(ValueError, match="lr must be"):
+        table.set_lr(-1.0)
+    client.drop_table(name)
+    client.table(name, 2)
+    with pytest.raises(embedps.TableNotFound):
+        table.set_lr(0.5)
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [
+        embedps.Adagrad(0.1, decay=2),
+        embedps.Adam(0.1, beta2=1),
+        embedps.FTRL(0),
+        embedps.SGD(1, max_gradient=0),
+    ],
+    ids=repr,
+)
+def test_an_optimizer_that_cannot_work_is_refused(
+    client: embedps.Client, name: str, optimizer: embedps.Optimizer
+) -> None:
+    with pytest.raises(ValueError, match="must be"):
+        create(client, name, optimizer)

@@ -87,15 +87,15 @@ def test_rowwise_adagrad_matches_fbgemm(
         optimizer=fbgemm.OptimType.EXACT_ROWWISE_ADAGRAD,
         learning_rate=0.1,
         eps=0.01,
-        weight_decay=weight_decay,
-        weight_decay_mode=fbgemm.WeightDecayMode.L2 if weight_decay else fbgemm.WeightDecayMode.NONE,
         gradient_clipping=max_gradient < np.inf,
         max_gradient=min(max_gradient, 1.0),
     )
     (weights,) = theirs.split_embedding_weights()
     weights.copy_(torch.tensor(table.pull(IDS)))
     for ids, gradients in train(table):
-        theirs(torch.tensor(ids), torch.arange(len(ids) + 1)).backward(torch.tensor(gradients))
+        # On a CPU, FBGEMM ignores its own `weight_decay`.
+        decayed = torch.tensor(gradients) + weight_decay * weights[ids]
+        theirs(torch.tensor(ids), torch.arange(len(ids) + 1)).backward(decayed)
     np.testing.assert_allclose(table.pull(IDS), weights.numpy(), atol=2e-5)
 
 

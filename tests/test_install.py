@@ -102,6 +102,8 @@ def test_a_clean_environment_gets_a_working_package_and_command(
             subprocess.run(
                 [python, "-m", "embedps", "verify", "--address", address], cwd=tmp_path, check=True
             )
+            for arguments in ["export", "t", "rows"], ["import", "rows", "--table", "copy"]:
+                subprocess.run([command, *arguments, "--address", address], cwd=tmp_path, check=True)
             run_examples(python, address, tmp_path, subtests)
             up.send_signal(signal.SIGINT)
             assert up.wait(PATIENCE_S) == 0

@@ -164,6 +164,12 @@ class Load:
         lists = [times for worker in self.workers for times in (worker.saved_ns, worker.pulled_ns)]
         assert not {shard for times in lists for shard in refusing if times[shard][-1] > since_ns}
 
+        # A worker's pull waits for its own saved pushes, so only a newcomer would be shown older rows.
+        with self.cluster.connect() as client:
+            table = client.table(self.name, timeout=PATIENCE_S)
+            _, ok = table.pull_available(ORACLE_IDS, PATIENCE_S)
+            assert not set(table.shard_of(ORACLE_IDS[ok]).tolist()) & set(refusing)
+
     @contextmanager
     def held(self) -> Iterator[None]:
         """Meanwhile the workers rest, with every push answered."""

@@ -15,8 +15,9 @@ use crate::{Error, Purpose, Reader, Secret, Writer, handshake};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
-/// An idle connection is probed after this long, and then every second.
-const PROBE_AFTER: Duration = Duration::from_secs(2);
+/// An idle connection is probed after this long. That only clears away dead ones that nobody uses, and a node
+/// may have thousands.
+const PROBE_AFTER: Duration = Duration::from_secs(15);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,7 +66,7 @@ async fn dial(address: &Address) -> Result<TcpStream, Error> {
 fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
-    let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(Duration::from_secs(1));
+    let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(DEAD_AFTER);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(DEAD_AFTER))
 }

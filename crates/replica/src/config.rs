@@ -22,7 +22,7 @@ pub struct Limits {
     pub tick: Duration,
     /// Silent ticks after which a follower may stand for election. It waits up to half as long again.
     pub election_ticks: usize,
-    /// The period of a node's announcements to the catalog.
+    /// The period of a node's announcements to the catalog, in a small cluster.
     pub announce: Duration,
     /// How long a replica holds a pull that it cannot answer yet, before it declines.
     pub pull_wait: Duration,
@@ -30,6 +30,8 @@ pub struct Limits {
     pub disk_patience: Duration,
     /// How long to wait for another replica before trying something else.
     pub peer_patience: Duration,
+    /// When this many clients push within half a tick, their small pushes wait for each other.
+    pub crowd: usize,
 
     /// The memory that rows may take before the node's shards refuse pushes.
     pub row_bytes: u64,
@@ -69,6 +71,7 @@ impl Default for Limits {
             pull_wait: Duration::from_millis(50),
             disk_patience: Duration::from_secs(2),
             peer_patience: Duration::from_secs(2),
+            crowd: 4,
             row_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             pending_push_bytes: 64 << 20,

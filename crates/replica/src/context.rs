@@ -16,6 +16,8 @@ use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
 const QUEUES_PER_REPLICA: usize = 3;
+/// Nodes beyond this many make the period of announcements longer.
+const ANNOUNCERS_PER_PERIOD: usize = 64;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,7 @@ pub(crate) struct Asker {
 
 pub(crate) struct Context {
     pub(crate) now: Time,
+    pub(crate) ticks: u64,
     pub(crate) address: Address,
     pub(crate) limits: Limits,
     pub(crate) rng: Xoshiro256PlusPlus,
@@ -63,6 +66,7 @@ impl Context {
     pub(crate) fn new(config: &Config, seed: u64, log_bytes: u64, now: Time) -> Self {
         Self {
             now,
+            ticks: 0,
             address: config.address.clone(),
             limits: config.limits.clone(),
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -115,6 +119,12 @@ impl Context {
     /// taking from a common pool, so that an overloaded shard cannot starve its neighbours.
     pub(crate) fn queue_bound(&self, at_most_bytes: usize) -> usize {
         at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
+    }
+
+    /// The period of each node's announcements in a cluster of this size. It grows with the cluster, so that
+    /// the catalog's leader, which has shards to serve too, hears the same number a second at any size.
+    pub(crate) fn announce_period(&self, nodes: usize) -> Duration {
+        self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).max(1) as u32
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {

@@ -149,6 +149,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         disk_patience: ms(tiny(300, 1500, 2000)),
         peer_patience: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
+        crowd: tiny(1, 2, usual.crowd as u64) as usize,
         row_bytes: u64::MAX,
         queue_bytes: tiny(1 << 20, 16 << 20, usual.queue_bytes as u64) as usize,
         pending_push_bytes: tiny(300, 20_000, usual.pending_push_bytes as u64) as usize,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership, NodeInfo,
+    Address, Answer, Change, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership, NodeInfo,
     NodeState, Placement, Refusal, ReplicaId, Settings, ShardId, Time,
 };
 
@@ -27,13 +27,15 @@ const PROBATION_ANNOUNCEMENTS: u32 = 20;
 /// Every so many announcements go to the seeds as well. If they have all come back empty, they know of nobody
 /// but each other.
 const SEED_ANNOUNCEMENTS: u64 = 8;
+/// The first announcements of a node without a cluster come this many times as often, and are this many.
+const EAGER_ANNOUNCEMENTS: u32 = 4;
 const MAX_LOBBY: usize = 65_536;
 
 pub(super) struct Discovery {
     seeds: Vec<Address>,
     /// Tells this run of the node from every other.
     process: u64,
-    next_announcement: Time,
+    last_announcement: Option<Time>,
     announcements: u64,
     next_map_request: Time,
     catalog_leader: Option<(Address, Time)>,
@@ -49,7 +51,7 @@ impl Discovery {
         Self {
             seeds,
             process: cx.nonce(),
-            next_announcement: cx.now,
+            last_announcement: None,
             announcements: 0,
             next_map_request: cx.now,
             catalog_leader: None,
@@ -89,7 +91,9 @@ impl Node {
             && self.cx.now >= self.discovery.next_map_request
             && !brings_map
         {
-            self.discovery.next_map_request = self.cx.now + self.cx.limits.tick;
+            // A whole map is large, and after `init` every node wants one from the same few.
+            let patience = if self.cx.map.is_some() { self.cx.limits.tick } else { self.cx.limits.announce };
+            self.discovery.next_map_request = self.cx.now + patience;
             self.cx.send(&frame.from, Note::WantMap);
         }
         true
@@ -121,18 +125,30 @@ impl Node {
     pub(super) fn announce(&mut self) {
         let on_probation = self.is_on_probation();
         let (cx, discovery) = (&mut self.cx, &mut self.discovery);
-        if cx.now < discovery.next_announcement {
+        let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
+        let has_waited = |span| discovery.last_announcement.is_none_or(|last| cx.now - last >= span);
+        if !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
             return;
         }
-        discovery.next_announcement = cx.now + cx.limits.announce / if cx.map.is_some() { 1 } else { 4 };
-        discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > cx.limits.announce * 2);
+        let mut groups = Vec::new();
+        for (shard, replica) in &self.replicas {
+            let listed =
+                cx.map.as_ref().and_then(|map| map.placement(*shard)).map_or(0, |known| known.members.index);
+            let newer = replica.members_to_announce(cx).filter(|members| members.index > listed);
+            groups.extend(newer.map(|members| (*shard, members.clone())));
+        }
+        let period = cx.announce_period(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
+        if !is_eager && groups.is_empty() && !has_waited(period) {
+            return;
+        }
+        discovery.last_announcement = Some(cx.now);
+        discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > period * 2);
 
         let mut recipients = BTreeSet::new();
         discovery.announcements += 1;
         if discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS) {
             recipients.extend(discovery.seeds.iter().cloned());
         }
-        let mut groups = Vec::new();
         match (&cx.map, &discovery.catalog_leader) {
             (Some(_), Some((leader, _))) => {
                 let unchecked =
@@ -145,12 +161,6 @@ impl Node {
                 recipients.extend(catalog.chain(&discovery.seeds).cloned());
             }
             (None, _) => recipients.extend(discovery.seeds.iter().chain([&cx.address]).cloned()),
-        }
-        for (shard, replica) in &self.replicas {
-            let listed =
-                cx.map.as_ref().and_then(|map| map.placement(*shard)).map_or(0, |known| known.members.index);
-            let newer = replica.members_to_announce(cx).filter(|members| members.index > listed);
-            groups.extend(newer.map(|members| (*shard, members.clone())));
         }
         let note = Note::Announce { zone: self.zone.clone(), process: discovery.process, groups };
         recipients.iter().for_each(|node| cx.send(node, note.clone()));
@@ -212,12 +222,23 @@ impl Node {
         let Some(newest) = self.replicas.get(&ShardId::CATALOG).and_then(Replica::map).cloned() else {
             return;
         };
+        // A client waits for a new table, and a repair for its group to hear of its target. So those concerned
+        // are told now, and not at their next announcement.
+        let mut concerned = BTreeSet::new();
+        if self.steward.is_some() {
+            for change in deltas.iter().flat_map(|delta| &delta.changes) {
+                if let Change::Target(shard, _) = change {
+                    let members = newest.placement(*shard).into_iter().flat_map(|it| it.members.members());
+                    concerned.extend(members.map(|member| &member.node));
+                }
+            }
+            if tables_version < Some(newest.tables.version) {
+                concerned.extend(newest.nodes.keys());
+            }
+        }
         self.apply_deltas(deltas);
         self.adopt_map(newest.clone());
-        // A client waits for a new table, so the nodes hear of it now and not at their next announcement.
-        if self.steward.is_some() && tables_version < Some(newest.tables.version) {
-            newest.nodes.keys().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
-        }
+        concerned.into_iter().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
     }
 
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
@@ -249,7 +270,7 @@ impl Node {
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");
             self.discovery.lobby.clear();
-            self.discovery.next_announcement = self.cx.now;
+            self.discovery.last_announcement = None;
             self.create_first_replicas(&map);
         }
     }
@@ -309,7 +330,8 @@ impl Node {
             return refuse(format!("--shards must be from 1 to {}", Settings::MAX_SHARDS));
         }
         let (cx, Discovery { lobby, seeds, .. }) = (&mut self.cx, &mut self.discovery);
-        lobby.retain(|_, (_, heard)| cx.now - *heard <= cx.limits.announce * SILENT_ANNOUNCEMENTS);
+        let silence = cx.announce_period(lobby.len()) * SILENT_ANNOUNCEMENTS;
+        lobby.retain(|_, (_, heard)| cx.now - *heard <= silence);
         // Seeds hear every node. All send `init` on to the same one, so that two at once cannot both succeed.
         let host = if seeds.contains(&cx.address) {
             seeds.iter().filter(|seed| lobby.contains_key(seed)).min()

@@ -1,6 +1,7 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
 mod discovery;
+mod pacing;
 mod requests;
 mod steward;
 mod upkeep;
@@ -13,6 +14,7 @@ use embedps_protocol::peer::{Body, Frame, Lane, Note};
 use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
 
 use self::discovery::Discovery;
+use self::pacing::Pacing;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
@@ -41,6 +43,7 @@ pub struct Node {
     /// The finished checkpoints on the disk, whether or not a replica still goes with them.
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     discovery: Discovery,
+    pacing: Pacing,
     /// While this node leads the catalog.
     steward: Option<Steward>,
 }
@@ -67,6 +70,7 @@ impl Node {
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
+            pacing: Pacing::default(),
             steward: None,
         }
     }
@@ -162,7 +166,7 @@ impl Node {
 
     /// When [`Node::poll`] must be called, if no input comes first.
     pub fn next_tick(&self) -> Time {
-        self.next_tick
+        self.pacing.deadline().map_or(self.next_tick, |deadline| deadline.min(self.next_tick))
     }
 
     /// Acts on the inputs so far and on the time, and returns what the driver must do.
@@ -174,6 +178,7 @@ impl Node {
             self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
             self.tick();
         }
+        self.beat_if_due();
         loop {
             while let Some(shard) = self.touched.pop_first() {
                 self.advance(shard);
@@ -192,6 +197,7 @@ impl Node {
     }
 
     fn tick(&mut self) {
+        self.cx.ticks += 1;
         for (shard, replica) in &mut self.replicas {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);

@@ -75,7 +75,8 @@ impl Node {
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, tables_version, batch } => {
-                (shard, Proposal::Push { tag, tables_version, batch })
+                self.pace(asker, shard, Proposal::Push { tag, tables_version, batch });
+                return None;
             }
             Op::OpenSession { shard, key } => {
                 command(shard, Command::OpenSession { key, max_sessions: self.cx.limits.sessions })

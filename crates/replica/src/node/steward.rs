@@ -20,6 +20,10 @@ pub(super) struct Steward {
     /// The zone of each node that has announced itself, and when it last did.
     heard: BTreeMap<Address, (String, Time)>,
     groups: BTreeMap<ShardId, Membership>,
+    /// When the nodes that have not been heard are next called on.
+    next_call: Time,
+    /// A version of the map and the nodes that were up, for which there was nothing to do.
+    settled: (u64, BTreeSet<Address>),
 }
 
 impl Steward {
@@ -35,7 +39,7 @@ impl Steward {
     }
 
     fn decide(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
-        let down_after = cx.limits.announce * SILENT_ANNOUNCEMENTS;
+        let down_after = cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS;
         let grace = map.settings.grace.max(down_after);
         self.heard.retain(|_, (_, heard)| cx.now - *heard <= grace);
         let up: BTreeSet<Address> = self
@@ -75,10 +79,14 @@ impl Steward {
             }
         }
         // Until every node has had time to find this leader, the ones that are up are not known.
-        if cx.now - self.since >= down_after {
+        let is_settled = changes.is_empty() && self.settled.0 == map.version && self.settled.1 == up;
+        if cx.now - self.since >= down_after && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
             changes.extend(placement::plan(&next, &up));
+            if changes.is_empty() {
+                self.settled = (map.version, up);
+            }
         }
         changes
     }
@@ -103,6 +111,8 @@ impl Node {
             last_round: cx.now,
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
+            next_call: cx.now,
+            settled: Default::default(),
         });
         if cx.now - steward.last_round < cx.limits.announce {
             return;
@@ -113,10 +123,11 @@ impl Node {
         }
         if let Some(map) = catalog.settled_map() {
             // An idle node may know only of a catalog that has since been recovered elsewhere.
-            map.nodes
-                .keys()
-                .filter(|node| !steward.heard.contains_key(node))
-                .for_each(|node| cx.send(node, Note::Welcome { leads: true }));
+            if cx.now >= steward.next_call {
+                steward.next_call = cx.now + cx.announce_period(map.nodes.len());
+                let unheard = map.nodes.keys().filter(|node| !steward.heard.contains_key(node));
+                unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
+            }
             let changes = steward.decide(cx, map);
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);

@@ -233,7 +233,7 @@ impl Replica {
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
-        let may_stand = self.may_stand(cx);
+        let (may_stand, is_heartbeat_due) = (self.may_stand(cx), self.is_heartbeat_due(cx));
         let Some(raft) = self.engine.raft_mut() else { return };
         // The library would draw this from an unseeded generator. One tick more than the least lets the
         // other followers' trust in the old leader run out first.
@@ -244,6 +244,11 @@ impl Replica {
         raft.set_randomized_election_timeout(self.election_ticks);
         if may_stand || raft.state == StateRole::Leader {
             raft.tick();
+            // The library would send them at times of its own, each group's in a different frame.
+            raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+            if is_heartbeat_due {
+                raft.ping();
+            }
         } else {
             raft.election_elapsed = (raft.election_elapsed + 1).min(cx.limits.election_ticks);
         }

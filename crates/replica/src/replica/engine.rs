@@ -9,12 +9,12 @@ use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Messag
 use raft::{Raft, RaftState};
 
 use super::log::{Log, outline};
+use super::rest::HEARTBEAT_TICKS;
 use crate::Limits;
 use crate::disk::Meta;
 
 /// Appends that may be on their way to one follower.
 pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 16;
-const HEARTBEAT_TICKS: usize = 2;
 /// No honest term or index comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_INDEX: u64 = 1 << 62;
 

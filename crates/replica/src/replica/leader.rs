@@ -101,7 +101,7 @@ impl Leader {
 }
 
 impl Proposal {
-    fn cost_bytes(&self) -> usize {
+    pub(crate) fn cost_bytes(&self) -> usize {
         REQUEST_COST_BYTES + if let Self::Push { batch, .. } = self { batch.len() } else { 0 }
     }
 }

@@ -121,7 +121,7 @@ impl Replica {
         if let Some((members, why)) = self.next_members(cx) {
             return self.propose_members(cx, members, why);
         }
-        if self.ticks.is_multiple_of(INVITE_TICKS) {
+        if cx.ticks.is_multiple_of(INVITE_TICKS) {
             for node in
                 self.target(cx).iter().filter(|node| self.lacks(cx, node)).cloned().collect::<Vec<_>>()
             {

@@ -28,6 +28,7 @@ mod members;
 mod peers;
 mod pulls;
 mod recovery;
+mod rest;
 mod sessions;
 mod source;
 mod state;
@@ -86,7 +87,6 @@ pub(crate) struct Replica {
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
 
-    ticks: u64,
     election_ticks: usize,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
@@ -149,7 +149,6 @@ impl Replica {
             source: Source::default(),
             leader: None,
             takeover: None,
-            ticks: 0,
             election_ticks: cx.limits.election_ticks + 1,
             stand_in_term: None,
             last_leader: None,
@@ -246,7 +245,6 @@ impl Replica {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        self.ticks += 1;
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
             return self.end(cx, Fate::Abandoned);
         }
@@ -255,12 +253,14 @@ impl Replica {
         }
         self.applied_lately.push_back(self.applied);
         if let Some(leader) =
-            self.leader.as_mut().filter(|_| self.ticks.is_multiple_of(cx.limits.election_ticks as u64))
+            self.leader.as_mut().filter(|_| cx.ticks.is_multiple_of(cx.limits.election_ticks as u64))
         {
             leader.recount_pushers();
         }
         self.tick_raft(cx);
-        self.probe(cx);
+        if self.is_probe_due(cx) {
+            self.probe(cx);
+        }
         self.steer(cx);
         self.age(cx);
         self.measure_rows(cx);

@@ -21,6 +21,7 @@ pub(super) struct Pulls {
     gathering: VecDeque<(Ticket, Asker, usize)>,
     /// The keys of those that wait, and the rows of those being gathered.
     pub(super) pending_bytes: usize,
+    pub(super) last_arrival: Time,
 }
 
 pub(crate) struct Pull {
@@ -45,6 +46,7 @@ impl Pull {
 
 impl Replica {
     pub(crate) fn handle_pull(&mut self, cx: &mut Context, pull: Pull) {
+        self.pulls.last_arrival = pull.arrived;
         let decline = if cx.stopping {
             Decline::Stopping
         } else if !self.is_fresh(pull.arrived) {

@@ -40,6 +40,14 @@ impl Outbox {
     /// Queues the message, unless that would pass the bound or the outbox is closed. Says whether it did.
     #[must_use]
     pub fn send(&self, message: impl Message) -> bool {
+        let queued = self.queue(message);
+        self.wake_writer();
+        queued
+    }
+
+    /// As [`Outbox::send`], but the message may wait for [`Outbox::wake_writer`], and for others to join it.
+    #[must_use]
+    pub fn queue(&self, message: impl Message) -> bool {
         let (chunks, bytes) = frame(message);
         let mut state = self.state();
         if state.closed || (state.bytes > 0 && state.bytes + bytes > self.0.bound_bytes) {
@@ -47,9 +55,12 @@ impl Outbox {
         }
         state.chunks.extend(chunks);
         state.bytes += bytes;
-        drop(state);
-        self.0.filled.notify_one();
         true
+    }
+
+    /// Has what is queued written.
+    pub fn wake_writer(&self) {
+        self.0.filled.notify_one();
     }
 
     /// What has been admitted and not yet written.

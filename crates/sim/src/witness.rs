@@ -63,8 +63,8 @@ pub(crate) struct Witness {
     leaders: BTreeMap<(ShardId, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
     asked: BTreeMap<(usize, Host, u64), Asked>,
-    /// A bit for each node that has ever synced the push.
-    synced: BTreeMap<(ShardId, SessionId, u64), u64>,
+    /// The nodes that have ever synced the push.
+    synced: BTreeMap<(ShardId, SessionId, u64), BTreeSet<usize>>,
     /// The highest term that each replica has ever synced.
     synced_terms: BTreeMap<ReplicaId, u64>,
     /// The furthest entry that each node has ever synced in each shard.
@@ -201,7 +201,7 @@ impl Witness {
         *end = entry.position.max(*end);
         match &entry.command {
             Command::Push(tag) => {
-                *self.synced.entry((*shard, tag.session, tag.sequence)).or_default() |= 1 << node
+                self.synced.entry((*shard, tag.session, tag.sequence)).or_default().insert(node);
             }
             Command::Members { voters, .. } => {
                 let fewest = self.fewest_voters.entry(*shard).or_insert(self.settings.replicas as usize);
@@ -238,11 +238,11 @@ impl Witness {
         }
         self.pass(Moment::Acknowledged, [node; 2]);
         if self.settings.durability == Durability::Disk {
-            let nodes = self.synced.get(&(shard, tag.session, tag.sequence)).copied().unwrap_or(0);
+            let nodes = self.synced.get(&(shard, tag.session, tag.sequence));
             let voters = self.fewest_voters.get(&shard).copied().unwrap_or(self.settings.replicas as usize);
             assert!(
-                nodes.count_ones() as usize > voters / 2,
-                "a push is acknowledged before a majority has synced it: shard {shard}, {tag:?}, nodes {nodes:#b}"
+                nodes.map_or(0, BTreeSet::len) > voters / 2,
+                "a push is acknowledged before a majority has synced it: shard {shard}, {tag:?}, nodes {nodes:?}"
             );
         }
     }

@@ -13,6 +13,9 @@ use super::routes::Route;
 use super::{CallId, Output, Stats};
 use crate::Limits;
 
+/// The pace at which news wakes tasks. It takes about a tenth of a core.
+const WAKES_PER_MS: usize = 100;
+
 pub(super) struct Context {
     pub now: Time,
     pub limits: Limits,
@@ -23,7 +26,10 @@ pub(super) struct Context {
     pub map: MapState,
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
+    /// Of the last pull that was gathered.
+    pub last_place: Option<u32>,
     last_serial: u64,
+    next_wake_all: Time,
 }
 
 impl Context {
@@ -38,7 +44,9 @@ impl Context {
             map: MapState::new(seeds),
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
+            last_place: None,
             last_serial: 0,
+            next_wake_all: now,
         }
     }
 
@@ -62,8 +70,15 @@ impl Context {
     }
 
     /// For news that may concern any task: a node has gone or come back, or the map has changed.
+    ///
+    /// News of hundreds of nodes may come at once, while hundreds of tasks wait. It is then passed on in batches.
     pub(super) fn wake_all(&mut self) {
+        if self.now < self.next_wake_all {
+            return self.timers.set(Task::All, self.next_wake_all);
+        }
+        self.timers.remove(Task::All);
         let waiting: Vec<_> = self.timers.by_task.keys().copied().collect();
+        self.next_wake_all = self.now + Duration::from_millis((waiting.len() / WAKES_PER_MS) as u64);
         waiting.into_iter().for_each(|task| self.wake(task));
     }
 
@@ -82,6 +97,8 @@ impl Context {
 /// Something that is woken by inputs and by time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
+    /// Wakes all the others.
+    All,
     Map,
     Pull(u64),
     Window(ShardId),

@@ -12,6 +12,9 @@ use rand::seq::IndexedRandom;
 
 use super::context::{Context, Task, Topic};
 
+/// The wait for a seed that does not answer doubles at most this often.
+const MAX_SEED_DOUBLINGS: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct MapState {
     pub current: Option<Arc<ClusterMap>>,
@@ -21,6 +24,8 @@ pub(super) struct MapState {
     pub own_tables_version: u64,
     seeds: Vec<Address>,
     seeds_asked: usize,
+    /// Requests in a row to seeds that had neither declined nor failed.
+    unanswered: u32,
     wanted: bool,
     /// The newest version that a node has shown, and that node.
     shown: Option<(u64, Address)>,
@@ -81,7 +86,7 @@ impl Context {
         None
     }
 
-    /// In the order given: at once after a failure until all have been tried, and then at a steady pace.
+    /// In the order given: at once after a failure until all have been tried, and then after pauses.
     fn ask_next_seed(&mut self) -> Option<Time> {
         let MapState { seeds, seeds_asked, not_before, .. } = &self.map;
         if *seeds_asked >= seeds.len() && self.now < *not_before {
@@ -90,7 +95,11 @@ impl Context {
         let seed = seeds.get(seeds_asked.checked_rem(seeds.len())?)?.clone();
         self.send(&seed, Topic::Map, 0, Op::Map { have: 0 });
         self.map.seeds_asked += 1;
-        self.map.not_before = self.jittered(self.limits.max_backoff);
+        // Such a seed may be sending the whole map to thousands of clients, and would send it again for each retry.
+        let may_be_busy = self.nodes.failure(&seed).is_none() && !self.map.declines.contains_key(&seed);
+        self.map.unanswered = if may_be_busy { self.map.unanswered.saturating_add(1) } else { 0 };
+        let doublings = self.map.unanswered.saturating_sub(1).min(MAX_SEED_DOUBLINGS);
+        self.map.not_before = self.jittered(self.limits.max_backoff * (1 << doublings));
         Some(self.map.not_before)
     }
 

@@ -5,6 +5,7 @@
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
 mod context;
+mod fan_out;
 mod latency;
 mod map;
 mod nodes;
@@ -220,6 +221,10 @@ impl Core {
         cx.now = now;
         while let Some(task) = cx.timers.pop_due(now) {
             let next = match task {
+                Task::All => {
+                    cx.wake_all();
+                    None
+                }
                 Task::Map => cx.refresh_map(),
                 Task::Pull(serial) => self.pulls.drive(cx, serial),
                 Task::Window(shard) => self.pushes.drive(cx, shard),

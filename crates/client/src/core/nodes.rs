@@ -117,6 +117,11 @@ impl Nodes {
         node.slowness = (0.75 * node.slowness(now) + 0.25 * (ratio.clamp(0.5, 50.0) - 1.0), now);
     }
 
+    /// In proportion to how long a small pull takes there.
+    pub(super) fn pace(&self, now: Time, address: &Address) -> f64 {
+        self.0.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
+    }
+
     /// In proportion to how long one more pull would take there.
     pub(super) fn cost(&self, now: Time, address: &Address) -> f64 {
         self.0

@@ -22,6 +22,8 @@ use crate::{Error, Limits, PullPlan, Pulled};
 
 /// The copies of a part whose answers are still accepted.
 const MAX_COPIES: usize = 8;
+/// A gathered part leaves its place for a node that is at least this many times as fast.
+const PLACE_WORTH: f64 = 3.0;
 
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
@@ -36,6 +38,7 @@ struct Call {
     tables: Vec<Table>,
     serials: Vec<u64>,
     pulled: Pulled,
+    last_answer: Time,
 }
 
 struct Part {
@@ -47,6 +50,8 @@ struct Part {
     min_index: u64,
     tables_version: u64,
     skip: Skip,
+    /// See [`super::fan_out`].
+    place: Option<u32>,
     started: Time,
     deadline: Time,
     /// Sent and not answered, oldest first.
@@ -80,6 +85,7 @@ impl Pulls {
         deadline: Time,
     ) {
         let tables_version = cx.map.tables_version(&plan.tables);
+        let place = cx.next_place(plan);
         let mut serials = Vec::with_capacity(plan.parts.len());
         for (shard, keys, answer_bytes) in plan.parts.iter().cloned() {
             let part = Part {
@@ -90,6 +96,7 @@ impl Pulls {
                 min_index: cx.route(shard).saved_index,
                 tables_version,
                 skip,
+                place,
                 started: cx.now,
                 deadline,
                 copies: Vec::new(),
@@ -105,7 +112,8 @@ impl Pulls {
             cx.stats.pulls += 1;
             self.hedge_budget = (self.hedge_budget + cx.limits.hedge_share).min(cx.limits.hedge_burst);
         }
-        self.calls.insert(call, Call { tables: plan.tables.clone(), serials, pulled: Pulled::default() });
+        let (tables, pulled) = (plan.tables.clone(), Pulled::default());
+        self.calls.insert(call, Call { tables, serials, pulled, last_answer: Time::default() });
         self.record(cx, Some(call), |_| {});
     }
 
@@ -130,6 +138,14 @@ impl Pulls {
             self.abandon(cx, serial);
             self.record(cx, call, |pulled| pulled.outages.push(outage));
             return None;
+        }
+        // Hundreds of answers queue for the client's own core. None is late while the others still come in.
+        let call = part.call.filter(|_| part.place.is_some()).and_then(|call| self.calls.get(&call));
+        if let Some(lull_at) = call.map(|call| call.last_answer + cx.limits.min_hedge / 2)
+            && now < lull_at
+            && !part.copies.is_empty()
+        {
+            return Some(lull_at.min(give_up_at));
         }
         // A probe's answer may have to queue behind rows.
         let patience = cx.limits.silence.max(2 * self.latency.usual(part.answer_bytes));
@@ -187,6 +203,7 @@ impl Pulls {
     fn record(&mut self, cx: &mut Context, call: Option<CallId>, add: impl FnOnce(&mut Pulled)) {
         let Some((id, call)) = call.and_then(|id| Some((id, self.calls.get_mut(&id)?))) else { return };
         add(&mut call.pulled);
+        call.last_answer = cx.now;
         if call.pulled.rows.len() + call.pulled.outages.len() == call.serials.len() {
             cx.outputs.push(Output::Pulled(id, Ok(std::mem::take(&mut call.pulled))));
             self.calls.remove(&id);
@@ -280,10 +297,16 @@ impl Part {
     }
 
     fn cheapest(&self, cx: &mut Context, nodes: Vec<Address>) -> Option<Address> {
+        let placed = self.place.and_then(|place| cx.node_at(self.shard, place));
         let ranked = nodes.into_iter().map(|node| {
             let tried = self.copies.iter().any(|copy| copy.node == node);
             // The noise keeps clients that have seen the same from all choosing the same.
-            let cost = cx.nodes.cost(cx.now, &node) * cx.rng.random_range(1.0..2.0);
+            let noise = cx.rng.random_range(1.0..2.0);
+            let cost = match &placed {
+                Some(placed) if *placed == node => cx.nodes.pace(cx.now, &node) / PLACE_WORTH,
+                Some(_) => cx.nodes.pace(cx.now, &node) * noise,
+                None => cx.nodes.cost(cx.now, &node) * noise,
+            };
             ((tried, cx.is_shunned(self.shard, &node)), cost, node)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)

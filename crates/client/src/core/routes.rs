@@ -7,6 +7,7 @@ use embedps_protocol::{Address, Decline, LeaderHint, Op, Response, ShardId, Time
 use rand::seq::IndexedRandom;
 
 use super::context::{Context, Topic};
+use super::fan_out::Places;
 use crate::Outage;
 
 /// The declines remembered for a shard: more than it has members.
@@ -18,6 +19,7 @@ pub(super) struct Route {
     pub saved_index: u64,
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
+    pub places: Places,
     leader: Option<LeaderHint>,
     next_search: Time,
     /// The last from each node, oldest first.
@@ -99,11 +101,14 @@ impl Context {
             return route.next_search;
         }
         let leader = route.leader.as_ref().map(|leader| leader.node.clone());
+        // A leader that answers probes is most likely just busy, and hundreds may be. Questions would add to that.
+        let is_there = leader.as_ref().is_some_and(|leader| !self.nodes.is_doubted(leader));
+        let is_overdue = now - since >= 2 * self.limits.push_late;
         let mut others = self.replicas(shard);
         others.retain(|node| {
             Some(node) != leader.as_ref() && !self.is_silent(node, shard, self.limits.silence)
         });
-        if let Some(node) = others.choose(&mut self.rng) {
+        if let Some(node) = others.choose(&mut self.rng).filter(|_| is_overdue || !is_there) {
             self.send(node, Topic::Probe(shard), 0, Op::FindLeader { shard });
         }
         if let Some(leader) = leader {
@@ -112,7 +117,8 @@ impl Context {
         if others.is_empty() || now - since >= self.limits.resend {
             self.doubt_map();
         }
-        let period = ((now - since) / 12).max(self.limits.silence).min(self.limits.max_backoff);
+        let shortest = if is_there { self.limits.push_late } else { self.limits.silence };
+        let period = ((now - since) / 12).max(shortest).min(self.limits.max_backoff);
         self.route(shard).next_search = now + period;
         now + period
     }

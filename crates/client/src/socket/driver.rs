@@ -22,6 +22,8 @@ use crate::{CallId, Core, Error, Outcome, Output, Pulled, PushReport};
 const MAX_FAILURES: usize = 1024;
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
+/// More requests than this are handed to their connections by a task of the runtime.
+const MAX_DIRECT_WAKES: usize = 16;
 
 pub(super) struct Driver {
     pub secret: Secret,
@@ -120,9 +122,11 @@ impl Driver {
         let now = embedps_net::now();
         let was_starting = state.core.map().is_none();
         let result = action(state, now);
+        let mut filled = Vec::new();
         for output in state.core.poll(now).collect::<Vec<_>>() {
-            self.carry_out(state, output);
+            self.carry_out(state, output, &mut filled);
         }
+        self.wake_writers(filled);
         if state.core.next_tick().is_some_and(|next| state.timer.is_none_or(|timer| next < timer)) {
             state.timer = state.core.next_tick();
             self.hurry.notify_one();
@@ -184,9 +188,19 @@ impl Driver {
         });
     }
 
-    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output) {
+    /// Writers are woken only when all requests are queued, so that those for one node leave together. Woken one
+    /// by one from a caller's thread, hundreds of them would each take the core from it for one write.
+    fn wake_writers(&self, filled: Vec<Outbox>) {
+        if filled.len() <= MAX_DIRECT_WAKES {
+            filled.iter().for_each(Outbox::wake_writer);
+        } else {
+            self.runtime.spawn(async move { filled.iter().for_each(Outbox::wake_writer) });
+        }
+    }
+
+    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<Outbox>) {
         match output {
-            Output::Send(node, request) => self.send(state, node, request),
+            Output::Send(node, request) => filled.push(self.queue(state, node, request)),
             Output::Pulled(call, result) => {
                 if let Some(Waiter::Pull(sender)) = state.waiters.remove(&call) {
                     let _ = sender.send(result);
@@ -214,7 +228,7 @@ impl Driver {
         }
     }
 
-    fn send(self: &Arc<Self>, state: &mut State, node: Address, request: Request) {
+    fn queue(self: &Arc<Self>, state: &mut State, node: Address, request: Request) -> Outbox {
         let link = state.links.entry(node).or_insert_with_key(|node| {
             let outbox = Outbox::new(self.outbox_bytes);
             state.tasks.push(
@@ -223,7 +237,8 @@ impl Driver {
             Link { outbox, failure: None }
         });
         // A request that does not fit is lost like any other, and the core sends it again.
-        let _ = link.outbox.send(request);
+        let _ = link.outbox.queue(request);
+        link.outbox.clone()
     }
 
     async fn keep_time(self: Arc<Self>) {

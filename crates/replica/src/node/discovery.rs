@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{
-    Address, Answer, Change, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership, NodeInfo,
-    NodeState, Placement, Refusal, ReplicaId, Settings, ShardId, Time,
+    Address, Answer, Change, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership,
+    NodeInfo, NodeState, Placement, Refusal, ReplicaId, Settings, ShardId, Time,
 };
 
 use super::Node;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use embedps_client::{Client, Keys};
 use embedps_protocol::MAX_STALENESS;
+use futures_util::future::try_join_all;
 
 use crate::batches::Batches;
 use crate::clock::{Clock, nanos, process_cpu};
@@ -53,9 +54,7 @@ impl Rig {
         // Dealt out in turn, so that each team of workers spans machines and checks them against each other.
         let numbers: Vec<u32> = (part.index..job.workers).step_by(part.count as usize).collect();
         let clients = cluster.connect(numbers.len(), patience)?;
-        for client in &clients {
-            runtime.block_on(client.open_table(&oracle_name, patience))?;
-        }
+        runtime.block_on(try_join_all(clients.iter().map(|it| it.open_table(&oracle_name, patience))))?;
         let clock = job.start_at.map(Clock::starting_at).transpose()?.unwrap_or_default();
         let (runtime, progress) = (runtime.handle().clone(), Progress::default());
         let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };

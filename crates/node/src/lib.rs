@@ -11,6 +11,7 @@
 
 mod clients;
 mod driver;
+mod express;
 mod http;
 mod inbox;
 mod limits;
@@ -29,9 +30,11 @@ use embedps_protocol::Address;
 use embedps_replica::{Config, Node};
 use embedps_store::Store;
 use tokio::runtime;
+use tokio::task::LocalSet;
 
 use crate::clients::Clients;
 use crate::driver::{Driver, Signals};
+use crate::express::Express;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
@@ -113,7 +116,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
     builder.worker_threads(threads).event_interval(EVENT_INTERVAL).thread_name("worker").enable_all();
     let runtime = builder.build().map_err(|error| Error::System("start threads", error))?;
     // With several threads, this keeps the driver on one of its own, where no job can get in its way.
-    let result = runtime.block_on(run(options, threads));
+    let result = LocalSet::new().block_on(&runtime, run(options, threads));
     runtime.shutdown_background();
     result
 }
@@ -154,7 +157,8 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let limits = budget.limits(log_bytes);
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
-    tokio::spawn(listener::run(port.listen()?, options.secret.clone(), inbox.clone()));
+    let express = Express::new(threads);
+    tokio::spawn(listener::run(port.listen()?, options.secret.clone(), inbox.clone(), express.clone()));
     if let Some(port) = http_port {
         http::spawn(port.listen()?, inbox.clone(), options.secret.clone())
             .map_err(|error| Error::System("start the HTTP server", error))?;
@@ -167,7 +171,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         node,
         store,
         clients,
-        peers: Peers::new(options.secret),
+        peers: Peers::new(options.secret, express),
         rows: Rows::new(threads, inbox),
     };
     driver.run(inputs, signals).await

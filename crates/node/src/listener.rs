@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 
 use crate::clients;
+use crate::express::Express;
 use crate::inbox::Inbox;
 
 const MAX_HANDSHAKES: usize = 4096;
@@ -24,12 +25,12 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// Between two complaints in the log, which a caller must not be able to flood.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 
-pub(crate) async fn run(listener: TcpListener, secret: Secret, inbox: Inbox) {
+pub(crate) async fn run(listener: TcpListener, secret: Secret, inbox: Inbox, express: Express) {
     let mut handshakes = VecDeque::<AbortHandle>::new();
     for id in (0..).map(ConnectionId) {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let admitting = admit(stream, from, id, secret.clone(), inbox.clone());
+                let admitting = admit(stream, from, id, secret.clone(), inbox.clone(), express.clone());
                 handshakes.push_back(tokio::spawn(admitting).abort_handle());
             }
             Err(error) => {
@@ -47,13 +48,20 @@ pub(crate) async fn run(listener: TcpListener, secret: Secret, inbox: Inbox) {
     }
 }
 
-async fn admit(stream: TcpStream, from: SocketAddr, id: ConnectionId, secret: Secret, inbox: Inbox) {
+async fn admit(
+    stream: TcpStream,
+    from: SocketAddr,
+    id: ConnectionId,
+    secret: Secret,
+    inbox: Inbox,
+    express: Express,
+) {
     let (purpose, connection) = match embedps_net::accept(stream, &secret).await {
         Ok(admitted) => admitted,
         Err(error) => return ended(from, &error),
     };
     // In a task of its own, out of reach of the bound on handshakes.
-    tokio::spawn(async move {
+    express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
         let served = match purpose {
             Purpose::Client => clients::serve(id, connection, &inbox).await,
             Purpose::Peer(lane) => read_frames(lane, connection, &inbox).await,

@@ -10,6 +10,8 @@ use embedps_net::{Connection, Error, Outbox, Purpose, Secret, now};
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Time};
 
+use crate::express::Express;
+
 /// A connection that has carried nothing for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -31,20 +33,22 @@ fn bound_bytes(lane: Lane) -> usize {
 
 pub(crate) struct Peers {
     secret: Secret,
+    express: Express,
     /// Each with whether it was used since the last sweep.
     links: BTreeMap<(Address, Lane), (Outbox, bool)>,
     next_sweep: Time,
 }
 
 impl Peers {
-    pub(crate) fn new(secret: Secret) -> Self {
-        Self { secret, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+    pub(crate) fn new(secret: Secret, express: Express) -> Self {
+        Self { secret, express, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
         let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
             let outbox = Outbox::new(bound_bytes(lane));
-            tokio::spawn(keep_link(to.clone(), lane, outbox.clone(), self.secret.clone()));
+            let link = keep_link(to.clone(), lane, outbox.clone(), self.secret.clone());
+            self.express.spawn(lane == Lane::Control, link);
             (outbox, true)
         });
         *used = true;

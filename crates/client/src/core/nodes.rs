@@ -147,7 +147,9 @@ impl Context {
     pub(super) fn probe(&mut self, address: &Address, shard: ShardId) {
         let (now, limits, node) = (self.now, &self.limits, self.nodes.node(address));
         let silence = now - node.probed_since.unwrap_or(now);
-        let period = (silence / 4).max(limits.min_backoff).min(limits.max_backoff);
+        // On a connection that stands, the last probe is most likely still waiting its turn.
+        let period = if node.failure.is_some() { silence / 4 } else { silence.max(limits.silence) };
+        let period = period.max(limits.min_backoff).min(limits.max_backoff);
         if node.last_probe.is_none_or(|last| last + period <= now) {
             node.watched_since.take_if(|_| node.last_probe.is_some_and(|last| last + limits.resend <= now));
             node.watched_since.get_or_insert(now);

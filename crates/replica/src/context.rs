@@ -17,7 +17,9 @@ use crate::{Config, ConnectionId, Limits, Output, RowJob};
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
 const QUEUES_PER_REPLICA: usize = 3;
 /// Nodes beyond this many make the period of announcements longer.
-const ANNOUNCERS_PER_PERIOD: usize = 64;
+const ANNOUNCERS_PER_PERIOD: usize = 32;
+/// It stays short enough for the default grace to hold several.
+const MAX_ANNOUNCE_STRETCH: usize = 10;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -122,9 +124,9 @@ impl Context {
     }
 
     /// The period of each node's announcements in a cluster of this size. It grows with the cluster, so that
-    /// the catalog's leader, which has shards to serve too, hears the same number a second at any size.
+    /// the catalog's leader, which has shards to serve too, is not buried in them.
     pub(crate) fn announce_period(&self, nodes: usize) -> Duration {
-        self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).max(1) as u32
+        self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).clamp(1, MAX_ANNOUNCE_STRETCH) as u32
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import Cluster, eventually
+from cluster import Cluster, eventually, let_clients_idle
 
 pytest.importorskip("torch")
 
@@ -81,6 +81,8 @@ def test_a_push_that_fails_later_stops_the_loop(
     cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, ids: Tensor
 ) -> None:
     other, loss = Embedding(client.table(f"{name}-other", 1)), counter(ids)
+    # A client that has heard of the drop fails at once, and not in the background.
+    let_clients_idle()
     with cluster.connect() as dropper:
         dropper.drop_table(name)
         # A push by the client that dropped the table tells when the shard has heard of it.

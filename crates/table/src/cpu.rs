@@ -13,21 +13,31 @@ const MAX_PREFETCH_BYTES: usize = 512;
 /// once as the first.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
-    for offset in (0..size_of_val(values).min(MAX_PREFETCH_BYTES)).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(values.as_ptr().cast::<i8>().wrapping_add(offset));
-    }
+    lines(values).for_each(prefetch_line::<false>);
+}
+
+/// Starts loading `values` into the first-level cache.
+#[inline(always)]
+pub fn prefetch_near<T>(values: &[T]) {
+    lines(values).for_each(prefetch_line::<true>);
+}
+
+#[inline(always)]
+fn lines<T>(values: &[T]) -> impl Iterator<Item = *const i8> {
+    let count = size_of_val(values).min(MAX_PREFETCH_BYTES).div_ceil(CACHE_LINE_BYTES);
+    (0..count).map(|line| values.as_ptr().cast::<i8>().wrapping_add(line * CACHE_LINE_BYTES))
 }
 
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn prefetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+fn prefetch_line<const NEAR: bool>(address: *const i8) {
+    use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
     // SAFETY: every x86-64 CPU has SSE, and a prefetch cannot fault.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
+    unsafe { if NEAR { _mm_prefetch::<_MM_HINT_T0>(address) } else { _mm_prefetch::<_MM_HINT_T1>(address) } }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-fn prefetch_line(_: *const i8) {}
+fn prefetch_line<const NEAR: bool>(_: *const i8) {}
 
 /// Zeroes an anonymous map from a page's start on, and lets the kernel have those pages back.
 pub(crate) fn release(map: &mut MmapMut, from: usize) {

@@ -1,6 +1,5 @@
 //! Applies one gradient to one row, with the same bits on every CPU, and never leaves a value that is not finite.
 
-use crate::cpu::vectorized;
 use crate::{Optimizer, TableSpec};
 
 /// Squares are summed in this many running sums, whatever the width of the CPU's vectors. Rounding depends
@@ -23,12 +22,9 @@ impl Optimizer {
     }
 
     /// `record` starts with the weights, and goes on with a like run for each float of their state.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn update(&self, record: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
-        vectorized(
-            #[inline(always)]
-            || update(self, record, state, gradient),
-        );
+        update(self, record, state, gradient);
     }
 }
 
@@ -121,7 +117,13 @@ fn sum_of_squares(values: &[[u8; 4]]) -> f32 {
             sums[lane] += square(block[lane]);
         }
     }
-    rest.iter().fold(sums.iter().sum(), |sum, value| sum + square(*value))
+    // In pairs, since a chain of fifteen additions would take longer than the rest of the update.
+    for half in [8, 4, 2, 1] {
+        for lane in 0..half {
+            sums[lane] += sums[lane + half];
+        }
+    }
+    rest.iter().fold(sums[0], |sum, value| sum + square(*value))
 }
 
 #[inline(always)]
@@ -142,6 +144,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::cpu::vectorized;
     use crate::mix;
 
     fn finite() -> impl Strategy<Value = f32> {
@@ -173,7 +176,7 @@ mod tests {
             weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
             update(&optimizer, &mut plain.0, &mut plain.1, &gradient);
-            optimizer.update(&mut wide.0, &mut wide.1, &gradient);
+            vectorized(#[inline(always)] || optimizer.update(&mut wide.0, &mut wide.1, &gradient));
             prop_assert_eq!(bits(&plain.0, plain.1), bits(&wide.0, wide.1));
             prop_assert!(wide.0.iter().chain([&wide.1]).all(|value| value.is_finite()));
         }

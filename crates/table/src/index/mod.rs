@@ -11,7 +11,6 @@ mod removal;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::cpu::prefetch;
 use crate::hash::Order;
 use crate::slab::Slab;
 
@@ -94,13 +93,11 @@ impl Index {
         Place { segment: self.segment_of(hash), slot: hash as u32 & (self.slots.width() as u32 - 1) }
     }
 
-    /// Starts loading the slots at which a search from `home` will most likely end.
+    /// The slots among which a search from `home` will most likely end.
     #[inline(always)]
-    pub(crate) fn prefetch(&self, home: Place) {
-        let slots = self.slots.get(home.segment as usize);
-        for ahead in [0, 3] {
-            prefetch(&slots[(home.slot as usize + ahead) & (slots.len() - 1)..][..1]);
-        }
+    pub(crate) fn likely_slots(&self, home: Place) -> &[Slot] {
+        let slots = &self.slots.get(home.segment as usize)[home.slot as usize..];
+        &slots[..slots.len().min(5)]
     }
 
     /// The slot that has this ID, or else the empty one where it belongs.

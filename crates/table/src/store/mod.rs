@@ -3,8 +3,9 @@
 //! A record is the weights, then the optimizer's state for each of them if it keeps any, and then, if rows
 //! expire, the bits of the shard's age at the last push. So a table pays only for what it uses.
 //!
-//! The time goes to cache misses, one for the slot and then the record. So IDs are looked up a block at a
-//! time, and each kind of miss is started well before its data is needed.
+//! The time goes to misses, one for the slot and then the record, and most of all to finding their pages. A
+//! CPU looks several pages up at once only if the requests follow each other closely. So IDs go a block at a
+//! time, and each kind of miss is started for the whole block by a loop that does nothing else.
 
 mod ranges;
 mod removal;
@@ -15,7 +16,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 
 pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
-use crate::cpu::prefetch;
+use crate::cpu::{prefetch, prefetch_near, vectorized};
 use crate::hash::Order;
 use crate::index::{Index, Place};
 use crate::optimizer::regularize;
@@ -24,8 +25,9 @@ use crate::{TableSpec, initial_row};
 
 /// Few enough that their slots are still cached when their records are reached.
 const BLOCK_IDS: usize = 256;
-/// How many rows ahead of their use records are fetched.
-const AHEAD_ROWS: usize = 12;
+/// How many rows ahead of their use records move on to the nearest cache, and gradients start on their way.
+const NEAR_ROWS: usize = 3;
+const AHEAD_ROWS: usize = 16;
 
 pub(crate) struct Store {
     /// With the present learning rate. Its layout never changes: see [`Store::fits`].
@@ -92,7 +94,6 @@ impl Store {
         for ids in ids.chunks(BLOCK_IDS) {
             self.find_block(ids, dim, &mut found);
             for (at, id) in ids.iter().enumerate() {
-                self.prefetch_record(&found, at + AHEAD_ROWS, dim);
                 let weights = match found[at] {
                     Found { row: Some(row), .. } => &self.records.get(row as usize)[..dim],
                     Found { row: None, .. } => {
@@ -111,12 +112,10 @@ impl Store {
         let (dim, width, mut found) = (self.spec.dim as usize, self.records.width(), Vec::new());
         for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * dim)) {
             self.find_block(ids, width, &mut found);
-            for (at, gradient) in gradients.chunks_exact(dim).enumerate() {
-                self.prefetch_record(&found, at + AHEAD_ROWS, width);
-                if found[at].row.is_some() {
-                    self.update_row(found[at].place, gradient, age_s);
-                }
-            }
+            vectorized(
+                #[inline(always)]
+                || self.update_found(&found, gradients, age_s),
+            );
             // Insertions move slots, so they come last. The gradients of any one ID keep their order.
             for at in (0..ids.len()).filter(|at| found[*at].row.is_none()) {
                 let id = u64::from_le_bytes(ids[at]);
@@ -125,6 +124,21 @@ impl Store {
                         self.find_or_insert(id, |spec, record| initial_row(spec, id, &mut record[..dim]));
                     self.update_row(place, &gradients[at * dim..][..dim], age_s);
                 }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn update_found(&mut self, found: &[Found], gradients: &[[u8; 4]], age_s: u32) {
+        let gradients = gradients.chunks_exact(gradients.len() / found.len());
+        let mut ahead = gradients.clone().skip(AHEAD_ROWS);
+        for (at, gradient) in gradients.enumerate() {
+            prefetch(ahead.next().unwrap_or_default());
+            if let Some(Found { row: Some(row), .. }) = found.get(at + NEAR_ROWS) {
+                prefetch_near(self.records.get(*row as usize));
+            }
+            if found[at].row.is_some() {
+                self.update_row(found[at].place, gradient, age_s);
             }
         }
     }
@@ -167,24 +181,16 @@ impl Store {
 
     fn find_block(&self, ids: &[[u8; 8]], floats: usize, found: &mut Vec<Found>) {
         found.clear();
-        found.extend(ids.iter().map(|id| {
-            let place = self.index.home(u64::from_le_bytes(*id));
-            self.index.prefetch(place);
-            Found { place, row: None }
-        }));
+        found.extend(
+            ids.iter().map(|id| Found { place: self.index.home(u64::from_le_bytes(*id)), row: None }),
+        );
+        prefetch_all(found.iter().map(|found| self.index.likely_slots(found.place)));
         for (id, found) in ids.iter().zip(found.iter_mut()) {
             if let Ok(place) = self.index.search(u64::from_le_bytes(*id), found.place) {
                 *found = Found { place, row: Some(self.index.slot(place).row() as u32) };
             }
         }
-        (0..AHEAD_ROWS).for_each(|at| self.prefetch_record(found, at, floats));
-    }
-
-    #[inline(always)]
-    fn prefetch_record(&self, found: &[Found], at: usize, floats: usize) {
-        if let Some(Found { row: Some(row), .. }) = found.get(at) {
-            prefetch(&self.records.get(*row as usize)[..floats]);
-        }
+        prefetch_all(found.iter().filter_map(|found| Some(&self.records.get(found.row? as usize)[..floats])));
     }
 
     #[inline(always)]
@@ -195,6 +201,14 @@ impl Store {
         self.spec.optimizer.update(record, &mut slot.state, gradient);
         note_age(&self.spec, record, age_s);
     }
+}
+
+/// Works out all the addresses first, so that the requests follow each other closely.
+#[inline(always)]
+fn prefetch_all<'a, T: 'a>(runs: impl Iterator<Item = &'a [T]>) {
+    let mut block: [&[T]; BLOCK_IDS] = [&[]; BLOCK_IDS];
+    let count = block.iter_mut().zip(runs).map(|(place, run)| *place = run).count();
+    block[..count].iter().for_each(|run| prefetch(run));
 }
 
 #[inline(always)]

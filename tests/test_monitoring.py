@@ -33,6 +33,11 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
     program, cluster = needs("prometheus"), start_cluster(init_arguments=None)
     targets = [url.removeprefix("http://") for url in open_http(cluster)]
     cluster.init()
+    metrics = get(f"http://{targets[0]}/metrics")[1]
+    lint = subprocess.run(
+        [needs("promtool"), "check", "metrics"], input=metrics, text=True, capture_output=True
+    )
+    assert "parsing error" not in lint.stderr
     job = {"job_name": "embedps", "static_configs": [{"targets": targets}]}
     periods = {"scrape_interval": "1s", "evaluation_interval": "1s"}
     config = {"global": periods, "rule_files": [str(RULES)], "scrape_configs": [job]}

@@ -106,8 +106,10 @@ fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     let about = [("address", node.address.as_str()), ("zone", &node.zone), ("version", env!("CARGO_PKG_VERSION"))];
-    let about = about.map(|(label, value)| (label, escaped(value)));
-    registry.register("node", "The node's name", prometheus_client::metrics::info::Info::new(about));
+    // A gauge, because collectors that read the older text format reject a metric of the type "info".
+    let info = Family::<_, Gauge>::default();
+    info.get_or_create(&about.map(|(label, value)| (label, escaped(value)))).set(1);
+    registry.register("node_info", "The node's name, zone and release", info);
 }
 
 #[rustfmt::skip]

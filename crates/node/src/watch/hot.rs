@@ -10,7 +10,7 @@ use std::time::Duration;
 use embedps_protocol::{HotId, ShardId, Time};
 use embedps_table::{TableId, batch};
 
-/// The pause that each counted ID buys. Counting one takes some 50 ns, so this is 0.1% of a core.
+/// The pause that each counted ID buys. So a node counts at most 20,000 a second, whatever its load.
 const PAUSE_PER_ID: Duration = Duration::from_micros(50);
 /// Of a longer pull only the start is read, which is where the hot IDs are.
 const MAX_IDS_OF_PULL: usize = 2048;
@@ -59,8 +59,9 @@ impl HotIds {
             // Each table gets its share of what is read.
             let count = section.ids.len() * MAX_IDS_OF_PULL.min(rows) / rows.max(1);
             for (place, id) in section.ids[..count].iter().enumerate() {
-                round
-                    .count((section.table, u64::from_le_bytes(*id)), place as f32 / section.ids.len() as f32);
+                // Being the first of two says less than being the first of a thousand.
+                let place = (place + 1) as f32 / (section.ids.len() + 1) as f32;
+                round.count((section.table, u64::from_le_bytes(*id)), place);
             }
         }
         round.pulls += 1;

@@ -53,7 +53,7 @@ def cluster(nodes: int) -> Iterator[str]:
     """Yields the addresses of a new cluster, on this process's present cores."""
     shape = f"--nodes {nodes} --shards {3 * nodes} --durability memory --port 0"
     command = [str(Path(sys.executable).with_name("embedps")), "up", *shape.split()]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={"EMBEDPS_LOG": "warn", **os.environ}) as up:
         try:
             for line in up.stdout or []:
                 if found := re.search(r"EMBEDPS_ADDRESS=(\S+)", line):

@@ -186,14 +186,11 @@ class Pull:
         self, connection: Connection, ids: Mapping[Table, ArrayLike], timeout: float, partial: bool = False
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
-        self._counts = [(table, len(keys)) for table, (_, keys) in zip(ids, batches, strict=True)]
+        self._tables = list(ids)
         self.native = connection.native.pull(batches, partial, timeout)
 
     def rows(self) -> dict[Table, Rows]:
-        rows = {table: np.empty((count, table.dim), dtype=np.float32) for table, count in self._counts}
-        for nth, out in enumerate(rows.values()):
-            self.native.write(nth, out)
-        return rows
+        return {table: self.native.rows(nth).reshape(-1, table.dim) for nth, table in enumerate(self._tables)}
 
 
 def push(

@@ -1,7 +1,7 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
 use embedps_client::{Error, Prefetch, Rows};
-use numpy::{PyArray1, PyReadwriteArray2};
+use numpy::PyArray1;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OnceCell};
 
@@ -28,7 +28,7 @@ impl Pull {
         Self(Local::new(Pulling { prefetch: Mutex::new(prefetch), result: OnceCell::new() }), wait)
     }
 
-    fn rows(&self, py: Python) -> PyResult<&Rows> {
+    fn outcome(&self, py: Python) -> PyResult<&Rows> {
         self.1
             .time(|| block_on(py, self.0.get()?.result()))?
             .as_ref()
@@ -45,17 +45,17 @@ impl Pull {
 
     /// Waits, and raises if it has failed.
     fn check(&self, py: Python) -> PyResult<()> {
-        self.rows(py).map(drop)
+        self.outcome(py).map(drop)
     }
 
-    fn write(&self, py: Python, nth: usize, mut out: PyReadwriteArray2<f32>) -> PyResult<()> {
-        let (rows, out) = (self.rows(py)?, out.as_slice_mut()?);
-        py.detach(|| rows.write(nth, out));
-        Ok(())
+    /// Flat. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
+    fn rows<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<f32>>> {
+        let rows = self.outcome(py)?;
+        Ok(PyArray1::from_vec(py, py.detach(|| rows.to_vec(nth))))
     }
 
     fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
-        Ok(PyArray1::from_vec(py, self.rows(py)?.available(nth)))
+        Ok(PyArray1::from_vec(py, self.outcome(py)?.available(nth)))
     }
 }
 

@@ -3,6 +3,7 @@
 //! The package checks and converts the arguments, and holds the documentation. Here every call lets go of the
 //! GIL while it works or waits.
 
+mod allocator;
 mod client;
 mod command;
 mod errors;
@@ -24,4 +25,10 @@ mod _native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    #[pymodule_init]
+    fn init(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        crate::allocator::keep_large_buffers();
+        Ok(())
+    }
 }

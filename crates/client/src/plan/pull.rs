@@ -1,13 +1,21 @@
 //! From IDs to one request for each shard, and from their answers back to rows in the order asked.
 
 use std::collections::BTreeMap;
+use std::mem::MaybeUninit;
 
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::Table;
+use embedps_table::cpu::{prefetch, vectorized};
+use embedps_table::{Table, batch};
 
-use super::{Split, check_size, parts};
+use super::split::{Deal, Place};
+use super::{AHEAD_ROWS, check_size, section_bytes, threads};
 use crate::{Error, Outage};
+
+/// Of the output, what a thread takes on at a time.
+const TASK_BYTES: usize = 1 << 20;
+/// Deduplicating an ID takes about as long as copying this much.
+const ID_COST_BYTES: usize = 64;
 
 /// The rows wanted from one table. IDs may repeat.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +34,23 @@ pub struct PullPlan {
     splits: Vec<Split>,
 }
 
+/// One table's way back from the shards' answers to the order asked.
+#[derive(Debug)]
+struct Split {
+    places: Vec<Place>,
+    shards: Vec<Section>,
+}
+
+/// One table's rows from one shard.
+#[derive(Debug)]
+struct Section {
+    count: usize,
+    /// For each turn, which row it gets.
+    ranks: Vec<u32>,
+    /// Once the shard has answered.
+    rows: Option<Bytes>,
+}
+
 /// The shards' answers to a pull. Each shard that was asked has rows or an outage.
 #[derive(Debug, Default)]
 pub struct Pulled {
@@ -37,47 +62,61 @@ pub struct Pulled {
 #[derive(Debug)]
 pub struct Rows {
     plan: PullPlan,
-    /// For each table and shard, if the shard answered.
-    sections: Vec<Vec<Option<Bytes>>>,
     outages: Vec<Outage>,
 }
 
 impl PullPlan {
     /// Deduplicates the IDs and splits them by shard.
     pub fn new(map: &ClusterMap, keys: &[Keys]) -> Result<Self, Error> {
-        let splits = keys.iter().map(|keys| Split::new(map, keys.ids)).collect::<Result<Vec<_>, _>>()?;
-        let mut batches = vec![Vec::new(); map.shards.len()];
-        for (keys, split) in keys.iter().zip(&splits) {
-            split.open_sections(keys.table, 0, &mut batches);
-        }
+        let deals = keys.iter().map(|keys| Deal::new(map, keys.ids)).collect::<Result<Vec<_>, _>>()?;
         let tables: Vec<_> = keys.iter().map(|keys| keys.table.clone()).collect();
-        let parts = parts(batches).map(|(shard, keys)| {
-            let at = shard.0 as usize;
-            let sizes =
-                tables.iter().zip(&splits).map(|(table, split)| split.ids[at].len() * row_bytes(table));
-            check_size(at, keys.len())?;
-            Ok((shard, keys, check_size(at, sizes.sum())?))
-        });
-        Ok(Self { parts: parts.collect::<Result<_, Error>>()?, tables, splits })
+        let cost_bytes = keys.iter().map(|keys| keys.ids.len() * ID_COST_BYTES).sum();
+        let requests =
+            threads::for_shards(cost_bytes, map.shards.len(), |shard| request(&tables, &deals, shard));
+        let mut splits: Vec<_> =
+            deals.into_iter().map(|deal| Split { places: deal.places, shards: Vec::new() }).collect();
+        let mut parts = Vec::new();
+        for (shard, (keys, sections)) in requests.into_iter().enumerate() {
+            let answer_bytes =
+                tables.iter().zip(&sections).map(|(table, it)| it.count * row_bytes(table)).sum();
+            if check_size(shard, keys.len())? > 0 {
+                parts.push((ShardId(shard as u32), keys.into(), check_size(shard, answer_bytes)?));
+            }
+            splits.iter_mut().zip(sections).for_each(|(split, section)| split.shards.push(section));
+        }
+        Ok(Self { tables, parts, splits })
     }
 
     /// Over all its tables.
     pub fn distinct_ids(&self) -> usize {
-        self.splits.iter().flat_map(|split| &split.ids).map(Vec::len).sum()
+        self.splits.iter().flat_map(|split| &split.shards).map(|section| section.count).sum()
     }
 
     /// Joins the plan with the answers that the core collected for it.
-    pub fn assemble(self, mut pulled: Pulled) -> Rows {
-        let mut sections = Vec::new();
-        for (table, split) in self.tables.iter().zip(&self.splits) {
-            let cut = |(shard, ids): (u32, &Vec<u64>)| {
-                Some(pulled.rows.get_mut(&ShardId(shard))?.split_to(ids.len() * row_bytes(table)))
-            };
-            sections.push((0..).zip(&split.ids).map(cut).collect());
+    pub fn assemble(mut self, mut pulled: Pulled) -> Rows {
+        for (ShardId(shard), mut answer) in pulled.rows {
+            for (table, split) in self.tables.iter().zip(&mut self.splits) {
+                let section = &mut split.shards[shard as usize];
+                section.rows = Some(answer.split_to(section.count * row_bytes(table)));
+            }
         }
         pulled.outages.sort_by_key(|outage| outage.shard);
-        Rows { plan: self, sections, outages: pulled.outages }
+        Rows { plan: self, outages: pulled.outages }
     }
+}
+
+/// A shard's keys, and its section of each table.
+fn request(tables: &[Table], deals: &[Deal], shard: usize) -> (Vec<u8>, Vec<Section>) {
+    let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
+    let mut keys = Vec::with_capacity(distinct.iter().map(|it| section_bytes(it.ids.len(), 0)).sum());
+    for (table, it) in tables.iter().zip(&distinct).filter(|(_, it)| !it.ids.is_empty()) {
+        keys.extend(batch::header(table.id, 0, it.ids.len() as u32));
+        keys.extend_from_slice(bytemuck::cast_slice(&it.ids));
+    }
+    (
+        keys,
+        distinct.into_iter().map(|it| Section { count: it.ids.len(), ranks: it.ranks, rows: None }).collect(),
+    )
 }
 
 impl Rows {
@@ -86,30 +125,41 @@ impl Rows {
     /// # Panics
     /// If `out` does not hold exactly that many rows.
     pub fn write(&self, nth_keys: usize, out: &mut [f32]) {
-        let (places, dim) =
-            (&self.plan.splits[nth_keys].places, self.plan.tables[nth_keys].spec.dim as usize);
-        assert_eq!(out.len(), places.len() * dim, "the output must hold one row for each ID");
-        for (place, row) in places.iter().zip(out.chunks_exact_mut(dim)) {
-            match &self.sections[nth_keys][place.shard as usize] {
-                Some(section) => bytemuck::cast_slice_mut(row)
-                    .copy_from_slice(&section[place.rank as usize * 4 * dim..][..4 * dim]),
-                None => row.fill(f32::NAN),
-            }
-        }
+        self.fill(nth_keys, out, |value| value);
     }
 
     /// As [`Rows::write`], into a new vector.
+    #[allow(unsafe_code)]
     pub fn to_vec(&self, nth_keys: usize) -> Vec<f32> {
-        let dim = self.plan.tables[nth_keys].spec.dim as usize;
-        let mut out = vec![0.0; self.plan.splits[nth_keys].places.len() * dim];
-        self.write(nth_keys, &mut out);
+        // Zeroing it first would take one thread longer than filling it takes them all.
+        let floats = self.plan.splits[nth_keys].places.len() * self.plan.tables[nth_keys].spec.dim as usize;
+        let mut out = Vec::with_capacity(floats);
+        self.fill(nth_keys, &mut out.spare_capacity_mut()[..floats], MaybeUninit::new);
+        // SAFETY: `fill` has set every element.
+        unsafe { out.set_len(floats) };
         out
+    }
+
+    /// Sets every element of `out`, or panics.
+    fn fill<T: Send>(&self, nth_keys: usize, out: &mut [T], wrap: impl Fn(f32) -> T + Sync) {
+        let (Split { places, shards }, spec) =
+            (&self.plan.splits[nth_keys], &self.plan.tables[nth_keys].spec);
+        let (dim, bytes) = (spec.dim as usize, size_of_val(out));
+        assert_eq!(out.len(), places.len() * dim, "the output must hold one row for each ID");
+        let task_rows = TASK_BYTES / (dim * size_of::<f32>());
+        let tasks = places.chunks(task_rows).zip(out.chunks_mut(task_rows * dim));
+        threads::share(bytes, tasks, |(places, out)| {
+            vectorized(
+                #[inline(always)]
+                || scatter(shards, dim, places, out, &wrap),
+            );
+        });
     }
 
     /// For each ID, whether its shard answered.
     pub fn available(&self, nth_keys: usize) -> Vec<bool> {
-        let places = &self.plan.splits[nth_keys].places;
-        places.iter().map(|place| self.sections[nth_keys][place.shard as usize].is_some()).collect()
+        let Split { places, shards } = &self.plan.splits[nth_keys];
+        places.iter().map(|place| shards[place.shard as usize].rows.is_some()).collect()
     }
 
     /// The shards that did not answer.
@@ -120,6 +170,23 @@ impl Rows {
     /// Over all its tables.
     pub fn distinct_ids(&self) -> usize {
         self.plan.distinct_ids()
+    }
+}
+
+#[inline(always)]
+fn scatter<T>(shards: &[Section], dim: usize, places: &[Place], out: &mut [T], wrap: impl Fn(f32) -> T) {
+    let find = |place: &Place| {
+        let Section { ranks, rows, .. } = &shards[place.shard as usize];
+        Some(&rows.as_ref()?.as_chunks::<4>().0[ranks[place.turn as usize] as usize * dim..][..dim])
+    };
+    for (at, (place, row)) in places.iter().zip(out.chunks_exact_mut(dim)).enumerate() {
+        prefetch(places.get(at + AHEAD_ROWS).and_then(find).unwrap_or_default());
+        match find(place) {
+            Some(values) => {
+                row.iter_mut().zip(values).for_each(|(out, value)| *out = wrap(f32::from_le_bytes(*value)))
+            }
+            None => row.fill_with(|| wrap(f32::NAN)),
+        }
     }
 }
 

@@ -1,10 +1,16 @@
 //! From gradients to one batch for each shard, in which every value is finite and no table repeats an ID.
+//!
+//! A shard's batch is written once, from front to back, and each of the caller's rows is read once. The
+//! gradients of an ID are added in the order given, so the sum does not depend on the number of threads.
 
+use bytemuck::cast_slice;
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::Table;
+use embedps_table::cpu::{prefetch, vectorized};
+use embedps_table::{Table, batch};
 
-use super::{Split, check_size, parts};
+use super::split::{Deal, Groups};
+use super::{AHEAD_ROWS, check_size, parts, section_bytes, threads};
 use crate::Error;
 
 /// Gradients for one table. Those of a repeated ID are summed.
@@ -27,7 +33,7 @@ pub struct PushPlan {
 impl PushPlan {
     /// Checks the gradients, sums those of repeated IDs, and splits them by shard.
     pub fn new(map: &ClusterMap, gradients: &[Gradients]) -> Result<Self, Error> {
-        let mut splits = Vec::new();
+        let mut deals = Vec::new();
         for (nth, Gradients { table, ids, values }) in gradients.iter().enumerate() {
             let (name, dim) = (&table.name, table.spec.dim);
             if values.len() != ids.len() * dim as usize {
@@ -41,42 +47,64 @@ impl PushPlan {
                     "table {name:?} is in the push twice; join its gradients"
                 )));
             }
-            splits.push(Split::new(map, ids)?);
+            deals.push(Deal::new(map, ids)?);
         }
-        let mut batches = Vec::new();
-        for shard in 0..map.shards.len() {
-            let sizes =
-                gradients.iter().zip(&splits).map(|(g, split)| split.section_bytes(shard, g.table.spec.dim));
-            batches.push(Vec::with_capacity(check_size(shard, sizes.sum())?));
-        }
-        for (gradients, split) in gradients.iter().zip(&splits) {
-            append_sections(gradients, split, &mut batches)?;
-        }
-        let tables = gradients.iter().map(|gradients| gradients.table.clone()).collect();
-        Ok(Self { tables, parts: parts(batches).collect() })
+        let bytes = gradients.iter().map(|it| size_of_val(it.values)).sum();
+        let batches = threads::for_shards(bytes, map.shards.len(), |shard| batch(gradients, &deals, shard));
+        let parts = parts(batches.into_iter().collect::<Result<_, _>>()?).collect();
+        Ok(Self { tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(), parts })
     }
 }
 
-fn append_sections(gradients: &Gradients, split: &Split, batches: &mut [Vec<u8>]) -> Result<(), Error> {
-    let Gradients { table, ids, values } = gradients;
-    let dim = table.spec.dim as usize;
-    split.open_sections(table, table.spec.dim, batches);
-    let starts: Vec<_> = batches.iter().map(Vec::len).collect();
-    for ((place, row), id) in split.places.iter().zip(values.chunks_exact(dim)).zip(*ids) {
-        // Without an early exit the loop is vectorized.
-        if !row.iter().fold(true, |all, value| all & value.is_finite()) {
-            let name = &table.name;
-            return Err(Error::Invalid(format!("the gradient of ID {id} in {name:?} is NaN or infinite")));
-        }
-        let batch = &mut batches[place.shard as usize];
-        let at = starts[place.shard as usize] + place.rank as usize * 4 * dim;
-        if at == batch.len() {
-            batch.extend_from_slice(bytemuck::cast_slice(row));
-        } else {
-            for (sum, value) in batch[at..].as_chunks_mut().0.iter_mut().zip(row) {
-                *sum = (f32::from_le_bytes(*sum) + value).clamp(f32::MIN, f32::MAX).to_le_bytes();
-            }
+fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<Vec<u8>, Error> {
+    let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
+    let sections = gradients.iter().zip(deals).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
+    let sizes =
+        sections.clone().map(|((gradients, _), it)| section_bytes(it.ids.len(), gradients.table.spec.dim));
+    let mut batch = Vec::with_capacity(check_size(shard, sizes.sum())?);
+    for ((gradients, deal), distinct) in sections {
+        let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
+        batch.extend(batch::header(table.id, table.spec.dim, distinct.ids.len() as u32));
+        batch.extend_from_slice(cast_slice(&distinct.ids));
+        if !vectorized(
+            #[inline(always)]
+            || append_sums(gradients, &repeats, &mut batch),
+        ) {
+            return Err(not_finite(gradients));
         }
     }
-    Ok(())
+    Ok(batch)
+}
+
+/// Appends a row for each group of positions. Says whether all their gradients were finite.
+#[inline(always)]
+fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> bool {
+    let dim = gradients.table.spec.dim as usize;
+    let row = |position: &u32| &gradients.values[*position as usize * dim..][..dim];
+    let (mut sum, mut largest) = (vec![0.0; dim], 0);
+    for bounds in repeats.starts.windows(2) {
+        let (first, end) = (bounds[0] as usize, bounds[1] as usize);
+        for at in first..end {
+            prefetch(repeats.members.get(at + AHEAD_ROWS).map_or(&[][..], row));
+            let values = row(&repeats.members[at]);
+            largest = values.iter().fold(largest, |largest, value| value.abs().to_bits().max(largest));
+            if at > first {
+                for (sum, value) in sum.iter_mut().zip(values) {
+                    *sum = (*sum + value).clamp(f32::MIN, f32::MAX);
+                }
+            } else if end > first + 1 {
+                sum.copy_from_slice(values);
+            }
+        }
+        let values = if end > first + 1 { &sum } else { row(&repeats.members[first]) };
+        batch.extend_from_slice(cast_slice(values));
+    }
+    largest < f32::INFINITY.to_bits()
+}
+
+fn not_finite(Gradients { table, ids, values }: &Gradients) -> Error {
+    // Another thread of a Python program may have changed the values since they were found at fault.
+    let at = values.iter().position(|value| !value.is_finite()).unwrap_or(0);
+    let (id, name) = (ids[at / table.spec.dim as usize], &table.name);
+    Error::Invalid(format!("the gradient of ID {id} in {name:?} is NaN or infinite"))
 }

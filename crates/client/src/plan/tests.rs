@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use embedps_table::mix;
 use proptest::prelude::*;
 
 use super::*;
@@ -75,4 +76,28 @@ fn a_sum_saturates_but_infinity_is_refused() {
     for bad in [&[0.0, 0.0, 0.0, f32::INFINITY][..], &[f32::NAN, 0.0, 0.0, 0.0], &[0.0; 3]] {
         assert!(matches!(plan(bad), Err(Error::Invalid(_))));
     }
+}
+
+#[test]
+fn a_call_that_threads_share_keeps_every_row_and_finds_a_nan_anywhere() {
+    let (map, table) = (map(7), table(1, 64));
+    let ids: Vec<_> = (0..70_000).map(|at| mix(at) % 30_000).collect();
+    let mut gradients: Vec<_> = ids.iter().flat_map(|id| [*id as f32; 64]).collect();
+    let push = |values: &[f32]| PushPlan::new(&map, &[Gradients { table: &table, ids: &ids, values }]);
+
+    // A pull of the same IDs asks for them in the same order, so the sums can stand in for its answers.
+    let mut pulled = Pulled::default();
+    for (shard, batch) in push(&gradients).unwrap().parts {
+        let sums = batch::sections(&batch).next().unwrap().unwrap().values;
+        pulled.rows.insert(shard, batch.slice_ref(sums.as_flattened()));
+    }
+    let rows = PullPlan::new(&map, &[Keys { table: &table, ids: &ids }]).unwrap().assemble(pulled);
+    let mut counts = vec![0; 30_000];
+    ids.iter().for_each(|id| counts[*id as usize] += 1);
+    assert!(
+        rows.to_vec(0).into_iter().eq(ids.iter().flat_map(|id| [(id * counts[*id as usize]) as f32; 64]))
+    );
+
+    gradients[54_321 * 64 + 63] = f32::NAN;
+    assert!(push(&gradients).unwrap_err().to_string().contains(&format!("ID {} in", ids[54_321])));
 }

@@ -1,0 +1,38 @@
+//! Shares a large copy among a few threads, because one core cannot move a large step in time.
+//!
+//! The threads last for one call. That costs far less than such a copy, and leaves nothing behind that a fork
+//! could break. Which thread does a task never changes its result.
+
+use std::num::NonZero;
+use std::sync::Mutex;
+use std::thread;
+
+/// The rest of the machine is the trainer's.
+const MAX_THREADS: usize = 4;
+/// About a millisecond of copying.
+const MIN_THREAD_BYTES: usize = 4 << 20;
+
+/// Does all the tasks, which copy `bytes` between them.
+pub(super) fn share<T>(bytes: usize, tasks: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
+    let wanted = (bytes / MIN_THREAD_BYTES).min(MAX_THREADS);
+    if wanted < 2 {
+        return tasks.for_each(work);
+    }
+    let tasks = Mutex::new(tasks);
+    let next = || tasks.lock().expect("taking a task does not panic").next();
+    let help = || std::iter::from_fn(next).for_each(&work);
+    thread::scope(|scope| {
+        for _ in 1..thread::available_parallelism().map_or(1, NonZero::get).min(wanted) {
+            // If no thread can be had, the others do its share.
+            let _ = thread::Builder::new().name("embedps-copy".into()).spawn_scoped(scope, help);
+        }
+        help();
+    });
+}
+
+/// As [`share`], with a task and a result for each shard.
+pub(super) fn for_shards<T: Send>(bytes: usize, shards: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let mut results: Vec<_> = (0..shards).map(|_| None).collect();
+    share(bytes, results.iter_mut().enumerate(), |(shard, result)| *result = Some(work(shard)));
+    results.into_iter().flatten().collect()
+}

@@ -44,6 +44,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--ids", type=int, default=600_000, help="IDs a step, over all tables")
     parser.add_argument("--rows", type=int, default=16_000_000, help="rows, over all tables")
     parser.add_argument("--tables", type=int, default=1)
+    parser.add_argument("--wire", choices=["float32", "bfloat16", "int8"], default="float32")
     parser.add_argument("--nodes", type=int, default=8, help="each has three shards")
     return parser.parse_args()
 
@@ -53,7 +54,9 @@ def cluster(nodes: int) -> Iterator[str]:
     """Yields the addresses of a new cluster, on this process's present cores."""
     shape = f"--nodes {nodes} --shards {3 * nodes} --durability memory --port 0"
     command = [str(Path(sys.executable).with_name("embedps")), "up", *shape.split()]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={"EMBEDPS_LOG": "warn", **os.environ}) as up:
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, text=True, env={"EMBEDPS_LOG": "warn", **os.environ}
+    ) as up:
         try:
             for line in up.stdout or []:
                 if found := re.search(r"EMBEDPS_ADDRESS=(\S+)", line):
@@ -86,7 +89,7 @@ def main() -> None:
         with embedps.connect(address) as client:
             optimizer, init = embedps.RowwiseAdagrad(lr=0.05), embedps.Uniform(-0.01, 0.01)
             tables = [
-                client.table(f"table-{nth}", dim=DIM, optimizer=optimizer, init=init)
+                client.table(f"table-{nth}", dim=DIM, optimizer=optimizer, init=init, wire=options.wire)
                 for nth in range(options.tables)
             ]
             every_id = scramble(random.permutation(rows))

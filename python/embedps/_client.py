@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike
 
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
 from embedps._connection import Connection, warn
-from embedps._definitions import SGD, Initializer, Lifetime, Optimizer, Zeros, to_native
+from embedps._definitions import SGD, Initializer, Lifetime, Optimizer, Wire, Zeros, to_native
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
 from embedps._table import Pull, Table, push
@@ -56,6 +56,7 @@ class Client:
         init: Initializer | None = None,
         seed: int | None = None,
         lifetime: Lifetime | None = None,
+        wire: Wire | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
@@ -69,6 +70,8 @@ class Client:
             init: For a new table the default is `Zeros()`.
             seed: With a row's ID, decides its initial value. The default is a hash of `name`.
             lifetime: Admission and expiry of rows. A new table has neither by default.
+            wire: "float32" (the default), "bfloat16" or "int8": what pulled rows and pushed gradients are
+                rounded to on the way. Rows are stored, updated and returned as float32 in any case.
 
         Raises:
             TableNotFound: There is no such table, and `dim` is not given.
@@ -80,24 +83,40 @@ class Client:
             raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
 
         def create(
-            dim: int, or_optimizer: Optimizer, or_init: Initializer, or_seed: int, or_life: Lifetime
+            dim: int,
+            or_optimizer: Optimizer,
+            or_init: Initializer,
+            or_seed: int,
+            or_life: Lifetime,
+            or_wire: Wire,
         ) -> Table:
             choices = to_native(optimizer or or_optimizer), to_native(init or or_init)
             life = lifetime or or_life
             rules = life.admit_after, life.candidates, life.expire_after
-            definition = (dim, *choices, or_seed if seed is None else seed, rules)
+            definition = (
+                dim,
+                *choices,
+                or_seed if seed is None else seed,
+                rules,
+                or_wire if wire is None else wire,
+            )
             return Table(self._connection, native.create_table(name, definition, timeout))
 
         if dim is not None:
             try:
-                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name), Lifetime())
+                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name), Lifetime(), "float32")
             except TableConflict:
                 pass  # The difference may be in what was left out.
         existing = Table(self._connection, native.open_table(name, timeout))
-        if (dim, optimizer, init, seed, lifetime) == (None,) * 5:
+        if (dim, optimizer, init, seed, lifetime, wire) == (None,) * 6:
             return existing
         return create(
-            dim or existing.dim, existing.optimizer, existing.init, existing.seed, existing.lifetime
+            dim or existing.dim,
+            existing.optimizer,
+            existing.init,
+            existing.seed,
+            existing.lifetime,
+            existing.wire,
         )
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:

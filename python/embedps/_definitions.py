@@ -4,6 +4,9 @@ import math
 import operator
 from collections.abc import Callable
 from dataclasses import astuple, dataclass, field
+from typing import Literal
+
+Wire = Literal["float32", "bfloat16", "int8"]
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
 from embedps._connection import Connection
-from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Lifetime, Optimizer
+from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Lifetime, Optimizer, Wire
 from embedps._handles import Handle
 
 # What `load` sends in one call.
@@ -62,6 +62,10 @@ class Table:
     @property
     def seed(self) -> int:
         return self._native.seed
+
+    @property
+    def wire(self) -> Wire:
+        return self._native.wire
 
     def __repr__(self) -> str:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer}, init={self.init})"

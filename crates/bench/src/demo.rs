@@ -20,6 +20,7 @@ const FAULT: Fault =
 
 pub(crate) fn job() -> Job {
     Job {
+        wire: embedps_table::Wire::Float32,
         workload: Workload::Standard,
         workers: 4,
         rows: 200_000,
@@ -43,7 +44,7 @@ pub fn demo(this: &[OsString]) -> Result<bool> {
     );
     let options = ClusterOptions { no_pin: true, ..ClusterOptions::default() };
     let (cluster, processes) = Cluster::start(this, &options, job.workload)?;
-    preload(&cluster, job.rows, Part::WHOLE)?;
+    preload(&cluster, job.rows, job.wire, Part::WHOLE)?;
     let mut rig = Rig { cluster, processes: Some(processes), part: Part::WHOLE, clock_error: Duration::ZERO };
     let report = Report::new(vec![rig.run(&job, Some(FAULT))?]);
     let mut text = String::new();

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use embedps_protocol::Durability;
 use embedps_table::cpu::{prefetch_near, vectorized};
-use embedps_table::mix;
+use embedps_table::{Wire, mix};
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
@@ -32,7 +32,6 @@ const APPEND_BYTES: usize = 1 << 20;
 const MAX_FILE_BYTES: usize = 4_000_000_000;
 
 const ID_BYTES: f64 = 8.0;
-const ROW_BYTES: f64 = 4.0 * DIM as f64;
 
 /// All times are of the CPU.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -75,11 +74,12 @@ impl Floor {
 
     /// Servers receive the pulled ID and send its row. Each replica receives and applies the pushed ID and
     /// gradient, which the leader sends to the others, and on disk also appends them.
-    pub(crate) fn limit(&self, replicas: u32, durability: Durability) -> Limit {
-        let (replicas, pushed_bytes) = (f64::from(replicas), ID_BYTES + ROW_BYTES);
+    pub(crate) fn limit(&self, wire: Wire, replicas: u32, durability: Durability) -> Limit {
+        let row_bytes = f64::from(4 * wire.words(DIM as u32));
+        let (replicas, pushed_bytes) = (f64::from(replicas), ID_BYTES + row_bytes);
         let logged_bytes = (durability == Durability::Disk).then_some(pushed_bytes * replicas);
         Limit {
-            server_cpu_ns: (ROW_BYTES + pushed_bytes * (replicas - 1.0)) * self.send_ns_per_byte
+            server_cpu_ns: (row_bytes + pushed_bytes * (replicas - 1.0)) * self.send_ns_per_byte
                 + (ID_BYTES + pushed_bytes * replicas) * self.receive_ns_per_byte
                 + self.gather_ns_per_row
                 + replicas * self.update_ns_per_row
@@ -102,9 +102,19 @@ impl fmt::Display for Floor {
             self.append_ns_per_byte,
             self.append_bytes_per_s / 1e6
         )?;
-        row!(f, "1 in memory", "{:.0} ns a row", self.limit(1, Durability::Memory).server_cpu_ns)?;
-        row!(f, "3 in memory", "{:.0} ns a row", self.limit(3, Durability::Memory).server_cpu_ns)?;
-        let Limit { server_cpu_ns, disk_rows_per_s } = self.limit(3, Durability::Disk);
+        row!(
+            f,
+            "1 in memory",
+            "{:.0} ns a row",
+            self.limit(Wire::Float32, 1, Durability::Memory).server_cpu_ns
+        )?;
+        row!(
+            f,
+            "3 in memory",
+            "{:.0} ns a row",
+            self.limit(Wire::Float32, 3, Durability::Memory).server_cpu_ns
+        )?;
+        let Limit { server_cpu_ns, disk_rows_per_s } = self.limit(Wire::Float32, 3, Durability::Disk);
         row!(
             f,
             "3 on disk",
@@ -244,8 +254,11 @@ mod tests {
             append_ns_per_byte: 0.125,
             append_bytes_per_s: 792e6,
         };
-        assert_eq!(floor.limit(1, Durability::Memory).server_cpu_ns, 128.0 + 68.0 + 70.0 + 60.0);
-        let on_disk = floor.limit(3, Durability::Disk);
+        assert_eq!(
+            floor.limit(Wire::Float32, 1, Durability::Memory).server_cpu_ns,
+            128.0 + 68.0 + 70.0 + 60.0
+        );
+        let on_disk = floor.limit(Wire::Float32, 3, Durability::Disk);
         assert_eq!(on_disk.server_cpu_ns, 392.0 + 200.0 + 70.0 + 180.0 + 99.0);
         assert_eq!(on_disk.disk_rows_per_s, Some(1e6));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use embedps_table::{Init, Optimizer, TableSpec};
+use embedps_table::{Init, Optimizer, TableSpec, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::options::{RunOptions, Workload};
@@ -20,8 +20,8 @@ pub(crate) const TABLE_SPEC: TableSpec = TableSpec::new(
 );
 
 /// The table keeps its name and IDs from run to run, so that one preload serves them all.
-pub(crate) fn table_name(rows: u64) -> String {
-    format!("bench-{rows}")
+pub(crate) fn table_name(rows: u64, wire: Wire) -> String {
+    if wire == Wire::Float32 { format!("bench-{rows}") } else { format!("bench-{rows}-{wire}") }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub(crate) struct Job {
     pub(crate) workload: Workload,
     pub(crate) workers: u32,
     pub(crate) rows: u64,
+    pub(crate) wire: Wire,
     pub(crate) ids_per_step: u32,
     /// Zero when steps follow each other with no pause.
     pub(crate) period_ms: f64,
@@ -54,6 +55,7 @@ impl Job {
             workload: options.workload,
             workers: options.workers.unwrap_or(default_workers),
             rows: options.rows,
+            wire: options.wire,
             ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
             period_ms: if options.no_pause { 0.0 } else { options.period.as_secs_f64() * 1e3 },
             warmup_s: options.warmup.as_secs_f64(),

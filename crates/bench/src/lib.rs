@@ -55,8 +55,8 @@ pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
     match &options.action {
         None => measure(&options.run, this),
         Some(Action::Merge { files, histories, json }) => merge(files, histories.as_deref(), *json),
-        Some(Action::Preload { address, rows, part }) => {
-            preload(&Cluster::given(address)?, *rows, *part).map(|()| true)
+        Some(Action::Preload { address, rows, wire, part }) => {
+            preload(&Cluster::given(address)?, *rows, *wire, *part).map(|()| true)
         }
         Some(Action::Floor { data, json }) => print(&Floor::measure(data.as_deref())?, *json).map(|()| true),
     }
@@ -103,7 +103,7 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
         report.fault_run = Some(Box::new(Report::new(vec![rig.run(&job, fault)?])));
     }
     report.floor = floor;
-    report.limit = floor.map(|floor| floor.limit(layout.replicas, layout.durability));
+    report.limit = floor.map(|floor| floor.limit(options.wire, layout.replicas, layout.durability));
     print(&report, options.json)?;
     Ok(report.all_correct())
 }
@@ -117,7 +117,7 @@ fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
     if let Some(part) = options.part {
         return Ok(Rig { cluster, processes, part, clock_error: options.clock_error });
     }
-    preload(&cluster, job.rows, Part::WHOLE)?;
+    preload(&cluster, job.rows, job.wire, Part::WHOLE)?;
     Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO })
 }
 

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::{Args, Subcommand, ValueEnum, value_parser};
+use embedps_table::Wire;
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,9 @@ pub(crate) enum Action {
         /// Rows in the table
         #[arg(long, default_value_t = STANDARD_ROWS, value_parser = value_parser!(u64).range(1..))]
         rows: u64,
+        /// As in the runs
+        #[arg(long, default_value_t)]
+        wire: Wire,
         /// Load only this share of the rows; I counts from 0
         #[arg(long, value_name = "I/N", default_value = "0/1")]
         part: Part,
@@ -78,6 +82,9 @@ pub(crate) struct RunOptions {
     /// Rows in the table; the skew is fitted to it
     #[arg(long, default_value_t = STANDARD_ROWS, value_parser = value_parser!(u64).range(1..), help_heading = "The job")]
     pub(crate) rows: u64,
+    /// How the table's rows and gradients travel: float32, bfloat16 or int8
+    #[arg(long, default_value_t, help_heading = "The job")]
+    pub(crate) wire: Wire,
     /// IDs that a step draws, repeats included [default: 16384; full-step: 600000]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) ids_per_step: Option<u32>,

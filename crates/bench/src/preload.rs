@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use embedps_client::{Client, Gradients};
-use embedps_table::Table;
+use embedps_table::{Table, TableSpec, Wire};
 use rand::SeedableRng;
 
 use crate::batches::{Random, id_of, random_gradients};
@@ -24,10 +24,11 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const STRIDE: u128 = (1 << 61) - 1;
 
 /// Loads this part's share of the rows, unless the table is full already.
-pub(crate) fn preload(cluster: &Cluster, rows: u64, part: Part) -> Result<()> {
+pub(crate) fn preload(cluster: &Cluster, rows: u64, wire: Wire, part: Part) -> Result<()> {
     let loaders = std::thread::available_parallelism()?.get().min(MAX_LOADERS);
     let clients = cluster.connect(loaders, TIMEOUT)?;
-    let table = cluster.runtime.block_on(clients[0].create_table(&table_name(rows), TABLE_SPEC, TIMEOUT))?;
+    let (name, spec) = (table_name(rows, wire), TableSpec { wire, ..TABLE_SPEC });
+    let table = cluster.runtime.block_on(clients[0].create_table(&name, spec, TIMEOUT))?;
     if rows_held(cluster, &table)? >= rows {
         return Ok(());
     }

@@ -39,8 +39,8 @@ impl Rig {
         let Rig { cluster, processes, part, clock_error } = self;
         let (cluster, runtime, patience) = (&*cluster, &cluster.runtime, job.patience());
         let auditor = cluster.connect(1, patience)?.remove(0);
-        let table = runtime.block_on(auditor.open_table(&table_name(job.rows), patience));
-        let table = table.context("run `embedps bench preload` with the same --rows first")?;
+        let table = runtime.block_on(auditor.open_table(&table_name(job.rows, job.wire), patience));
+        let table = table.context("run `embedps bench preload` with the same --rows and --wire first")?;
         if part.index == 0 && part.count > 1 && !job.soak {
             let held = preload::rows_held(cluster, &table)?;
             ensure!(held >= job.rows, "the table has only {held} rows; finish `embedps bench preload` first");

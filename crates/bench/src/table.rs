@@ -108,7 +108,8 @@ impl Report {
         row!(
             f,
             "workload",
-            "{workload}: {rows} rows, {ids} IDs a step, exponent {exponent:.3}, seed {}",
+            "{workload}: {rows} rows sent as {}, {ids} IDs a step, exponent {exponent:.3}, seed {}",
+            job.wire,
             job.seed
         )?;
         let pace = if job.period_ms == 0.0 {

@@ -9,8 +9,8 @@ use pyo3::prelude::*;
 pub(crate) type Choice = (String, Vec<f64>);
 /// `admit_after`, `candidates` and `expire_after`.
 pub(crate) type Lifetime = (u8, u32, Option<u32>);
-/// `dim`, `optimizer`, `init`, `seed` and `lifetime`.
-pub(crate) type Definition = (u32, Choice, Choice, u64, Lifetime);
+/// `dim`, `optimizer`, `init`, `seed`, `lifetime` and `wire`.
+pub(crate) type Definition = (u32, Choice, Choice, u64, Lifetime, String);
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Table(pub embedps_table::Table);
@@ -30,6 +30,11 @@ impl Table {
     #[getter]
     fn seed(&self) -> u64 {
         self.0.spec.seed
+    }
+
+    #[getter]
+    fn wire(&self) -> String {
+        self.0.spec.wire.to_string()
     }
 
     #[getter]
@@ -73,7 +78,7 @@ impl Table {
     }
 }
 
-pub(crate) fn spec((dim, optimizer, init, seed, lifetime): Definition) -> PyResult<TableSpec> {
+pub(crate) fn spec((dim, optimizer, init, seed, lifetime, wire): Definition) -> PyResult<TableSpec> {
     let fields: Vec<_> = optimizer.1.iter().map(|field| *field as f32).collect();
     let (&[weight_decay, max_gradient], own) = fields.split_first_chunk().unwrap_or((&[0.0; 2], &[]));
     let optimizer = match (optimizer.0.as_str(), own) {
@@ -93,7 +98,8 @@ pub(crate) fn spec((dim, optimizer, init, seed, lifetime): Definition) -> PyResu
     let (pushes, candidates, expire_after_s) = lifetime;
     let admission = (pushes != 1).then_some(Admission { pushes, candidates });
     let max_gradient = Some(max_gradient).filter(|max| *max != f32::INFINITY);
-    Ok(TableSpec { dim, optimizer, init, seed, max_gradient, weight_decay, admission, expire_after_s })
+    let wire = wire.parse().map_err(PyValueError::new_err)?;
+    Ok(TableSpec { dim, optimizer, init, seed, max_gradient, weight_decay, admission, expire_after_s, wire })
 }
 
 fn choice(name: &str, fields: &[f32]) -> Choice {

@@ -7,8 +7,9 @@
 //! ```
 //!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
+//! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
 
-use crate::{TableId, TableSpec};
+use crate::{TableId, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
@@ -45,22 +46,16 @@ pub struct Section<'a> {
 }
 
 impl Section<'_> {
-    /// Whether no value is NaN or infinite.
-    pub fn is_finite(&self) -> bool {
-        // Without an early exit the loop is vectorized.
-        crate::cpu::vectorized(
-            #[inline(always)]
-            || {
-                let magnitudes = self.values.iter().map(|value| u32::from_le_bytes(*value) & !(1 << 31));
-                magnitudes.fold(0, u32::max) < f32::INFINITY.to_bits()
-            },
-        )
+    /// Whether no value is NaN or infinite, if it [fits](Self::fits) such a table.
+    pub fn is_finite(&self, spec: &TableSpec) -> bool {
+        let wire = if self.action == Action::Update { spec.wire } else { Wire::Float32 };
+        wire.is_finite(self.values, self.dim as usize)
     }
 
     /// Whether it has as many values for each ID as its action needs in such a table.
     pub fn fits(&self, spec: &TableSpec) -> bool {
         match self.action {
-            Action::Update => self.dim == spec.dim,
+            Action::Update => self.dim == spec.wire_words(),
             Action::Assign => self.dim == spec.dim || self.dim == spec.whole_row_floats(),
             Action::Delete => self.dim == 0,
         }

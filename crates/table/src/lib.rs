@@ -21,6 +21,7 @@ mod rows;
 mod slab;
 mod spec;
 mod store;
+mod wire;
 
 pub use expiry::Sweep;
 pub use hash::mix;
@@ -28,3 +29,4 @@ pub use init::initial_row;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rows::Rows;
 pub use spec::{Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableId, TableSet, TableSpec};
+pub use wire::Wire;

@@ -131,14 +131,14 @@ impl Rows {
         out.into()
     }
 
-    /// The weights of the rows that `keys` names, in order, as little-endian `f32`s. It creates no row.
+    /// The weights of the rows that `keys` names, in order, in their tables' wire form. It creates no row.
     ///
     /// A section that is malformed or of an unknown table adds nothing.
     pub fn gather(&self, keys: &[u8]) -> Bytes {
         let known =
             || sections(keys).flatten().filter_map(|keys| Some((self.tables.get(&keys.table)?, keys.ids)));
-        let floats: usize = known().map(|(store, ids)| ids.len() * store.spec.dim as usize).sum();
-        let mut out = Vec::with_capacity(floats * size_of::<f32>());
+        let words: usize = known().map(|(store, ids)| ids.len() * store.spec.wire_words() as usize).sum();
+        let mut out = Vec::with_capacity(words * size_of::<f32>());
         known().for_each(|(store, ids)| store.gather(ids, &mut out));
         out.into()
     }

@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Wire;
+
 /// The most floats a row may have.
 pub const MAX_DIM: u32 = 1024;
 
@@ -116,6 +118,8 @@ pub struct TableSpec {
     pub admission: Option<Admission>,
     /// A row is deleted once it has gone for this long without a push or an assignment.
     pub expire_after_s: Option<u32>,
+    /// The form of pulled rows and of gradients. Assignments, scans and copies are always exact.
+    pub wire: Wire,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -143,6 +147,7 @@ impl TableSpec {
             weight_decay: 0.0,
             admission: None,
             expire_after_s: None,
+            wire: Wire::Float32,
         }
     }
 
@@ -150,6 +155,12 @@ impl TableSpec {
     pub fn with_lr(mut self, lr: f32) -> Self {
         *self.optimizer.lr_mut() = lr;
         self
+    }
+
+    /// The 4-byte words of a pulled row or a gradient.
+    #[inline]
+    pub const fn wire_words(&self) -> u32 {
+        self.wire.words(self.dim)
     }
 
     /// The floats of a *whole row*: its weights, a like run for each float of state that the optimizer keeps

@@ -39,7 +39,7 @@ impl PushPlan {
                 ids.len(),
                 values.len()
             ));
-        } else if !all.is_finite() {
+        } else if !all.is_finite(&table.spec) {
             return invalid("a value is NaN or infinite");
         } else if !all.has_sound_state(&table.spec) {
             return invalid("the optimizer's state has a negative sum of squares or count");

@@ -26,9 +26,9 @@ const _: () = assert!(cfg!(target_endian = "little"), "rows are copied to and fr
 /// How many rows ahead of their use rows are fetched.
 const AHEAD_ROWS: usize = 12;
 
-/// The size of a section of `count` IDs with `dim` values each. Without IDs there is no section.
-fn section_bytes(count: usize, dim: u32) -> usize {
-    if count == 0 { 0 } else { batch::HEADER_BYTES + count * (8 + 4 * dim as usize) }
+/// The size of a section of `count` IDs with `words` each. Without IDs there is no section.
+fn section_bytes(count: usize, words: u32) -> usize {
+    if count == 0 { 0 } else { batch::HEADER_BYTES + count * (8 + 4 * words as usize) }
 }
 
 fn check_size(shard: usize, bytes: usize) -> Result<usize, Error> {

@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
 use embedps_table::cpu::{prefetch, vectorized};
-use embedps_table::{Table, batch};
+use embedps_table::{Table, TableSpec, batch};
 
 use super::split::{Deal, Place};
 use super::{AHEAD_ROWS, check_size, section_bytes, threads};
@@ -151,7 +151,7 @@ impl Rows {
         threads::share(bytes, tasks, |(places, out)| {
             vectorized(
                 #[inline(always)]
-                || scatter(shards, dim, places, out, &wrap),
+                || scatter(shards, spec, places, out, &wrap),
             );
         });
     }
@@ -174,22 +174,27 @@ impl Rows {
 }
 
 #[inline(always)]
-fn scatter<T>(shards: &[Section], dim: usize, places: &[Place], out: &mut [T], wrap: impl Fn(f32) -> T) {
+fn scatter<T>(
+    shards: &[Section],
+    spec: &TableSpec,
+    places: &[Place],
+    out: &mut [T],
+    wrap: impl Fn(f32) -> T,
+) {
+    let (dim, words) = (spec.dim as usize, spec.wire_words() as usize);
     let find = |place: &Place| {
         let Section { ranks, rows, .. } = &shards[place.shard as usize];
-        Some(&rows.as_ref()?.as_chunks::<4>().0[ranks[place.turn as usize] as usize * dim..][..dim])
+        Some(&rows.as_ref()?.as_chunks::<4>().0[ranks[place.turn as usize] as usize * words..][..words])
     };
     for (at, (place, row)) in places.iter().zip(out.chunks_exact_mut(dim)).enumerate() {
         prefetch(places.get(at + AHEAD_ROWS).and_then(find).unwrap_or_default());
         match find(place) {
-            Some(values) => {
-                row.iter_mut().zip(values).for_each(|(out, value)| *out = wrap(f32::from_le_bytes(*value)))
-            }
+            Some(packed) => spec.wire.unpack(packed, row, &wrap),
             None => row.fill_with(|| wrap(f32::NAN)),
         }
     }
 }
 
 fn row_bytes(table: &Table) -> usize {
-    4 * table.spec.dim as usize
+    4 * table.spec.wire_words() as usize
 }

@@ -1,7 +1,8 @@
 //! From gradients to one batch for each shard, in which every value is finite and no table repeats an ID.
 //!
 //! A shard's batch is written once, from front to back, and each of the caller's rows is read once. The
-//! gradients of an ID are added in the order given, so the sum does not depend on the number of threads.
+//! gradients of an ID are added in the order given, so the sum does not depend on the number of threads. It is
+//! rounded for the wire only once it is whole.
 
 use bytemuck::cast_slice;
 use bytes::Bytes;
@@ -59,12 +60,13 @@ impl PushPlan {
 fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<Vec<u8>, Error> {
     let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
     let sections = gradients.iter().zip(deals).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
-    let sizes =
-        sections.clone().map(|((gradients, _), it)| section_bytes(it.ids.len(), gradients.table.spec.dim));
+    let sizes = sections
+        .clone()
+        .map(|((gradients, _), it)| section_bytes(it.ids.len(), gradients.table.spec.wire_words()));
     let mut batch = Vec::with_capacity(check_size(shard, sizes.sum())?);
     for ((gradients, deal), distinct) in sections {
         let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
-        batch.extend(batch::header(table.id, table.spec.dim, distinct.ids.len() as u32));
+        batch.extend(batch::header(table.id, table.spec.wire_words(), distinct.ids.len() as u32));
         batch.extend_from_slice(cast_slice(&distinct.ids));
         if !vectorized(
             #[inline(always)]
@@ -79,7 +81,7 @@ fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<Vec<u8
 /// Appends a row for each group of positions. Says whether all their gradients were finite.
 #[inline(always)]
 fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> bool {
-    let dim = gradients.table.spec.dim as usize;
+    let (dim, wire) = (gradients.table.spec.dim as usize, gradients.table.spec.wire);
     let row = |position: &u32| &gradients.values[*position as usize * dim..][..dim];
     let (mut sum, mut largest) = (vec![0.0; dim], 0);
     for bounds in repeats.starts.windows(2) {
@@ -97,7 +99,7 @@ fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> 
             }
         }
         let values = if end > first + 1 { &sum } else { row(&repeats.members[first]) };
-        batch.extend_from_slice(cast_slice(values));
+        wire.pack(values, batch);
     }
     largest < f32::INFINITY.to_bits()
 }

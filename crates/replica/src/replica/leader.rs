@@ -307,10 +307,12 @@ fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
         if !section.fits(&table.spec) {
             return invalid(format!(
                 "table {:?} has {} columns, not {}",
-                table.name, table.spec.dim, section.dim
+                table.name,
+                table.spec.wire_words(),
+                section.dim
             ));
         }
-        if !section.is_finite() {
+        if !section.is_finite(&table.spec) {
             return invalid(format!("a value for table {:?} is NaN or infinite", table.name));
         }
         if !section.has_sound_state(&table.spec) {

@@ -124,7 +124,7 @@ fn measure(keys: &[u8], tables: &TableSet) -> Result<(usize, usize), Refusal> {
             return Err(Refusal::Invalid("a pull carries IDs and no values".into()));
         }
         rows += section.ids.len();
-        bytes += section.ids.len() * table.spec.dim as usize * size_of::<f32>();
+        bytes += section.ids.len() * table.spec.wire_words() as usize * size_of::<f32>();
     }
     if bytes > MAX_PAYLOAD_BYTES {
         return Err(Refusal::Invalid(format!(

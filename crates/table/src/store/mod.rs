@@ -12,7 +12,7 @@ mod removal;
 
 use std::collections::BTreeSet;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::cast_slice_mut;
 
 pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
@@ -21,7 +21,7 @@ use crate::hash::Order;
 use crate::index::{Index, Place};
 use crate::optimizer::regularize;
 use crate::slab::Slab;
-use crate::{TableSpec, initial_row};
+use crate::{TableSpec, Wire, initial_row};
 
 /// Few enough that their slots are still cached when their records are reached.
 const BLOCK_IDS: usize = 256;
@@ -41,6 +41,8 @@ pub(crate) struct Store {
     tidy_hash: u64,
     /// If the table has admission.
     counts: Option<Counts>,
+    /// A gradient as float32, if it does not come so.
+    unpacked: Vec<[u8; 4]>,
     /// A gradient after clipping and weight decay.
     regularized: Vec<[u8; 4]>,
 }
@@ -60,6 +62,7 @@ impl Store {
             holes: BTreeSet::new(),
             tidy_hash: 0,
             counts: spec.admission.map(|rule| Counts::new(rule.candidates)),
+            unpacked: Vec::new(),
             regularized: Vec::new(),
         }
     }
@@ -90,6 +93,14 @@ impl Store {
 
     /// Appends the weights of each ID to `out`.
     pub(crate) fn gather(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
+        vectorized(
+            #[inline(always)]
+            || self.gather_blocks(ids, out),
+        );
+    }
+
+    #[inline(always)]
+    fn gather_blocks(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
         let (dim, mut found, mut initial) = (self.spec.dim as usize, Vec::new(), Vec::new());
         for ids in ids.chunks(BLOCK_IDS) {
             self.find_block(ids, dim, &mut found);
@@ -102,7 +113,7 @@ impl Store {
                         &initial
                     }
                 };
-                out.extend_from_slice(cast_slice(weights));
+                self.spec.wire.pack(weights, out);
             }
         }
     }
@@ -110,7 +121,8 @@ impl Store {
     /// Applies one gradient for each ID, creating the rows that are missing and admitted. An ID may repeat.
     pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], age_s: u32) {
         let (dim, width, mut found) = (self.spec.dim as usize, self.records.width(), Vec::new());
-        for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * dim)) {
+        let words = self.spec.wire_words() as usize;
+        for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * words)) {
             self.find_block(ids, width, &mut found);
             vectorized(
                 #[inline(always)]
@@ -122,7 +134,7 @@ impl Store {
                 if self.admits(id) {
                     let place =
                         self.find_or_insert(id, |spec, record| initial_row(spec, id, &mut record[..dim]));
-                    self.update_row(place, &gradients[at * dim..][..dim], age_s);
+                    self.update_row(place, &gradients[at * words..][..words], age_s);
                 }
             }
         }
@@ -195,6 +207,13 @@ impl Store {
 
     #[inline(always)]
     fn update_row(&mut self, place: Place, gradient: &[[u8; 4]], age_s: u32) {
+        let gradient = if self.spec.wire == Wire::Float32 {
+            gradient
+        } else {
+            self.unpacked.resize(self.spec.dim as usize, [0; 4]);
+            self.spec.wire.unpack(gradient, &mut self.unpacked, f32::to_le_bytes);
+            &self.unpacked
+        };
         let slot = self.index.slot_mut(place);
         let record = self.records.get_mut(slot.row());
         let gradient = regularize(&self.spec, record, gradient, &mut self.regularized);

@@ -1,0 +1,138 @@
+//! The forms in which a table's pulled rows and pushed gradients travel, and its gradients lie in the log.
+//!
+//! Rows are stored and updated as float32 in any case, so steps too small for the wire still add up. Unpacking
+//! is exact or one multiplication, and so the same on every CPU. What is finite stays finite both ways. A packed
+//! row is a whole number of 4-byte *words*, padded with zeros, so a batch is laid out alike in every form.
+
+use bytemuck::cast_slice;
+use serde::{Deserialize, Serialize};
+
+use crate::cpu::vectorized;
+use crate::optimizer::at_most;
+
+const MAX_BFLOAT16: f32 = f32::from_bits(0x7f7f_0000);
+/// Times any byte, it is finite.
+const MAX_STEP: f32 = f32::MAX / 128.0;
+/// Adding this rounds a small number to the nearest integer, and leaves that in the low bits of the sum.
+const ROUNDER: f32 = (3 << 22) as f32;
+
+/// How many bits a value has on the way. Packing rounds to the nearest, and ties to even.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Wire {
+    /// Nothing is lost.
+    #[default]
+    Float32,
+    /// The upper half of a float32. Each value is within 1/256 of itself, however small gradients are.
+    Bfloat16,
+    /// A float32 step for the row, then a signed byte of steps for each value. Each value is within 1/254 of
+    /// the row's largest.
+    Int8,
+}
+
+impl Wire {
+    /// The words that a row of `dim` values takes.
+    #[inline(always)]
+    pub const fn words(self, dim: u32) -> u32 {
+        match self {
+            Self::Float32 => dim,
+            Self::Bfloat16 => dim.div_ceil(2),
+            Self::Int8 => 1 + dim.div_ceil(4),
+        }
+    }
+
+    /// Appends a row of finite values. Like [`Wire::unpack`], it is made to be inlined into [`vectorized`].
+    #[inline(always)]
+    pub fn pack(self, row: &[f32], out: &mut Vec<u8>) {
+        if self == Self::Float32 {
+            return out.extend_from_slice(cast_slice(row));
+        }
+        let start = out.len();
+        out.resize(start + 4 * self.words(row.len() as u32) as usize, 0);
+        if self == Self::Bfloat16 {
+            for (packed, value) in out[start..].as_chunks_mut().0.iter_mut().zip(row) {
+                let bits = within(*value, MAX_BFLOAT16).to_bits();
+                *packed = (((bits + 0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
+            }
+        } else {
+            let largest = f32::from_bits(row.iter().fold(0, |most, value| value.abs().to_bits().max(most)));
+            let step = at_most(largest / 127.0, MAX_STEP).max(f32::MIN_POSITIVE);
+            let (scale, (head, bytes)) = (1.0 / step, out[start..].split_at_mut(4));
+            head.copy_from_slice(&step.to_le_bytes());
+            for (byte, value) in bytes.iter_mut().zip(row) {
+                *byte = (within(value * scale, 127.0) + ROUNDER).to_bits() as u8;
+            }
+        }
+    }
+
+    /// Sets every element of `row`, from a packed row of as many values.
+    #[inline(always)]
+    pub fn unpack<T>(self, packed: &[[u8; 4]], row: &mut [T], wrap: impl Fn(f32) -> T) {
+        let dim = row.len();
+        match self {
+            Self::Float32 => {
+                for (value, word) in row.iter_mut().zip(&packed[..dim]) {
+                    *value = wrap(f32::from_le_bytes(*word));
+                }
+            }
+            Self::Bfloat16 => {
+                for (value, half) in row.iter_mut().zip(&packed.as_flattened().as_chunks().0[..dim]) {
+                    *value = wrap(f32::from_bits(u32::from(u16::from_le_bytes(*half)) << 16));
+                }
+            }
+            Self::Int8 => {
+                let step = f32::from_le_bytes(packed[0]);
+                for (value, byte) in row.iter_mut().zip(&packed[1..].as_flattened()[..dim]) {
+                    *value = wrap(f32::from(byte.cast_signed()) * step);
+                }
+            }
+        }
+    }
+
+    /// Whether these rows, of `row_words` each, unpack to finite values.
+    pub(crate) fn is_finite(self, rows: &[[u8; 4]], row_words: usize) -> bool {
+        // Without an early exit the loops are vectorized.
+        let magnitude = |word: &[u8; 4]| u32::from_le_bytes(*word) & !(1 << 31);
+        vectorized(
+            #[inline(always)]
+            || match self {
+                Self::Float32 => rows.iter().map(magnitude).fold(0, u32::max) <= f32::MAX.to_bits(),
+                Self::Bfloat16 => {
+                    let halves = rows.as_flattened().as_chunks().0.iter();
+                    let largest = halves.map(|half| u16::from_le_bytes(*half) & !(1 << 15)).fold(0, u16::max);
+                    u32::from(largest) << 16 <= MAX_BFLOAT16.to_bits()
+                }
+                Self::Int8 => {
+                    rows.iter().step_by(row_words.max(1)).map(magnitude).fold(0, u32::max)
+                        <= MAX_STEP.to_bits()
+                }
+            },
+        )
+    }
+}
+
+/// What people call it.
+impl std::fmt::Display for Wire {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Float32 => "float32",
+            Self::Bfloat16 => "bfloat16",
+            Self::Int8 => "int8",
+        })
+    }
+}
+
+impl std::str::FromStr for Wire {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let mut all = [Self::Float32, Self::Bfloat16, Self::Int8].into_iter();
+        all.find(|wire| wire.to_string() == text).ok_or("wire must be float32, bfloat16 or int8")
+    }
+}
+
+#[inline(always)]
+fn within(value: f32, limit: f32) -> f32 {
+    let value = at_most(value, limit);
+    if value > -limit { value } else { -limit }
+}

@@ -28,6 +28,13 @@ fn lines<T>(values: &[T]) -> impl Iterator<Item = *const i8> {
     (0..count).map(|line| values.as_ptr().cast::<i8>().wrapping_add(line * CACHE_LINE_BYTES))
 }
 
+/// As [`prefetch`], for a run that may start within a line and so end in one more, as NumPy's rows do.
+#[inline(always)]
+pub fn prefetch_unaligned<T>(values: &[T]) {
+    prefetch(values);
+    prefetch(&values[values.len().saturating_sub(1)..]);
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn prefetch_line<const NEAR: bool>(address: *const i8) {

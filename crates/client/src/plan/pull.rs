@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::cpu::{prefetch, vectorized};
+use embedps_table::cpu::{prefetch_unaligned, vectorized};
 use embedps_table::{Table, TableSpec, batch};
 
 use super::split::{Deal, Place};
@@ -187,7 +187,9 @@ fn scatter<T>(
         Some(&rows.as_ref()?.as_chunks::<4>().0[ranks[place.turn as usize] as usize * words..][..words])
     };
     for (at, (place, row)) in places.iter().zip(out.chunks_exact_mut(dim)).enumerate() {
-        prefetch(places.get(at + AHEAD_ROWS).and_then(find).unwrap_or_default());
+        if let Some(ahead) = places.get(at + AHEAD_ROWS).and_then(find) {
+            prefetch_unaligned(ahead);
+        }
         match find(place) {
             Some(packed) => spec.wire.unpack(packed, row, &wrap),
             None => row.fill_with(|| wrap(f32::NAN)),

@@ -7,7 +7,7 @@
 use bytemuck::cast_slice;
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::cpu::{prefetch, vectorized};
+use embedps_table::cpu::{prefetch_unaligned, vectorized};
 use embedps_table::{Table, batch};
 
 use super::split::{Deal, Groups};
@@ -87,7 +87,9 @@ fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> 
     for bounds in repeats.starts.windows(2) {
         let (first, end) = (bounds[0] as usize, bounds[1] as usize);
         for at in first..end {
-            prefetch(repeats.members.get(at + AHEAD_ROWS).map_or(&[][..], row));
+            if let Some(ahead) = repeats.members.get(at + AHEAD_ROWS) {
+                prefetch_unaligned(row(ahead));
+            }
             let values = row(&repeats.members[at]);
             largest = values.iter().fold(largest, |largest, value| value.abs().to_bits().max(largest));
             if at > first {

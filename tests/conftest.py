@@ -16,8 +16,8 @@ from load import Load, StartLoad
 RUNNING: list[Cluster] = []
 
 # Tests must not reach a cluster of the developer's own.
-for variable in ("EMBEDPS_ADDRESS", "EMBEDPS_TOKEN"):
-    os.environ.pop(variable, None)
+for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "TLS_CA", "TLS_CERT", "TLS_KEY"):
+    os.environ.pop(f"EMBEDPS_{variable}", None)
 
 
 def _clusters() -> Iterator[StartCluster]:

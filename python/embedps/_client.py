@@ -23,7 +23,10 @@ INTERRUPTED_CLOSE_S = 1.0
 
 
 def connect(address: str | Sequence[str] | None = None, timeout: float = 10.0) -> "Client":
-    """Connects to a cluster. Its secret, if it has one, is read from `$EMBEDPS_TOKEN`.
+    """Connects to a cluster.
+
+    Its secret or a token is read from `$EMBEDPS_TOKEN`, or from the file that `$EMBEDPS_TOKEN_FILE` names.
+    For TLS, `$EMBEDPS_TLS_CA` names a PEM file with the authority that signs the nodes' certificates.
 
     Args:
         address: Any of its nodes, as "host:port,host:port" or a list. The default is `$EMBEDPS_ADDRESS`.

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use embedps_net::{Connection, Error, Purpose, Secret};
+use embedps_net::{Connection, Credentials, Error, Purpose};
 use embedps_protocol::{Address, Answer, ClusterId, Decline, Op, Request, Response};
 
 /// For what a node answers from memory.
@@ -14,13 +14,13 @@ pub(crate) const SLOW: Duration = Duration::from_secs(5);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 
 pub(crate) struct Links {
-    secret: Secret,
+    credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
 }
 
 impl Links {
-    pub(crate) fn new(secret: Secret) -> Self {
-        Self { secret, idle: Mutex::default() }
+    pub(crate) fn new(credentials: Credentials) -> Self {
+        Self { credentials, idle: Mutex::default() }
     }
 
     /// A connection serves one request at a time, and is dropped with a request that gets no response.
@@ -39,7 +39,7 @@ impl Links {
             {
                 return Ok(response);
             }
-            let connection = embedps_net::connect(node, Purpose::Client, &self.secret).await?;
+            let connection = embedps_net::connect(node, Purpose::Client, &self.credentials).await?;
             self.exchange(node, connection, request).await
         };
         tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))

@@ -22,7 +22,7 @@ mod verify;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_net::Secret;
+use embedps_net::Credentials;
 use embedps_protocol::{Address, NodeReport, Refusal};
 
 pub use lately::{EventStatus, HotIdStatus};
@@ -48,8 +48,8 @@ pub struct Admin {
 
 impl Admin {
     /// `addresses` are any of the cluster's nodes.
-    pub fn new(addresses: Vec<Address>, secret: Secret) -> Self {
-        Self { seeds: addresses, links: ask::Links::new(secret) }
+    pub fn new(addresses: Vec<Address>, credentials: Credentials) -> Self {
+        Self { seeds: addresses, links: ask::Links::new(credentials) }
     }
 }
 

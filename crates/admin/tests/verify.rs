@@ -5,7 +5,7 @@ mod fixtures;
 use std::time::Duration;
 
 use embedps_admin::{Admin, Verdict};
-use embedps_net::{Connection, Secret};
+use embedps_net::{Connection, Credentials};
 use embedps_protocol::{Answer, Decline, MapUpdate, Op, Request, Response};
 use embedps_table::{Cursor, Digest, TableId};
 use tokio::net::TcpListener;
@@ -37,7 +37,7 @@ async fn verdict_with(third_node: Script) -> Verdict {
             other => panic!("verify has no need of {other:?}"),
         }));
     }
-    let admin = Admin::new(vec![nodes[0].into()], Secret::default());
+    let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
     let mut verification = admin.verify(Duration::ZERO).await.unwrap();
     assert_eq!(verification.is_identical(), matches!(verification.shards[..], [Verdict::Identical { .. }]));
     verification.shards.remove(0)
@@ -50,8 +50,8 @@ async fn serve(
     while let Ok((stream, _)) = listener.accept().await {
         let answer = answer.clone();
         tokio::spawn(async move {
-            let accepted = embedps_net::accept(stream, &Secret::default()).await;
-            let Ok((_, Connection { mut reader, mut writer })) = accepted else { return };
+            let accepted = embedps_net::accept(stream, &Credentials::default()).await;
+            let Ok((_, Connection { mut reader, mut writer, .. })) = accepted else { return };
             while let Ok(Request { id, op, .. }) = reader.read().await {
                 let _ = writer.write(Response { id, leader: None, map_version: 0, result: answer(op) }).await;
             }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Admin;
 use embedps_client::{Client, Config};
 use embedps_local::{Launch, LocalCluster};
-use embedps_net::Secret;
+use embedps_net::Credentials;
 use embedps_protocol::{Address, Durability, Settings};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,7 @@ impl Cluster {
         let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
         Ok(Cluster {
             runtime,
-            admin: Admin::new(addresses.clone(), Secret::from_env()),
+            admin: Admin::new(addresses.clone(), Credentials::from_env()?),
             addresses,
             cores_per_node,
         })

@@ -2,9 +2,10 @@
 
 use std::io::{self, IsTerminal};
 
-use embedps_net::Secret;
+use embedps_net::Credentials;
+use embedps_protocol::Role;
 
-use crate::args::{self, TableAction};
+use crate::args::{self, TableAction, TokenRole};
 use crate::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
@@ -15,10 +16,18 @@ pub(crate) async fn init(args: args::Init) -> Outcome {
 /// Succeeds whenever it can say how the cluster is, well or not.
 pub(crate) async fn status(args: args::Status) -> Outcome {
     if args.page_key {
-        return show(Secret::from_env().page_key() + "\n");
+        return show(Credentials::from_env()?.page_key()? + "\n");
     }
     let status = args.cluster.admin()?.status().await?;
     if args.json { show(serde_json::to_string_pretty(&status)? + "\n") } else { show(status) }
+}
+
+pub(crate) fn token(args: args::Token) -> Outcome {
+    let role = match args.role {
+        TokenRole::Train => Role::Train,
+        TokenRole::Read => Role::Read,
+    };
+    show(Credentials::from_env()?.tokens(role)?.join("\n") + "\n")
 }
 
 pub(crate) async fn verify(args: args::Verify) -> Outcome {

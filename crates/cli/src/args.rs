@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
 use embedps_admin::Admin;
-use embedps_net::Secret;
+use embedps_net::Credentials;
 use embedps_protocol::{Address, Durability, Settings};
 
 /// Enough that a cluster can grow severalfold and stay balanced.
@@ -16,10 +16,14 @@ const MIN_LOG_LIMIT: ByteSize = ByteSize::mib(1);
 
 const ENVIRONMENT: &str = "\
 Environment:
-  EMBEDPS_ADDRESS  The default of --address
-  EMBEDPS_TOKEN    The cluster's secret, the same for all nodes, commands and clients
-  EMBEDPS_LOG      How much to log: error, warn, info (the default) or debug
-  EMBEDPS_LOG_JSON If set, each line of the log is a JSON object";
+  EMBEDPS_ADDRESS     The default of --address
+  EMBEDPS_TOKEN       The cluster's secret, or for a client a token from `embedps token`
+  EMBEDPS_TOKEN_FILE  A file that holds it instead; it may list several, and is read again when it changes
+  EMBEDPS_TLS_CA      Turns TLS on: a PEM file with the authorities that sign the nodes' certificates
+  EMBEDPS_TLS_CERT    For a node under TLS: a PEM file with its certificate
+  EMBEDPS_TLS_KEY     For a node under TLS: a PEM file with its private key
+  EMBEDPS_LOG         How much to log: error, warn, info (the default) or debug
+  EMBEDPS_LOG_JSON    If set, each line of the log is a JSON object";
 
 /// A replicated, sharded parameter server for embedding tables.
 #[derive(Parser)]
@@ -68,6 +72,11 @@ pub(crate) enum Command {
     /// An export's table is created if there is none. An unfinished or damaged export is refused. An
     /// interrupted import can be run again.
     Import(crate::transfer::Import),
+    /// Print a token that can only train, or only read, for a client's $EMBEDPS_TOKEN
+    ///
+    /// It is derived from the cluster's secret, and lasts as long as that does. With several secrets it prints
+    /// a line for each.
+    Token(Token),
     /// Train on a small local cluster for 20 seconds, and kill a server on the way
     Demo,
     /// Run the training job on a cluster, check the promises, and report speed and step wait
@@ -243,12 +252,27 @@ pub(crate) struct Recover {
     pub(crate) timeout: Duration,
 }
 
+#[derive(Args)]
+pub(crate) struct Token {
+    /// What its holder may do
+    #[arg(long, value_enum)]
+    pub(crate) role: TokenRole,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub(crate) enum TokenRole {
+    /// Read, create tables, and change their rows and learning rates
+    Train,
+    /// Pull, export and see the status
+    Read,
+}
+
 impl Cluster {
-    pub(crate) fn admin(self) -> Result<Admin, &'static str> {
+    pub(crate) fn admin(self) -> crate::Outcome<Admin> {
         if self.address.is_empty() {
-            return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS");
+            return Err("name a node of the cluster with --address HOST:PORT, or set EMBEDPS_ADDRESS".into());
         }
-        Ok(Admin::new(self.address, Secret::from_env()))
+        Ok(Admin::new(self.address, Credentials::from_env()?))
     }
 }
 

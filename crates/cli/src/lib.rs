@@ -48,6 +48,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Recover(args) => block_on(admin::recover(args)),
         Command::Export(args) => block_on(transfer::export(args)),
         Command::Import(args) => block_on(transfer::import(args)),
+        Command::Token(args) => admin::token(args),
         Command::Demo => passed(embedps_bench::demo(&this)),
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),
         Command::Check(args) => passed(embedps_bench::check(&args)),

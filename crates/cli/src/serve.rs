@@ -2,7 +2,7 @@
 
 use std::io;
 
-use embedps_net::Secret;
+use embedps_net::{Credentials, Sources};
 use embedps_node::Options;
 
 use crate::{Outcome, args};
@@ -24,7 +24,7 @@ pub(crate) fn run(args: args::Serve) -> Outcome {
         memory_limit_bytes: args.memory_limit,
         log_limit_bytes: args.log_limit,
         http: args.http,
-        secret: Secret::from_env(),
+        credentials: Credentials::for_node(Sources::from_env())?,
         insecure: args.insecure,
     })?)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embedps_admin::{Admin, Error};
 use embedps_local::{Launch, LocalCluster};
-use embedps_net::Secret;
+use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,6 +19,8 @@ const WATCH_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let settings = args.shape.settings(args.nodes);
     Admin::check_settings(args.nodes, &settings)?;
+    // The nodes inherit the environment, so what they would refuse is best found here.
+    let credentials = Credentials::for_node(Sources::from_env())?;
     let nodes = args.nodes as usize;
     let first_port = match args.port {
         Some(0) => None,
@@ -38,16 +40,16 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
         ..Launch::new(this, nodes)
     })?;
     tokio::select! {
-        outcome = form_and_watch(&mut cluster, settings) => outcome,
+        outcome = form_and_watch(&mut cluster, settings, credentials) => outcome,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         _ = hangup.recv() => Ok(()),
     }
 }
 
-async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings) -> Outcome {
+async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings, credentials: Credentials) -> Outcome {
     let addresses = cluster.addresses().to_vec();
-    let admin = Admin::new(addresses.clone(), Secret::from_env());
+    let admin = Admin::new(addresses.clone(), credentials);
     let status = match admin.init(addresses.len() as u32, settings, START_TIMEOUT, |_| {}).await {
         Err(Error::AlreadyInitialized(_)) => {
             tell("The data folder holds a cluster, which keeps the settings that it was made with.");

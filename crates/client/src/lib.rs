@@ -14,6 +14,7 @@ mod plan;
 mod socket;
 
 pub use self::core::{CallId, Core, Output, Pace, Skip, Stats, TableCall};
+pub use embedps_net::Sources;
 pub use error::{Error, Outage, Outcome, PushReport};
 pub use limits::Limits;
 pub use plan::{Edit, Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};

@@ -4,14 +4,19 @@
 //! after a partition has healed. Ours fail after [`DEAD_AFTER`], and their owner makes another.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::Address;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, split};
 use tokio::net::{TcpStream, lookup_host};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
-use crate::{Error, Purpose, Reader, Secret, Writer, handshake};
+use crate::credentials::Held;
+use crate::{Credentials, Error, Pass, Purpose, Reader, Writer, handshake, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
@@ -21,29 +26,113 @@ const PROBE_AFTER: Duration = Duration::from_secs(15);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The two directions of an authenticated connection, which may go to different tasks.
+/// An authenticated connection. Its two directions may go to different tasks.
 #[allow(missing_docs)]
 pub struct Connection {
     pub reader: Reader,
     pub writer: Writer,
+    pub pass: Pass,
 }
 
-/// Resolves the address, connects and proves the secret. It gives up by itself, within seconds.
-pub async fn connect(address: &Address, purpose: Purpose, secret: &Secret) -> Result<Connection, Error> {
-    let mut stream = dial(address).await?;
-    tune(&stream)?;
-    let handshake = handshake::call(&mut stream, purpose, secret);
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)??;
-    Ok(split(stream))
+/// Resolves the address, connects and proves a secret. It gives up by itself, within seconds.
+///
+/// If it is turned away, it looks whether the files behind the credentials have changed.
+pub async fn connect(
+    address: &Address,
+    purpose: Purpose,
+    credentials: &Credentials,
+) -> Result<Connection, Error> {
+    let held = credentials.held();
+    let result = try_each_secret(address, purpose, &held).await;
+    if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
+        let shared = credentials.clone();
+        let _ = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
+        let newer = credentials.held();
+        if !Arc::ptr_eq(&held, &newer) {
+            return try_each_secret(address, purpose, &newer).await;
+        }
+    }
+    result
 }
 
-/// Has the caller prove the secret. It gives up by itself, within seconds.
-pub async fn accept(mut stream: TcpStream, secret: &Secret) -> Result<(Purpose, Connection), Error> {
+async fn try_each_secret(address: &Address, purpose: Purpose, held: &Held) -> Result<Connection, Error> {
+    for secret in held.secrets() {
+        let mut stream = dial(address).await?;
+        tune(&stream)?;
+        let calling = async {
+            let Some(connector) = &held.connector else {
+                let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
+                return Ok(join(stream.into_split(), pass));
+            };
+            let mut stream = tls::connect(connector, address, stream).await?;
+            let binding = tls::binding(stream.get_ref().1)?;
+            let pass = handshake::call(&mut stream, purpose, secret, &binding).await?;
+            Ok(join(split(stream), pass))
+        };
+        match in_time(calling).await {
+            Err(Error::WrongSecret) => {}
+            other => return other,
+        }
+    }
+    Err(Error::WrongSecret)
+}
+
+/// Has the caller prove a secret or a token. It gives up by itself, within seconds.
+pub async fn accept(
+    mut stream: TcpStream,
+    credentials: &Credentials,
+) -> Result<(Purpose, Connection), Error> {
     tune(&stream)?;
-    let handshake = handshake::answer(&mut stream, secret);
-    let purpose = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| Error::TimedOut)??;
-    Ok((purpose, split(stream)))
+    let held = credentials.held();
+    in_time(async {
+        let Some(acceptor) = &held.acceptor else {
+            let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &[]).await?;
+            return Ok((purpose, join(stream.into_split(), pass)));
+        };
+        let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
+        let binding = tls::binding(stream.get_ref().1)?;
+        let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &binding).await?;
+        tls::trust(&mut stream);
+        Ok((purpose, join(split(stream), pass)))
+    })
+    .await
+}
+
+/// For one short request of another protocol, from anybody. It is under TLS if the node has a certificate, and
+/// a caller without TLS is then told `refusal`.
+pub async fn accept_anybody(
+    stream: TcpStream,
+    credentials: &Credentials,
+    refusal: &[u8],
+) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Error> {
+    tune(&stream)?;
+    Ok(match &credentials.held().acceptor {
+        Some(acceptor) => Box::new(in_time(insist_on_tls(acceptor, stream, refusal)).await?),
+        None => Box::new(stream) as Box<dyn handshake::Stream + Send>,
+    })
+}
+
+async fn insist_on_tls(
+    acceptor: &TlsAcceptor,
+    mut stream: TcpStream,
+    refusal: &[u8],
+) -> Result<tls::Accepted, Error> {
+    let mut first = [0];
+    if stream.peek(&mut first).await? == 0 {
+        return Err(Error::Closed);
+    }
+    if first != [tls::FIRST_BYTE] {
+        handshake::turn_away(&mut stream, refusal).await;
+        return Err(Error::TheyLackTls);
+    }
+    tls::accept(acceptor, stream).await
+}
+
+/// Boxed, so that the handshake's large state does not stay in the task of every connection.
+async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| Error::TimedOut)?
 }
 
 async fn dial(address: &Address) -> Result<TcpStream, Error> {
@@ -71,7 +160,9 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_user_timeout(Some(DEAD_AFTER))
 }
 
-fn split(stream: TcpStream) -> Connection {
-    let (input, output) = stream.into_split();
-    Connection { reader: Reader::new(input), writer: Writer::new(output) }
+fn join(
+    (input, output): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
+    pass: Pass,
+) -> Connection {
+    Connection { reader: Reader::new(input), writer: Writer::new(output), pass }
 }

@@ -1,29 +1,35 @@
 //! Authenticated connections that carry messages, for nodes, clients and commands alike.
 //!
 //! ```text
-//! handshake | length: u32 | message | length: u32 | message | ...
+//! [TLS] handshake | length: u32 | message | length: u32 | message | ...
 //! ```
 //!
-//! Rows are never copied here: they are written from the buffers they lie in, and read into the buffer
-//! they stay in. Everything above the socket sees only a byte stream, so another layer can wrap it.
+//! Without TLS, rows are never copied here: they are written from the buffers they lie in, and read into the
+//! buffer they stay in.
 
 mod connection;
+mod credentials;
 mod handshake;
 mod outbox;
 mod reader;
 mod secret;
+mod sources;
+mod tls;
 mod traffic;
 mod writer;
 
-use embedps_protocol::codec::{DecodeError, MAX_MESSAGE_BYTES};
+use std::io;
+
+use embedps_protocol::codec::DecodeError;
 use embedps_protocol::{Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
-pub use connection::{Connection, accept, connect};
+pub use connection::{Connection, accept, accept_anybody, connect};
+pub use credentials::{Credentials, Pass};
 pub use handshake::Purpose;
 pub use outbox::Outbox;
 pub use reader::Reader;
-pub use secret::Secret;
+pub use sources::{SettingError, Sources};
 pub use traffic::{Traffic, traffic};
 pub use writer::Writer;
 
@@ -32,7 +38,7 @@ pub use writer::Writer;
 #[allow(missing_docs)]
 pub enum Error {
     #[error("{0}")]
-    Io(#[from] std::io::Error),
+    Io(#[source] io::Error),
     #[error("the connection was closed")]
     Closed,
     #[error("no answer in time")]
@@ -44,18 +50,40 @@ pub enum Error {
          run the same release of embedps on both"
     )]
     WrongVersion { theirs: u32 },
-    #[error("the two sides have different secrets; set EMBEDPS_TOKEN to the cluster's secret on both")]
+    #[error(
+        "the two sides have different secrets; set EMBEDPS_TOKEN or EMBEDPS_TOKEN_FILE to the \
+         cluster's secret, or to a token made from it"
+    )]
     WrongSecret,
-    #[error("a message of {0} bytes is over the limit of {MAX_MESSAGE_BYTES}")]
-    Oversized(usize),
+    #[error("its secret has been withdrawn")]
+    Withdrawn,
+    #[error("the other side uses TLS and this side does not; set EMBEDPS_TLS_CA on both, or on neither")]
+    WeLackTls,
+    #[error("this side uses TLS and the other side does not; set EMBEDPS_TLS_CA on both, or on neither")]
+    TheyLackTls,
+    #[error(
+        "TLS failed: {0}; a node's certificate must be current, name the host that is dialled, and be signed \
+         by an authority in the caller's EMBEDPS_TLS_CA"
+    )]
+    Tls(rustls::Error),
+    #[error("a message or its head has {bytes} bytes, which is over the limit of {limit_bytes}")]
+    Oversized { bytes: usize, limit_bytes: usize },
     #[error("{0}")]
     Malformed(#[from] DecodeError),
+}
+
+impl From<io::Error> for Error {
+    /// TLS takes a plain end for a sign of tampering. Our messages carry their lengths, so a cut one is noticed.
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
 }
 
 impl Error {
     /// Whether trying again is useless until somebody changes a setting.
     pub fn is_permanent(&self) -> bool {
-        matches!(self, Self::Stranger | Self::WrongVersion { .. } | Self::WrongSecret)
+        let is_tls = matches!(self, Self::WeLackTls | Self::TheyLackTls | Self::Tls(_));
+        is_tls || matches!(self, Self::Stranger | Self::WrongVersion { .. } | Self::WrongSecret)
     }
 }
 

@@ -43,7 +43,7 @@ impl Reader {
             {
                 let length = length as usize;
                 if length > MAX_MESSAGE_BYTES {
-                    return Err(Error::Oversized(length));
+                    return Err(Error::Oversized { bytes: length, limit_bytes: MAX_MESSAGE_BYTES });
                 }
                 self.partial = Some((Vec::with_capacity(length), length));
             }
@@ -56,6 +56,17 @@ impl Reader {
                 }
             }
             self.fill().await?;
+        }
+    }
+
+    /// The length that the next message claims. No memory is set aside for it yet.
+    pub async fn announced_bytes(&mut self) -> Result<usize, Error> {
+        loop {
+            match (&self.partial, self.buffer.first_chunk()) {
+                (Some((_, length)), _) => return Ok(*length),
+                (None, Some(length)) => return Ok(u32::from_le_bytes(*length) as usize),
+                (None, None) => self.fill().await?,
+            }
         }
     }
 

@@ -1,44 +1,54 @@
-//! The cluster's secret. Only proofs of it leave this file.
+//! The cluster's secret, and the tokens that are derived from it.
+//!
+//! A token is an HMAC of the secret, so every node can check it with no further setting, and its holder
+//! learns neither the secret nor another role's token. Only [`Secret::token`] gives away more than a proof.
 
 use std::fmt;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
+use embedps_protocol::Role;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
+/// How the tokens begin. Neither these labels nor the handshake's are the start of another.
+const TOKENS: [(Role, &str); 2] = [(Role::Train, "embedps-train-"), (Role::Read, "embedps-read-")];
 const PAGE_KEY_LABEL: &[u8] = b"status page";
 
-/// What nodes, commands and clients prove to each other. The default is the empty secret.
-#[derive(Clone, Default)]
-pub struct Secret(Arc<[u8]>);
+/// The cluster's secret, or a token. The default is the empty secret.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Secret(Arc<[u8]>);
 
 impl Secret {
-    /// The environment variable that holds it.
-    pub const VARIABLE: &str = "EMBEDPS_TOKEN";
-
-    /// Ignores white space around it, such as the newline at the end of a file.
-    pub fn new(secret: impl AsRef<[u8]>) -> Self {
-        Self(secret.as_ref().trim_ascii().into())
+    pub(crate) fn new(secret: impl AsRef<[u8]>) -> Self {
+        Self(secret.as_ref().into())
     }
 
-    /// From [`Secret::VARIABLE`]; empty if that is not set.
-    pub fn from_env() -> Self {
-        Self::new(std::env::var_os(Self::VARIABLE).unwrap_or_default().as_bytes())
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
     }
 
-    /// Whether anybody can prove it.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(crate) fn role(&self) -> Role {
+        let token = TOKENS.iter().find(|(_, label)| self.0.starts_with(label.as_bytes()));
+        token.map_or(Role::Owner, |(role, _)| *role)
     }
 
-    /// Opens the hottest IDs on the status page, and nothing else. So the secret need not go through a browser.
-    pub fn page_key(&self) -> String {
-        self.prove(&[PAGE_KEY_LABEL])[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+    /// `None` for the owner, who has no token.
+    pub(crate) fn token(&self, role: Role) -> Option<String> {
+        let (_, label) = TOKENS.iter().find(|(known, _)| *known == role)?;
+        Some(format!("{label}{}", hex(&self.prove(&[label.as_bytes()]))))
+    }
+
+    /// What a caller of that role holds, if this is the cluster's secret.
+    pub(crate) fn held_by(&self, role: Role) -> Self {
+        self.token(role).map_or_else(|| self.clone(), Self::new)
+    }
+
+    pub(crate) fn page_key(&self) -> String {
+        hex(&self.prove(&[PAGE_KEY_LABEL])[..16])
     }
 
     /// Takes the same time wherever the key is wrong.
-    pub fn accepts_page_key(&self, key: &str) -> bool {
+    pub(crate) fn accepts_page_key(&self, key: &str) -> bool {
         self.accepts(&[key.as_bytes()], &self.prove(&[self.page_key().as_bytes()]))
     }
 
@@ -55,6 +65,10 @@ impl Secret {
         let mac = Hmac::new_from_slice(&self.0).expect("HMAC takes a key of any length");
         parts.iter().fold(mac, Mac::chain_update)
     }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 impl fmt::Debug for Secret {

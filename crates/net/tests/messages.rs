@@ -1,7 +1,7 @@
 //! Messages arrive whole and in order, queues keep their bounds, and garbage is an error.
 
 use bytes::Bytes;
-use embedps_net::{Error, Outbox, Purpose, Reader, Secret, Writer, accept, connect};
+use embedps_net::{Credentials, Error, Outbox, Purpose, Reader, Writer, accept, connect};
 use embedps_protocol::{Answer, Response};
 use tokio::io::duplex;
 use tokio::net::TcpListener;
@@ -29,9 +29,9 @@ async fn carry_all_sizes(mut writer: Writer, mut reader: Reader) {
 async fn messages_cross_a_socket() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string().as_str().into();
-    let secret = Secret::new("sesame");
-    let accepting = async { accept(listener.accept().await.unwrap().0, &secret).await };
-    let (caller, node) = tokio::join!(connect(&address, Purpose::Client, &secret), accepting);
+    let credentials = Credentials::default();
+    let accepting = async { accept(listener.accept().await.unwrap().0, &credentials).await };
+    let (caller, node) = tokio::join!(connect(&address, Purpose::Client, &credentials), accepting);
     carry_all_sizes(node.unwrap().1.writer, caller.unwrap().reader).await;
 }
 
@@ -57,7 +57,7 @@ fn only_an_empty_outbox_admits_more_than_its_bound() {
 #[tokio::test]
 async fn garbage_is_an_error() {
     let read = async |bytes: &'static [u8]| Reader::new(bytes).read::<Response>().await;
-    assert!(matches!(read(b"\xff\xff\xff\xff").await, Err(Error::Oversized(_))));
+    assert!(matches!(read(b"\xff\xff\xff\xff").await, Err(Error::Oversized { .. })));
     assert!(matches!(read(b"\x05\0\0\0hello").await, Err(Error::Malformed(_))));
     assert!(matches!(read(b"\x05\0\0\0he").await, Err(Error::Closed)));
 }

@@ -7,7 +7,6 @@
 
 use std::sync::Arc;
 
-use embedps_net::Outbox;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Request, ShardId};
 use embedps_replica::disk::Ticket;
@@ -16,6 +15,7 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::clients::Outlet;
 use crate::http::Snapshot;
 
 /// What a message costs beyond its bytes on the wire, once it is decoded and queued.
@@ -31,7 +31,7 @@ pub(crate) enum Urgent {
 
 /// In the order in which it happened on each connection.
 pub(crate) enum FromClient {
-    Opened(ConnectionId, Outbox),
+    Opened(ConnectionId, Outlet),
     Request(ConnectionId, Request, Room),
     Closed(ConnectionId),
 }
@@ -87,7 +87,7 @@ impl Inbox {
         }
     }
 
-    pub(crate) fn opened(&self, id: ConnectionId, responses: Outbox) {
+    pub(crate) fn opened(&self, id: ConnectionId, responses: Outlet) {
         let _ = self.clients.send(FromClient::Opened(id, responses));
     }
 

@@ -16,8 +16,10 @@ mod http;
 mod inbox;
 mod limits;
 mod listener;
+mod lobby;
 mod machine;
 mod peers;
+mod quota;
 mod rows;
 mod sockets;
 mod watch;
@@ -25,7 +27,7 @@ mod watch;
 use std::io;
 use std::path::PathBuf;
 
-use embedps_net::Secret;
+use embedps_net::Credentials;
 use embedps_protocol::Address;
 use embedps_replica::{Config, Node};
 use embedps_store::Store;
@@ -69,8 +71,8 @@ pub struct Options {
     pub log_limit_bytes: Option<u64>,
     /// `host:port` for metrics and the status page.
     pub http: Option<Address>,
-    /// What every connection must prove.
-    pub secret: Secret,
+    /// What every connection must prove, and the certificates. See [`Credentials::for_node`].
+    pub credentials: Credentials,
     /// Allows listening beyond loopback with an empty secret.
     pub insecure: bool,
 }
@@ -127,7 +129,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     // A bad address must fail before the folder is stamped with it. Until the store is open, though,
     // callers are better off refused than kept waiting.
     let port = sockets::Port::bind(&options.listen).await?;
-    if !port.is_loopback() && options.secret.is_empty() && !options.insecure {
+    if !port.is_loopback() && options.credentials.is_open() && !options.insecure {
         return Err(Error::Unprotected(options.listen));
     }
     let http_port = match &options.http {
@@ -158,9 +160,10 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);
-    tokio::spawn(listener::run(port.listen()?, options.secret.clone(), inbox.clone(), express.clone()));
+    listener::spawn(port.listen()?, options.credentials.clone(), &budget, inbox.clone(), express.clone())
+        .map_err(|error| Error::System("start the listener", error))?;
     if let Some(port) = http_port {
-        http::spawn(port.listen()?, inbox.clone(), options.secret.clone())
+        http::spawn(port.listen()?, budget.http_connections(), inbox.clone(), options.credentials.clone())
             .map_err(|error| Error::System("start the HTTP server", error))?;
     }
     tracing::info!(%address, data = %options.data.display(), "the node is listening");
@@ -171,7 +174,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         node,
         store,
         clients,
-        peers: Peers::new(options.secret, express),
+        peers: Peers::new(options.credentials, express),
         rows: Rows::new(threads, inbox),
     };
     driver.run(inputs, signals).await

@@ -6,9 +6,17 @@
 
 use embedps_replica::Limits;
 
-use crate::machine::Disk;
+use crate::machine::{Disk, descriptor_limit};
+use crate::quota::{Quota, Quotas};
 
 const GIB: u64 = 1 << 30;
+/// What a stranger's connection can hold at worst, under TLS.
+const STRANGER_BYTES: usize = 64 << 10;
+/// All the workers of a job may connect at once.
+const MAX_HANDSHAKES: usize = 4096;
+const MAX_HTTP_CONNECTIONS: usize = 256;
+/// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 const MIN_LOG_BYTES: u64 = 16 << 20;
 /// A filesystem smaller than this was most likely made for the node alone.
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
@@ -33,6 +41,26 @@ impl Budget {
     /// For the rows that wait to be written to clients.
     pub(crate) fn response_bytes(&self) -> usize {
         self.share(8, 1 << 30)
+    }
+
+    /// Connections that have not proved a secret yet.
+    pub(crate) fn handshakes(&self) -> usize {
+        (self.share(16, usize::MAX) / STRANGER_BYTES).min(descriptor_limit() / 8).clamp(1, MAX_HANDSHAKES)
+    }
+
+    pub(crate) fn http_connections(&self) -> usize {
+        (self.handshakes() / 2).clamp(1, MAX_HTTP_CONNECTIONS)
+    }
+
+    /// With the strangers' connections, these leave an eighth of the descriptors for files, nodes and operators.
+    pub(crate) fn quotas(&self) -> Quotas {
+        let most = ((self.row_bytes + self.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
+        let connections = |divisor| most.min(descriptor_limit() / divisor);
+        let share = |divisor| self.share(divisor, 512 << 20);
+        Quotas {
+            train: Quota::new(connections(2), share(16), share(32)),
+            read: Quota::new(connections(8), share(64), share(32)),
+        }
     }
 
     pub(crate) fn limits(&self, log_bytes: u64) -> Limits {

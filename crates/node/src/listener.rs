@@ -1,80 +1,98 @@
-//! Accepts connections, has each prove the secret, and feeds what it sends to the inbox.
+//! Has each caller prove a secret or a token, and then feeds what it sends to the inbox.
 //!
-//! Strangers cost a bounded number of handshakes. When there are too many the oldest is dropped, not the
-//! newest refused, so sockets that are held open in silence cannot lock the cluster's own nodes out.
+//! Handshakes run in a lobby, so their cryptography holds up no row. A connection lasts only as long as the
+//! node holds the secret that it was made with.
 
-use std::collections::VecDeque;
+use std::io;
 use std::net::SocketAddr;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use embedps_net::{Connection, Error, Purpose, Secret};
+use embedps_net::{Connection, Credentials, Error, Purpose, Reader};
 use embedps_protocol::codec::decode;
 use embedps_protocol::peer::Lane;
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::AbortHandle;
+use tokio::runtime::Handle;
 
 use crate::clients;
 use crate::express::Express;
 use crate::inbox::Inbox;
+use crate::limits::Budget;
+use crate::lobby::{self, complain};
+use crate::quota::Quotas;
 
-const MAX_HANDSHAKES: usize = 4096;
-/// After a failed `accept`, which most likely lacked a descriptor.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-/// Between two complaints in the log, which a caller must not be able to flood.
-const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) async fn run(listener: TcpListener, secret: Secret, inbox: Inbox, express: Express) {
-    let mut handshakes = VecDeque::<AbortHandle>::new();
-    for id in (0..).map(ConnectionId) {
-        match listener.accept().await {
-            Ok((stream, from)) => {
-                let admitting = admit(stream, from, id, secret.clone(), inbox.clone(), express.clone());
-                handshakes.push_back(tokio::spawn(admitting).abort_handle());
+struct Door {
+    credentials: Credentials,
+    quotas: Quotas,
+    inbox: Inbox,
+    /// Where those who are let in are served.
+    workers: Handle,
+    express: Express,
+}
+
+/// Serves until the process ends.
+pub(crate) fn spawn(
+    listener: TcpListener,
+    credentials: Credentials,
+    budget: &Budget,
+    inbox: Inbox,
+    express: Express,
+) -> io::Result<()> {
+    if credentials.has_files() {
+        let credentials = credentials.clone();
+        // A thread of its own, because the files may be on a filesystem that hangs.
+        std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(&credentials))?;
+    }
+    let door =
+        Arc::new(Door { credentials, quotas: budget.quotas(), inbox, workers: Handle::current(), express });
+    lobby::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
+        let door = door.clone();
+        async move { door.admit(stream, from, ConnectionId(number)).await.unwrap_or_else(|e| ended(from, &e)) }
+    })
+}
+
+impl Door {
+    async fn admit(
+        self: Arc<Self>,
+        stream: TcpStream,
+        from: SocketAddr,
+        id: ConnectionId,
+    ) -> Result<(), Error> {
+        // The workers poll the socket from the start, so that it never has to wait for the lobby's thread later.
+        let stream = {
+            let _entered = self.workers.enter();
+            TcpStream::from_std(stream.into_std()?)?
+        };
+        let (purpose, connection) = embedps_net::accept(stream, &self.credentials).await?;
+        let _entered = self.workers.enter();
+        let door = self.clone();
+        self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
+            door.serve(id, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
+        });
+        Ok(())
+    }
+
+    async fn serve(&self, id: ConnectionId, purpose: Purpose, connection: Connection) -> Result<(), Error> {
+        let Connection { reader, writer, pass } = connection;
+        let serving = async {
+            match purpose {
+                Purpose::Peer(lane) => read_frames(lane, reader, &self.inbox).await,
+                Purpose::Client => match self.quotas.admit(pass.role) {
+                    Some(guest) => clients::serve(id, reader, writer, guest, &self.inbox).await,
+                    None => Ok(()),
+                },
             }
-            Err(error) => {
-                complain(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
-                handshakes.drain(..handshakes.len().div_ceil(2)).for_each(|oldest| oldest.abort());
-                tokio::time::sleep(ACCEPT_PAUSE).await;
-            }
-        }
-        while let Some(oldest) = handshakes.front()
-            && (oldest.is_finished() || handshakes.len() > MAX_HANDSHAKES)
-        {
-            oldest.abort();
-            handshakes.pop_front();
-        }
+        };
+        self.credentials.unless_withdrawn(&pass, serving).await
     }
 }
 
-async fn admit(
-    stream: TcpStream,
-    from: SocketAddr,
-    id: ConnectionId,
-    secret: Secret,
-    inbox: Inbox,
-    express: Express,
-) {
-    let (purpose, connection) = match embedps_net::accept(stream, &secret).await {
-        Ok(admitted) => admitted,
-        Err(error) => return ended(from, &error),
-    };
-    // In a task of its own, out of reach of the bound on handshakes.
-    express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
-        let served = match purpose {
-            Purpose::Client => clients::serve(id, connection, &inbox).await,
-            Purpose::Peer(lane) => read_frames(lane, connection, &inbox).await,
-        };
-        if let Err(error) = served {
-            ended(from, &error);
-        }
-    });
-}
-
-async fn read_frames(lane: Lane, mut connection: Connection, inbox: &Inbox) -> Result<(), Error> {
+async fn read_frames(lane: Lane, mut reader: Reader, inbox: &Inbox) -> Result<(), Error> {
     loop {
-        let bytes = connection.reader.read_bytes().await?;
+        let bytes = reader.read_bytes().await?;
         let size = bytes.len();
         inbox.frame(lane, decode(bytes)?, size).await;
     }
@@ -87,11 +105,18 @@ fn ended(from: SocketAddr, error: &Error) {
     }
 }
 
-fn complain(complaint: std::fmt::Arguments) {
-    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
-    let mut last = LAST.lock().expect("a panic aborts the process");
-    if last.is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {
-        *last = Some(Instant::now());
-        tracing::warn!("{complaint}");
+fn keep_reloading(credentials: &Credentials) {
+    let mut last_error = None;
+    loop {
+        std::thread::sleep(RELOAD_PERIOD);
+        let result = credentials.reload();
+        match &result {
+            Ok(true) => tracing::info!(secrets = credentials.count(), "the credentials have been replaced"),
+            Err(error) if last_error.as_ref() != Some(error) => {
+                tracing::warn!("the old credentials stay in use: {error}");
+            }
+            _ => {}
+        }
+        last_error = result.err();
     }
 }

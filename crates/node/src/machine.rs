@@ -47,6 +47,10 @@ pub fn raise_descriptor_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+pub(crate) fn descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
 /// Adds what the IO-free node cannot know.
 pub(crate) fn fill_in(counters: &mut Counters) {
     let traffic = embedps_net::traffic();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_net::{Connection, Error, Outbox, Purpose, Secret, now};
+use embedps_net::{Connection, Credentials, Error, Outbox, Purpose, now};
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Time};
 
@@ -17,7 +17,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(60);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// Well under an election's timeout, so a node that comes back hears its leaders before it stands.
 const MAX_BACKOFF: Duration = Duration::from_millis(160);
-/// For a wrong secret or version, which only a restart will change.
+/// For a wrong secret, certificate or version, which only a person will change.
 const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 /// Nodes never start at quite the same moment, so a shorter silence is not worth a line in the log.
 const WARN_AFTER: Duration = Duration::from_secs(2);
@@ -32,7 +32,7 @@ fn bound_bytes(lane: Lane) -> usize {
 }
 
 pub(crate) struct Peers {
-    secret: Secret,
+    credentials: Credentials,
     express: Express,
     /// Each with whether it was used since the last sweep.
     links: BTreeMap<(Address, Lane), (Outbox, bool)>,
@@ -40,14 +40,14 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(secret: Secret, express: Express) -> Self {
-        Self { secret, express, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+    pub(crate) fn new(credentials: Credentials, express: Express) -> Self {
+        Self { credentials, express, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
         let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
             let outbox = Outbox::new(bound_bytes(lane));
-            let link = keep_link(to.clone(), lane, outbox.clone(), self.secret.clone());
+            let link = keep_link(to.clone(), lane, outbox.clone(), self.credentials.clone());
             self.express.spawn(lane == Lane::Control, link);
             (outbox, true)
         });
@@ -79,7 +79,7 @@ impl Peers {
     }
 }
 
-async fn keep_link(to: Address, lane: Lane, outbox: Outbox, secret: Secret) {
+async fn keep_link(to: Address, lane: Lane, outbox: Outbox, credentials: Credentials) {
     let mut backoff = MIN_BACKOFF;
     let (mut failing_since, mut warned) = (None, false);
     loop {
@@ -87,13 +87,13 @@ async fn keep_link(to: Address, lane: Lane, outbox: Outbox, secret: Secret) {
         if outbox.is_closed() {
             return;
         }
-        let error = match embedps_net::connect(&to, Purpose::Peer(lane), &secret).await {
+        let error = match embedps_net::connect(&to, Purpose::Peer(lane), &credentials).await {
             Ok(connection) => {
                 if warned {
                     tracing::info!("{to} can be reached again");
                 }
                 (backoff, failing_since, warned) = (MIN_BACKOFF, None, false);
-                let Err(error) = carry(connection, &outbox).await else { return };
+                let Err(error) = carry(connection, &outbox, &credentials).await else { return };
                 error
             }
             Err(error) => error,
@@ -110,10 +110,10 @@ async fn keep_link(to: Address, lane: Lane, outbox: Outbox, secret: Secret) {
     }
 }
 
-async fn carry(connection: Connection, outbox: &Outbox) -> Result<(), Error> {
-    let Connection { mut reader, mut writer } = connection;
+async fn carry(connection: Connection, outbox: &Outbox, credentials: &Credentials) -> Result<(), Error> {
+    let Connection { mut reader, mut writer, pass } = connection;
     tokio::select! {
-        result = writer.drain(outbox) => result,
+        result = credentials.unless_withdrawn(&pass, writer.drain(outbox)) => result,
         // Nothing comes back. Reading shows the connection's end before a frame is lost to it.
         result = reader.read_bytes() => result.and(Err(Error::Stranger)),
     }

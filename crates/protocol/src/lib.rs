@@ -10,6 +10,7 @@ mod names;
 pub mod peer;
 mod report;
 mod request;
+mod role;
 mod time;
 
 pub use activity::{Activity, Event, HotId, Load};
@@ -21,6 +22,7 @@ pub use map::{
 pub use names::{Address, ClusterId, ReplicaId, ShardId};
 pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
+pub use role::Role;
 pub use time::Time;
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.

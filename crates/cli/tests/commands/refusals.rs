@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use embedps_net::{Purpose, Secret};
+use embedps_net::{Credentials, Purpose, Sources};
 use embedps_protocol::{Answer, Response};
 
 use crate::harness::{Cluster, assert_fails, embedps};
@@ -14,13 +14,13 @@ fn mistakes_are_named() {
     cluster.push();
     assert_fails(&mut cluster.command("init --nodes 1 --replicas 1"), "already belongs to a cluster");
     assert_fails(&mut cluster.command("init --nodes 1"), "--replicas 3 needs as many nodes");
-    assert_fails(cluster.command("status").env(Secret::VARIABLE, "a guess"), "different secrets");
+    assert_fails(cluster.command("status").env(Sources::TOKEN, "a guess"), "different secrets");
     assert_fails(&mut cluster.command("tables drop nothing"), "no table");
     assert_fails(&mut cluster.command("drain localhost:1"), "no node localhost:1");
     let folder = cluster.nodes.folder(0);
     assert_fails(embedps("serve --listen 127.0.0.1:0 --data").arg(&folder), "in use");
     let mut unprotected = embedps("serve --listen 0.0.0.0:0 --data");
-    assert_fails(unprotected.arg(&folder).env_remove(Secret::VARIABLE), "--insecure");
+    assert_fails(unprotected.arg(&folder).env_remove(Sources::TOKEN), "--insecure");
     cluster.assert_pushes(1);
 }
 
@@ -34,7 +34,7 @@ fn garbage_ends_its_connection_and_nothing_else() {
 
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let mut connection =
-            embedps_net::connect(address, Purpose::Client, &Secret::from_env()).await.unwrap();
+            embedps_net::connect(address, Purpose::Client, &Credentials::from_env().unwrap()).await.unwrap();
         let no_request = Response { id: 99, leader: None, map_version: 0, result: Ok(Answer::Done) };
         connection.writer.write(no_request).await.unwrap();
         assert!(connection.reader.read::<Response>().await.is_err());

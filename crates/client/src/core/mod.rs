@@ -99,6 +99,12 @@ impl Core {
         Self { cx, pulls, pushes: Pushes::default(), tables: TableCalls::default(), closed: false }
     }
 
+    /// Takes the sessions' keys from `draw`. The seeded generator is for replays, and not made to keep secrets.
+    pub fn with_session_keys(mut self, draw: fn() -> u64) -> Self {
+        self.cx.draw_key = Some(draw);
+        self
+    }
+
     /// The newest map that the client has seen.
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.cx.map.current.as_ref()

@@ -149,7 +149,8 @@ impl Window {
     fn send(&mut self, cx: &mut Context, leader: LeaderHint) {
         let (shard, node) = (self.shard, leader.node.clone());
         if let Session::None = self.session {
-            self.session = Session::Opening { key: cx.rng.random() };
+            self.session =
+                Session::Opening { key: cx.draw_key.map_or_else(|| cx.rng.random(), |draw| draw()) };
         }
         match &mut self.session {
             Session::Opening { key } if self.flight.is_none() => {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_net::{Outbox, Secret};
+use embedps_net::{Credentials, Outbox};
 use embedps_protocol::{Address, Request, Time};
 use embedps_table::Table;
 use tokio::runtime::Handle;
@@ -26,7 +26,7 @@ const RECHECK: Duration = Duration::from_millis(50);
 const MAX_DIRECT_WAKES: usize = 16;
 
 pub(super) struct Driver {
-    pub secret: Secret,
+    pub credentials: Credentials,
     state: Mutex<State>,
     runtime: Handle,
     /// Requests share their bytes with the windows, so the bound of all windows does for one node too.
@@ -88,10 +88,11 @@ impl State {
 }
 
 impl Driver {
-    pub(super) fn start(config: Config) -> Arc<Self> {
+    pub(super) fn start(config: Config, credentials: Credentials) -> Arc<Self> {
         let outbox_bytes = config.limits.total_window_bytes;
         let state = State {
-            core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now()),
+            core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now())
+                .with_session_keys(embedps_net::random),
             waiters: BTreeMap::new(),
             last_push: CallId(0),
             failures: Vec::new(),
@@ -100,7 +101,7 @@ impl Driver {
             timer: None,
         };
         let driver = Arc::new(Self {
-            secret: config.token.map_or_else(Secret::default, Secret::new),
+            credentials,
             state: Mutex::new(state),
             runtime: Handle::current(),
             outbox_bytes,

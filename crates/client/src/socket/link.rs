@@ -12,8 +12,8 @@ use super::driver::Driver;
 pub(super) async fn run(driver: Arc<Driver>, node: Address, outbox: Outbox) {
     loop {
         outbox.filled().await;
-        let error = match embedps_net::connect(&node, Purpose::Client, &driver.secret).await {
-            Ok(Connection { reader, mut writer }) => tokio::select! {
+        let error = match embedps_net::connect(&node, Purpose::Client, &driver.credentials).await {
+            Ok(Connection { reader, mut writer, .. }) => tokio::select! {
                 result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
                 error = receive(&driver, &node, reader) => error,
             },

@@ -10,7 +10,7 @@ mod link;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_net::Secret;
+use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, ClusterMap, Decline};
 use embedps_table::{Table, TableSpec};
 use tokio::sync::oneshot;
@@ -32,16 +32,16 @@ const GOODBYE: Duration = Duration::from_millis(250);
 pub struct Config {
     /// Any of its nodes.
     pub addresses: Vec<Address>,
-    /// Its secret, if it has one.
-    pub token: Option<String>,
+    /// Its secret or a token, and the authorities for TLS.
+    pub credentials: Sources,
     /// The client's bounds and periods.
     pub limits: Limits,
 }
 
 impl Config {
-    /// With the secret in `$EMBEDPS_TOKEN`, and the default limits.
+    /// With the credentials that the environment names, and the default limits.
     pub fn new(addresses: Vec<Address>) -> Self {
-        Self { addresses, token: std::env::var(Secret::VARIABLE).ok(), limits: Limits::default() }
+        Self { addresses, credentials: Sources::from_env(), limits: Limits::default() }
     }
 }
 
@@ -73,7 +73,9 @@ impl Client {
         if seeds.is_empty() {
             return Err(Error::Invalid("no address was given".into()));
         }
-        let (client, started) = (Self(Arc::new(Owner(Driver::start(config)))), Instant::now());
+        let credentials = Credentials::new(config.credentials.clone());
+        let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
+        let (client, started) = (Self(Arc::new(Owner(Driver::start(config, credentials)))), Instant::now());
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));

@@ -20,14 +20,22 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use embedps_admin::Admin;
-use embedps_net::Secret;
+use embedps_net::Credentials;
 use embedps_protocol::{ClusterMap, NodeReport};
-use tokio::net::TcpListener;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
 
 use self::cache::Cache;
 use crate::inbox::Inbox;
+use crate::lobby;
 use crate::watch::Totals;
 
+/// From the first byte of the request to the last of the response.
+const CONNECTION_LIFE: Duration = Duration::from_secs(30);
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const USE_HTTPS: &[u8] = b"HTTP/1.0 400 Bad Request\r\n\r\nThis node uses TLS; use https://\n";
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
 const SNAPSHOT_LIFE: Duration = Duration::from_millis(250);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -48,7 +56,7 @@ pub(crate) struct Snapshot {
 
 struct Site {
     inbox: Inbox,
-    secret: Secret,
+    credentials: Credentials,
     is_loopback: bool,
     admin: Admin,
     snapshot: Cache<Option<Arc<Snapshot>>>,
@@ -62,28 +70,39 @@ fn unwell(why: &str) -> Unwell {
 }
 
 /// Serves until the process ends.
-pub(crate) fn spawn(listener: TcpListener, inbox: Inbox, secret: Secret) -> io::Result<()> {
-    let is_loopback = listener.local_addr()?.ip().is_loopback();
-    let admin = Admin::new(Vec::new(), secret.clone());
-    let site = Site { inbox, secret, is_loopback, admin, snapshot: Cache::new(), survey: Cache::new() };
-    let listener = listener.into_std()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    std::thread::Builder::new().name("http".into()).spawn(move || {
-        if let Err(error) = runtime.block_on(run(listener, site)) {
-            tracing::warn!("the HTTP server has stopped: {error}");
-        }
-    })?;
-    Ok(())
-}
-
-async fn run(listener: std::net::TcpListener, site: Site) -> io::Result<()> {
+pub(crate) fn spawn(
+    listener: TcpListener,
+    connections: usize,
+    inbox: Inbox,
+    credentials: Credentials,
+) -> io::Result<()> {
+    let site = Site {
+        inbox,
+        credentials: credentials.clone(),
+        is_loopback: listener.local_addr()?.ip().is_loopback(),
+        admin: Admin::new(Vec::new(), credentials.clone()),
+        snapshot: Cache::new(),
+        survey: Cache::new(),
+    };
     let routes = Router::new()
         .route("/", get(([(CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(PAGE))))
         .route("/status.json", get(status))
         .route("/metrics", get(metrics))
         .route("/healthz", get(health))
-        .route("/readyz", get(ready));
-    axum::serve(TcpListener::from_std(listener)?, routes.with_state(Arc::new(site))).await
+        .route("/readyz", get(ready))
+        .with_state(Arc::new(site));
+    lobby::spawn("http", listener, connections, move |stream, _, _| {
+        let answering = answer(stream, credentials.clone(), routes.clone());
+        async { drop(tokio::time::timeout(CONNECTION_LIFE, answering).await) }
+    })
+}
+
+/// One request to a connection, so that none is ever idle.
+async fn answer(stream: TcpStream, credentials: Credentials, routes: Router) {
+    let Ok(stream) = embedps_net::accept_anybody(stream, &credentials, USE_HTTPS).await else { return };
+    let mut server = http1::Builder::new();
+    server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+    let _ = server.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes)).await;
 }
 
 impl Site {
@@ -97,11 +116,11 @@ impl Site {
 
     /// Anyone can derive the key of the empty secret, so without a secret only this machine sees IDs.
     fn may_see_ids(&self, headers: &HeaderMap) -> bool {
-        if self.secret.is_empty() {
+        if self.credentials.is_open() {
             return self.is_loopback;
         }
         let key = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-        key.is_some_and(|key| self.secret.accepts_page_key(key))
+        key.is_some_and(|key| self.credentials.accepts_page_key(key))
     }
 }
 

@@ -1,0 +1,112 @@
+//! TLS 1.3 under a connection. The caller checks that the node's certificate is signed by one of the cluster's
+//! authorities, and names the host that was dialled.
+//!
+//! Callers have no certificates. They prove a secret inside the channel, and the proof covers a value that
+//! only the channel's two ends know, so whoever relays it into another channel gains nothing.
+
+use std::io;
+use std::sync::Arc;
+
+use embedps_protocol::Address;
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ConnectionCommon, InvalidMessage, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, BufReader, Join, Take, join};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::{Error, SettingError, Sources};
+
+/// The first byte of every TLS connection.
+pub(crate) const FIRST_BYTE: u8 = 0x16;
+/// Left alone, rustls makes a system call for every 4 KiB that it reads.
+const BUFFER_BYTES: usize = 32 << 10;
+/// All that is read from a caller who has proved nothing yet. A browser's greeting and request fit.
+const STRANGER_BYTES: u64 = 12 << 10;
+/// From RFC 9266.
+const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+
+type Socket = Join<BufReader<Take<OwnedReadHalf>>, OwnedWriteHalf>;
+pub(crate) type Accepted = server::TlsStream<Socket>;
+
+pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(Sources::TLS_CA, authorities)? {
+        roots.add(certificate).map_err(|error| SettingError::new(Sources::TLS_CA, error))?;
+    }
+    let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+    let mut config = builder.expect("ring has TLS 1.3").with_root_certificates(roots).with_no_client_auth();
+    // Every connection checks the certificate anew.
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingError> {
+    let chain = certificates(Sources::TLS_CERT, chain)?;
+    // The parser's own error may quote the file.
+    let key = PrivateKeyDer::from_pem_slice(key)
+        .map_err(|_| SettingError::new(Sources::TLS_KEY, "the file holds no unencrypted key in PEM"))?;
+    let builder = ServerConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
+    let config = builder.expect("ring has TLS 1.3").with_no_client_auth().with_single_cert(chain, key);
+    let mut config = config.map_err(|error| {
+        SettingError::new(Sources::TLS_KEY, format!("it does not go with {}: {error}", Sources::TLS_CERT))
+    })?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+// It is deprecated for lack of a post-quantum key exchange. SECURITY.md says so.
+#[allow(deprecated)]
+fn provider() -> Arc<CryptoProvider> {
+    use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384};
+    // The quicker one first.
+    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn certificates(variable: &'static str, pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, SettingError> {
+    let all = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>().ok();
+    all.filter(|all| !all.is_empty())
+        .ok_or_else(|| SettingError::new(variable, "the file holds no certificates in PEM"))
+}
+
+pub(crate) async fn connect(
+    connector: &TlsConnector,
+    address: &Address,
+    stream: TcpStream,
+) -> Result<client::TlsStream<Socket>, Error> {
+    let host = address.as_str().rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
+    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    connector.connect(name, socket(stream, u64::MAX)).await.map_err(explain)
+}
+
+/// The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].
+pub(crate) async fn accept(acceptor: &TlsAcceptor, stream: TcpStream) -> Result<Accepted, Error> {
+    acceptor.accept(socket(stream, STRANGER_BYTES)).await.map_err(explain)
+}
+
+pub(crate) fn trust(stream: &mut Accepted) {
+    stream.get_mut().0.reader_mut().get_mut().set_limit(u64::MAX);
+}
+
+/// The same at both ends of one channel, and different in every other.
+pub(crate) fn binding<Side>(channel: &ConnectionCommon<Side>) -> Result<[u8; 32], Error> {
+    channel.export_keying_material([0; 32], BINDING_LABEL, None).map_err(Error::Tls)
+}
+
+fn socket(stream: TcpStream, limit_bytes: u64) -> Socket {
+    let (input, output) = stream.into_split();
+    join(BufReader::with_capacity(BUFFER_BYTES, input.take(limit_bytes)), output)
+}
+
+fn explain(error: io::Error) -> Error {
+    match error.downcast::<rustls::Error>() {
+        Ok(rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType)) => Error::TheyLackTls,
+        Ok(error) => Error::Tls(error),
+        Err(error) => error.into(),
+    }
+}

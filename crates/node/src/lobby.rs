@@ -1,0 +1,122 @@
+//! Holds the connections of strangers: a bounded number, on a thread that does nothing else.
+//!
+//! When it is full, the newcomer still gets in, and the host with the most connections loses its oldest. So
+//! sockets that are held open in silence lock nobody out, and a flood from one host pushes out only itself.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+
+/// After a failed `accept`, which most likely lacked a descriptor.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Between two complaints in the log, which a caller must not be able to flood.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+
+/// A caller's host, and its place in the order of arrival.
+type Seat = (IpAddr, u64);
+
+#[derive(Default)]
+struct Lobby {
+    /// Also those that have been pushed out and have not yet closed their socket.
+    tasks: JoinSet<Seat>,
+    hosts: BTreeMap<IpAddr, BTreeMap<u64, AbortHandle>>,
+    seated: usize,
+}
+
+/// Runs `attend` for each caller, on a new thread, until the process ends. It gets the caller's number too.
+pub(crate) fn spawn<F: Future<Output = ()> + Send + 'static>(
+    name: &str,
+    listener: TcpListener,
+    seats: usize,
+    attend: impl Fn(TcpStream, SocketAddr, u64) -> F + Send + 'static,
+) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = {
+        let _entered = runtime.enter();
+        TcpListener::from_std(listener.into_std()?)?
+    };
+    let accepting = runtime.spawn(run(listener, seats, attend));
+    std::thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(accepting))?;
+    Ok(())
+}
+
+async fn run<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    seats: usize,
+    attend: impl Fn(TcpStream, SocketAddr, u64) -> F,
+) {
+    let mut lobby = Lobby::default();
+    for number in 0.. {
+        let accepted = listener.accept().await;
+        while let Some(ended) = lobby.tasks.try_join_next() {
+            lobby.vacate(ended);
+        }
+        match accepted {
+            Ok((stream, from)) => {
+                if lobby.seated >= seats {
+                    complain(format_args!(
+                        "{seats} strangers are waiting, so the busiest host's are dropped"
+                    ));
+                    lobby.push_out();
+                }
+                lobby.seat((from.ip(), number), attend(stream, from, number));
+            }
+            Err(error) => {
+                complain(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
+                (0..lobby.seated.div_ceil(2)).for_each(|_| lobby.push_out());
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+        while lobby.tasks.len() > seats + seats / 4
+            && let Some(ended) = lobby.tasks.join_next().await
+        {
+            lobby.vacate(ended);
+        }
+    }
+}
+
+impl Lobby {
+    fn seat(&mut self, (host, number): Seat, visit: impl Future<Output = ()> + Send + 'static) {
+        let task = self.tasks.spawn(async move {
+            visit.await;
+            (host, number)
+        });
+        self.hosts.entry(host).or_default().insert(number, task);
+        self.seated += 1;
+    }
+
+    fn push_out(&mut self) {
+        let oldest = self.hosts.iter().filter_map(|(host, tasks)| {
+            let (number, task) = tasks.first_key_value()?;
+            Some((tasks.len(), (*host, *number), task))
+        });
+        if let Some((_, seat, task)) = oldest.max_by_key(|(count, seat, _)| (*count, !seat.1)) {
+            task.abort();
+            self.vacate(Ok(seat));
+        }
+    }
+
+    /// A task that was aborted has already lost its seat.
+    fn vacate(&mut self, ended: Result<Seat, JoinError>) {
+        let Ok((host, number)) = ended else { return };
+        let Some(tasks) = self.hosts.get_mut(&host) else { return };
+        self.seated -= usize::from(tasks.remove(&number).is_some());
+        if tasks.is_empty() {
+            self.hosts.remove(&host);
+        }
+    }
+}
+
+pub(crate) fn complain(complaint: std::fmt::Arguments) {
+    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut last = LAST.lock().expect("a panic aborts the process");
+    if last.is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {
+        *last = Some(Instant::now());
+        tracing::warn!("{complaint}");
+    }
+}

@@ -1,0 +1,55 @@
+//! Who may ask what. A node checks every request against the role that its connection has proved.
+
+use std::fmt;
+
+use crate::Op;
+
+/// What a credential allows. Each role may do all that the lesser ones may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Changes nothing.
+    Read,
+    /// Creates tables and changes their rows.
+    Train,
+    /// The cluster's secret itself: operates the cluster, and may be one of its nodes.
+    Owner,
+}
+
+impl Op {
+    /// The least role that may ask this.
+    // With no catch-all, a new request does not compile until it has been given a role.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn needs(&self) -> Role {
+        match self {
+            Self::Pull { .. }
+            | Self::Scan { .. }
+            | Self::Barrier { .. }
+            | Self::FindLeader { .. }
+            | Self::Map { .. }
+            | Self::LatestMap { .. }
+            | Self::Inspect => Role::Read,
+            Self::Push { .. }
+            | Self::OpenSession { .. }
+            | Self::CloseSession { .. }
+            | Self::CreateTable { .. }
+            | Self::SetRate { .. } => Role::Train,
+            // A digest covers the sessions' keys, with a hash that is not made to hide them.
+            Self::StartDigest { .. }
+            | Self::ReadDigest { .. }
+            | Self::DropTable { .. }
+            | Self::SetNodeState { .. }
+            | Self::Init { .. }
+            | Self::Recover { .. } => Role::Owner,
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Read => "a read token",
+            Self::Train => "a train token",
+            Self::Owner => "the cluster's secret",
+        })
+    }
+}

@@ -1,0 +1,65 @@
+"""What a test needs to pose as somebody: the handshake by hand, and certificates."""
+
+import hmac
+import select
+import shutil
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from web import needs
+
+# The claims of crates/net/src/handshake.rs.
+AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5
+
+
+def token(cluster: Cluster, role: str) -> str:
+    return cluster.run("token", "--role", role).stdout.strip()
+
+
+def prove(connection: socket.socket, secret: str, claim: int) -> bool:
+    """Whether the node accepts the secret or token for that claim."""
+    ours = bytes(32)
+    connection.sendall(b"embedps\0" + struct.pack("<I", 1) + ours + bytes([claim]))
+    with connection.makefile("rb") as replies:
+        theirs = replies.read(44)[12:]
+        connection.sendall(hmac.digest(secret.encode(), b"caller" + ours + theirs + bytes([claim]), "sha256"))
+        return any(replies.read(32))
+
+
+def is_closed(connection: socket.socket) -> bool:
+    """Whether the other side has hung up."""
+    poll = select.poll()
+    poll.register(connection, select.POLLRDHUP)
+    return bool(poll.poll(0))
+
+
+def _make_certificate(certificate: Path, key: Path, subject: str, *arguments: str | Path) -> None:
+    request = ["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "2"]
+    files: list[str | Path] = ["-subj", f"/CN={subject}", "-out", certificate, "-keyout", key]
+    subprocess.run([needs("openssl"), *request, *files, *arguments], check=True, capture_output=True)
+
+
+class Authority:
+    """Signs certificates, with the commands that docs/operations.md shows."""
+
+    def __init__(self, folder: Path) -> None:
+        folder.mkdir()
+        self.certificate, self.key = folder / "ca.pem", folder / "ca.key"
+        _make_certificate(self.certificate, self.key, folder.name, "-addext", "keyUsage=critical,keyCertSign")
+
+    def issue(self, folder: Path, use: pytest.MonkeyPatch | None = None, name: str = "IP:127.0.0.1") -> Path:
+        """Fills a new folder with a node's three files. With `use`, the environment names them."""
+        folder.mkdir()
+        shutil.copy(self.certificate, folder)
+        extensions = ["-addext", f"subjectAltName={name}", "-addext", "basicConstraints=CA:FALSE"]
+        signer: list[str | Path] = ["-CA", self.certificate, "-CAkey", self.key]
+        _make_certificate(folder / "node.pem", folder / "node.key", "node", *signer, *extensions)
+        if use is not None:
+            for variable, file in (("CA", "ca.pem"), ("CERT", "node.pem"), ("KEY", "node.key")):
+                use.setenv(f"EMBEDPS_TLS_{variable}", str(folder / file))
+        return folder

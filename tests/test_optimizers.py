@@ -102,7 +102,7 @@ def test_rowwise_adagrad_matches_fbgemm(
 def test_ftrl_follows_its_paper_and_leaves_exact_zeros(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:
-    """Algorithm 1 of "Ad Click Prediction: a View from the Trenches", which finds the weights when it needs them."""
+    """Algorithm 1 of "Ad Click Prediction: a View from the Trenches", in double precision."""
     alpha, beta, l1, l2 = 0.3, 0.5, 1.5, 0.2
     table = client.table(name, DIM, optimizer=embedps.FTRL(alpha, beta, l1, l2))
     z, n = np.zeros((2, ROWS, DIM))

@@ -43,7 +43,7 @@ class RowwiseAdagrad(Optimizer):
 class Adagrad(Optimizer):
     """`s = decay * s + g * g; w -= lr * g / (sqrt(s) + eps)`, with an `s` for each weight.
 
-    With `decay` 1 it is `torch.optim.Adagrad`. Below 1, say 0.9999, steps do not dwindle on an endless stream.
+    With `decay` 1 it is `torch.optim.Adagrad`. Below 1, steps do not dwindle on an endless stream.
     """
 
     eps: float = 1e-10
@@ -52,7 +52,7 @@ class Adagrad(Optimizer):
 
 @dataclass(frozen=True, repr=False)
 class Adam(Optimizer):
-    """`torch.optim.Adam` for each row by itself, counting that row's steps. Its state is `m`, `v`, the count."""
+    """`torch.optim.Adam` for each row by itself. Its state is `m`, `v` and the count of its steps."""
 
     beta1: float = 0.9
     beta2: float = 0.999

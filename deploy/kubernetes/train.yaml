@@ -37,6 +37,6 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.annotations['batch.kubernetes.io/job-completion-index']"}}
             - {name: EMBEDPS_ADDRESS, value: "embedps-0.embedps:7400,embedps-1.embedps:7400,embedps-2.embedps:7400"}
             - name: EMBEDPS_TOKEN
-              valueFrom: {secretKeyRef: {name: embedps, key: token}}
+              valueFrom: {secretKeyRef: {name: embedps-train, key: token}}
           resources:
             requests: {cpu: "4", memory: 4Gi}

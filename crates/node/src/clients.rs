@@ -132,12 +132,12 @@ pub(crate) async fn serve(
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
     loop {
         open.outbox.drained_to(MAX_UNREAD_BYTES).await;
-        let (bytes, _room) = guest.read(reader).await?;
-        let size = bytes.len();
+        let (bytes, _quota) = guest.read(reader).await?;
+        let room = open.inbox.room_for_request(&bytes).await;
         let request: Request = decode(bytes)?;
         let needed = request.op.needs();
         if guest.role >= needed {
-            open.inbox.request(open.id, request, size).await;
+            open.inbox.request(open.id, request, room);
         } else {
             let why = format!("this needs {needed}, and the client has {}", guest.role);
             let result = Ok(Answer::Refused(Refusal::Invalid(why)));

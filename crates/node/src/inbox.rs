@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Request, ShardId};
+use embedps_protocol::{Request, ShardId, codec};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ConnectionId, RowResult};
 use embedps_store::StoreEvent;
@@ -20,6 +20,9 @@ use crate::http::Snapshot;
 
 /// What a message costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
+/// A longer head holds lists, and each of its bytes may decode to [`HEAD_SWELLING`] in a request.
+const USUAL_HEAD_BYTES: usize = 256;
+const HEAD_SWELLING: usize = 64;
 
 /// Handled before anything else.
 pub(crate) enum Urgent {
@@ -91,9 +94,14 @@ impl Inbox {
         let _ = self.clients.send(FromClient::Opened(id, responses));
     }
 
-    pub(crate) async fn request(&self, id: ConnectionId, request: Request, bytes: usize) {
-        let _ =
-            self.clients.send(FromClient::Request(id, request, self.room(&self.client_room, bytes).await));
+    /// Room for a request, to be had before it is decoded. So heads that swell are decoded one at a time.
+    pub(crate) async fn room_for_request(&self, encoded: &[u8]) -> Room {
+        let swelling_bytes = codec::head_bytes(encoded).saturating_sub(USUAL_HEAD_BYTES) * HEAD_SWELLING;
+        self.room(&self.client_room, encoded.len() + swelling_bytes).await
+    }
+
+    pub(crate) fn request(&self, id: ConnectionId, request: Request, room: Room) {
+        let _ = self.clients.send(FromClient::Request(id, request, room));
     }
 
     pub(crate) fn closed(&self, id: ConnectionId) {
@@ -116,5 +124,25 @@ impl Inbox {
     async fn room(&self, queue: &Arc<Semaphore>, bytes: usize) -> Room {
         let bytes = (bytes + OVERHEAD_BYTES).min(self.bound_bytes as usize) as u32;
         queue.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_head_takes_the_room_of_what_it_may_decode_to() {
+        let (inbox, _inputs) = new(32 << 20);
+        let message = |head_bytes: u32| [&head_bytes.to_le_bytes()[..], &vec![0; 1 << 20]].concat();
+        let (push, swelling) = (message(50), message(1 << 20));
+        let pushes = (inbox.room_for_request(&push).await, inbox.room_for_request(&push).await);
+        drop(pushes);
+        let _first = inbox.room_for_request(&swelling).await;
+        assert!(timeout(Duration::from_millis(10), inbox.room_for_request(&swelling)).await.is_err());
     }
 }

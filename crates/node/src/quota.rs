@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
 use embedps_protocol::Role;
-use embedps_protocol::codec::MAX_MESSAGE_BYTES;
+use embedps_protocol::codec::{MAX_MESSAGE_BYTES, head_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::lobby::complain;
 
-/// Decoded, a head can take a hundred times its size. Only `recover`, with its map, needs a longer one.
+/// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// Four million IDs for one shard.
 const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
@@ -104,7 +104,7 @@ impl Guest {
         let room = quota.requests.room.clone().acquire_many_owned(quota.requests.price(length)).await.ok();
         let patience = ARRIVAL_PATIENCE + Duration::from_secs(length as u64 / SLOWEST_BYTES_PER_S);
         let bytes = timeout(patience, reader.read_bytes()).await.map_err(|_| Error::TimedOut)??;
-        at_most(bytes.first_chunk().map_or(0, |head| u32::from_le_bytes(*head) as usize), MAX_HEAD_BYTES)?;
+        at_most(head_bytes(&bytes), MAX_HEAD_BYTES)?;
         Ok((bytes, room))
     }
 }

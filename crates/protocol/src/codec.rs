@@ -70,6 +70,11 @@ pub fn encode(mut message: impl Message) -> Encoded {
     Encoded { chunks }
 }
 
+/// How long an encoded message says that its head is.
+pub fn head_bytes(encoded: &[u8]) -> usize {
+    encoded.first_chunk().map_or(0, |length| u32::from_le_bytes(*length) as usize)
+}
+
 /// Decodes exactly one message. Safe on hostile bytes.
 pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
     let head_bytes = bytes.try_get_u32_le().map_err(|_| DecodeError("it has no head"))? as usize;

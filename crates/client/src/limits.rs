@@ -27,6 +27,8 @@ pub struct Limits {
 
     /// When a shard's oldest push has waited this long, the other replicas are asked who leads.
     pub push_late: Duration,
+    /// On a cluster of this many nodes or more, tiny pushes travel through one node of each replica set.
+    pub relay_nodes: usize,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
     /// A shard's window is full once its oldest push is this old...
@@ -53,6 +55,7 @@ impl Default for Limits {
             hedge_burst: 16.0,
             shun: Duration::from_secs(1),
             push_late: Duration::from_millis(150),
+            relay_nodes: 12,
             in_flight_bytes: 16 << 20,
             window_span: Duration::from_secs(2),
             min_window_bytes: 256 << 10,

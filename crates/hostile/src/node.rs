@@ -160,7 +160,7 @@ impl<'a> Attack<'a> {
 
     fn push(&mut self) -> Op {
         let batch = sound_batch(&mut self.dice, self.table, SPEC.dim);
-        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, batch }
+        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, relay: false, batch }
     }
 
     fn honest_op(&mut self) -> Op {

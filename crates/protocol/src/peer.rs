@@ -5,7 +5,9 @@ use embedps_table::{Cursor, Piece};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
-use crate::{Address, ClusterId, Entry, MapUpdate, Membership, Position, ReplicaId, ShardId};
+use crate::{
+    Address, ClusterId, Entry, MapUpdate, Membership, Position, PushTag, ReplicaId, Response, ShardId,
+};
 
 /// Two nodes keep a connection for each, so that heartbeats and votes never wait behind rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +68,28 @@ pub enum Note {
         leader: ReplicaId,
         members: Membership,
     },
+    /// To a shard's leader.
+    Relay(RelayedPush),
+    /// Answers `Relay`.
+    Relayed {
+        process: u64,
+        connection: u64,
+        response: Box<Response>,
+    },
+}
+
+/// A client's push, with the way back to it: the relay's process, its name for the connection, and the request's ID.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct RelayedPush {
+    pub process: u64,
+    pub connection: u64,
+    pub id: u64,
+    pub shard: ShardId,
+    pub tag: PushTag,
+    pub tables_version: u64,
+    #[serde(skip)]
+    pub batch: Bytes,
 }
 
 /// What one replica says to another.
@@ -195,6 +219,7 @@ impl Note {
         match self {
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
             Self::Replica { body: Body::Parcel { .. }, .. } | Self::Map(_) => Lane::Copy,
+            Self::Relay(_) => Lane::Log,
             _ => Lane::Control,
         }
     }
@@ -210,6 +235,7 @@ impl Message for Note {
                 parcel.entries.iter_mut().for_each(|entry| entry.payloads(visit));
                 parcel.piece.iter_mut().for_each(|piece| piece.payloads(visit));
             }
+            Self::Relay(push) => visit(&mut push.batch),
             _ => {}
         }
     }

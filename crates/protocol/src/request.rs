@@ -41,10 +41,12 @@ pub enum Op {
         keys: Bytes,
     },
     /// To the leader, for [`Answer::Saved`], [`Answer::Refused`] or [`Answer::SessionEnded`].
+    /// With `relay`, to any voter, which passes it on, and may hold the acknowledgement for the client's next pull.
     Push {
         shard: ShardId,
         tag: PushTag,
         tables_version: u64,
+        relay: bool,
         #[serde(skip)]
         batch: Bytes,
     },

@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
+use crate::receipts::Receipts;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
@@ -20,12 +21,26 @@ const QUEUES_PER_REPLICA: usize = 3;
 const ANNOUNCERS_PER_PERIOD: usize = 32;
 /// It stays short enough for the default grace to hold several.
 const MAX_ANNOUNCE_STRETCH: usize = 10;
+/// How long an acknowledgement waits for a response to travel with.
+const RECEIPT_TICKS: u32 = 2;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Asker {
     pub(crate) connection: ConnectionId,
     pub(crate) id: u64,
+    pub(crate) route: Route,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Direct,
+    /// The client has gathered its pushes on this node, and will soon pull from it.
+    Gathered,
+    /// The connection is one of that process's.
+    Relay {
+        process: u64,
+    },
 }
 
 pub(crate) struct Context {
@@ -52,6 +67,11 @@ pub(crate) struct Context {
 
     pub(crate) outputs: Vec<Output>,
     pub(crate) notes: Vec<(Address, Note)>,
+    /// Many clients are pushing, so small pushes and their acknowledgements may wait for company.
+    pub(crate) crowded: bool,
+    pub(crate) receipts: Receipts,
+    /// For each node that has relayed a push, its process.
+    pub(crate) relays: BTreeMap<u64, Address>,
     /// Applied by the node's replica of the catalog, and not yet by the node.
     pub(crate) deltas: Vec<MapDelta>,
 
@@ -84,6 +104,9 @@ impl Context {
             coverage: BTreeMap::new(),
             outputs: Vec::new(),
             notes: Vec::new(),
+            crowded: false,
+            receipts: Receipts::default(),
+            relays: BTreeMap::new(),
             deltas: Vec::new(),
             last_ticket: 0,
             batch: None,
@@ -131,7 +154,21 @@ impl Context {
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
         let response = Response { id: to.id, leader, map_version: self.map_version(), result };
-        self.outputs.push(Output::Response(to.connection, response));
+        match to.route {
+            Route::Relay { process } => {
+                if let Some(node) = self.relays.get(&process).cloned() {
+                    let response = Box::new(response);
+                    self.send(&node, Note::Relayed { process, connection: to.connection.0, response });
+                }
+            }
+            Route::Gathered if self.crowded && matches!(response.result, Ok(Answer::Saved { .. })) => {
+                self.receipts.hold(to.connection, response, self.now + self.limits.tick * RECEIPT_TICKS);
+            }
+            Route::Direct | Route::Gathered => {
+                self.receipts.release(to.connection, &mut self.outputs);
+                self.outputs.push(Output::Response(to.connection, response));
+            }
+        }
     }
 
     pub(crate) fn send(&mut self, to: &Address, note: Note) {

@@ -11,6 +11,7 @@ pub mod disk;
 mod io;
 mod node;
 mod placement;
+mod receipts;
 mod replica;
 mod worker;
 

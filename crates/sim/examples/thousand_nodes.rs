@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use embedps_protocol::Member;
 use embedps_sim::{Plan, World, ms};
 
 const ZONES: usize = 5;
@@ -39,8 +40,17 @@ fn main() {
 
     world.await_service(&world.shards());
     say(&world, "every shard has served a pull and saved a push again");
+    world.eventually(|world| {
+        let (map, running) = (world.map().expect("a node runs"), world.running());
+        let is_running =
+            |voter: &&Member| running.contains(&voter.node.as_str()[1..].parse().expect("n0, n1 ..."));
+        let is_whole =
+            map.placements().all(|(_, it)| it.members.voters.iter().filter(is_running).count() >= 3);
+        is_whole.then_some(()).ok_or("a group lacks a replica".into())
+    });
+    say(&world, "every group has three replicas again");
     world.settle();
-    say(&world, "every group is whole, in three zones, and the lost nodes have left the map");
+    say(&world, "all moves have ended, and every node has the map without the lost ones");
 
     for shard in world.shards() {
         let service = world.service(shard, lost_at);

@@ -27,8 +27,8 @@ pub(super) struct Context {
     pub map: MapState,
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
-    /// Of the last pull that was gathered.
-    pub last_place: Option<u32>,
+    /// For the next pull that is gathered.
+    pub next_place: u32,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -46,7 +46,7 @@ impl Context {
             map: MapState::new(seeds),
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
-            last_place: None,
+            next_place: seed as u32,
             last_serial: 0,
             next_wake_all: now,
         }

@@ -85,7 +85,7 @@ impl Pulls {
         deadline: Time,
     ) {
         let tables_version = cx.map.tables_version(&plan.tables);
-        let place = cx.next_place(plan);
+        let place = cx.place_of_pull(plan);
         let mut serials = Vec::with_capacity(plan.parts.len());
         for (shard, keys, answer_bytes) in plan.parts.iter().cloned() {
             let part = Part {

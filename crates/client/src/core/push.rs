@@ -51,10 +51,11 @@ impl Pushes {
         }
         self.calls.insert(call, (admitted.len(), PushReport::default()));
         let tables_version = cx.map.tables_version(&plan.tables);
+        let place = cx.place_of_push(plan);
         for (shard, batch) in admitted {
             let serial = cx.serial();
             self.shards.insert(serial, shard);
-            let part = Part { serial, call, batch, tables_version, admitted: cx.now, sent: None };
+            let part = Part { serial, call, batch, tables_version, place, admitted: cx.now, sent: None };
             self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
             cx.stats.pushes += 1;
         }

@@ -8,7 +8,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use embedps_protocol::{Answer, Decline, LeaderHint, Op, PushTag, Refusal, SessionId, ShardId, Time};
+use embedps_protocol::{
+    Address, Answer, Decline, LeaderHint, Op, PushTag, Refusal, SessionId, ShardId, Time,
+};
 use rand::Rng;
 
 use super::CallId;
@@ -25,6 +27,8 @@ pub(super) struct Part {
     pub call: CallId,
     pub batch: Bytes,
     pub tables_version: u64,
+    /// See [`super::fan_out`].
+    pub place: Option<u32>,
     pub admitted: Time,
     /// Its sequence number, once it has been sent.
     pub sent: Option<u64>,
@@ -43,6 +47,8 @@ enum Session {
 /// Where and when a round began.
 struct Flight {
     leader: LeaderHint,
+    /// The node to which the round is sent, if it is relayed. That may be the leader too.
+    relay: Option<Address>,
     connection: u32,
     at: Time,
 }
@@ -128,9 +134,11 @@ impl Window {
         if let Some(flight) = &self.flight {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
             let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
+            let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node
-                || flight.connection != cx.nodes.connection(&leader.node)
+                || flight.connection != cx.nodes.connection(first_stop)
+                || cx.is_silent(first_stop, self.shard, cx.limits.silence)
             {
                 self.new_round();
             } else if cx.now >= flight.at.max(self.waiting_since) + patience {
@@ -143,11 +151,28 @@ impl Window {
         }
         self.send(cx, leader);
         let late_at = self.waiting_since + cx.limits.push_late;
-        Some(if cx.now < late_at { late_at } else { cx.search_leader(self.shard, self.waiting_since) })
+        if cx.now < late_at {
+            return Some(late_at);
+        }
+        if let Some(relay) = self.flight.as_ref().and_then(|flight| flight.relay.as_ref()) {
+            cx.probe(relay, self.shard);
+        }
+        Some(cx.search_leader(self.shard, self.waiting_since))
+    }
+
+    /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
+    fn relay(&self, cx: &mut Context) -> Option<Address> {
+        if let Some(flight) = &self.flight {
+            return flight.relay.clone();
+        }
+        let (oldest, is_open) = (&self.parts[0], matches!(self.session, Session::Open { .. }));
+        let place = oldest.place.filter(|_| is_open && oldest.sent.is_none() && self.failures == 0)?;
+        cx.node_at(self.shard, place).filter(|node| !cx.nodes.is_doubted(node))
     }
 
     fn send(&mut self, cx: &mut Context, leader: LeaderHint) {
-        let (shard, node) = (self.shard, leader.node.clone());
+        let relay = self.relay(cx);
+        let (shard, node) = (self.shard, relay.as_ref().unwrap_or(&leader.node).clone());
         if let Session::None = self.session {
             self.session =
                 Session::Opening { key: cx.draw_key.map_or_else(|| cx.rng.random(), |draw| draw()) };
@@ -171,6 +196,7 @@ impl Window {
                         shard,
                         tag,
                         tables_version: part.tables_version,
+                        relay: relay.is_some(),
                         batch: part.batch.clone(),
                     };
                     cx.send(&node, Topic::Push(part.serial), self.round, op);
@@ -180,7 +206,12 @@ impl Window {
             }
             _ => {}
         }
-        self.flight.get_or_insert(Flight { leader, connection: cx.nodes.connection(&node), at: cx.now });
+        self.flight.get_or_insert(Flight {
+            leader,
+            relay,
+            connection: cx.nodes.connection(&node),
+            at: cx.now,
+        });
     }
 
     /// An answer is final whichever round's copy it is for.

@@ -34,7 +34,7 @@ const MAX_LOBBY: usize = 65_536;
 pub(super) struct Discovery {
     seeds: Vec<Address>,
     /// Tells this run of the node from every other.
-    process: u64,
+    pub(super) process: u64,
     last_announcement: Option<Time>,
     announcements: u64,
     next_map_request: Time,

@@ -2,12 +2,14 @@
 
 mod discovery;
 mod pacing;
+mod relay;
 mod requests;
 mod steward;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Lane, Note};
@@ -98,6 +100,10 @@ impl Node {
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
+            Note::Relay(push) => self.handle_relay(sender.node, push),
+            Note::Relayed { process, connection, response } => {
+                self.handle_relayed(process, connection, *response)
+            }
             Note::WrongCluster => {}
         }
     }
@@ -191,6 +197,8 @@ impl Node {
                 self.handle_note(&Sender { node: &node, out_of_memory: false }, self.cx.map_version(), note);
             }
         }
+        let horizon = if self.cx.stopping { now + Duration::MAX } else { now };
+        self.cx.receipts.release_due(horizon, &mut self.cx.outputs);
         self.cx.flush_writes();
         self.pack_frames();
         self.cx.outputs.drain(..)

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use embedps_protocol::{Decline, ShardId, Time};
+use embedps_protocol::{ShardId, Time};
 
 use super::Node;
 use crate::ConnectionId;
@@ -27,8 +27,6 @@ pub(super) struct Pacing {
     next_beat: Time,
     /// Those who have pushed since the last beat, up to a crowd.
     pushers: BTreeSet<ConnectionId>,
-    /// Whether there was a crowd before the last beat.
-    crowded: bool,
 }
 
 impl Pacing {
@@ -47,7 +45,7 @@ impl Node {
         }
         pacing.held.push((asker, shard, push));
         pacing.held_bytes += bytes;
-        if !pacing.crowded || bytes > SMALL_PUSH_BYTES || pacing.held_bytes > MAX_HELD_BYTES {
+        if !self.cx.crowded || bytes > SMALL_PUSH_BYTES || pacing.held_bytes > MAX_HELD_BYTES {
             self.release_pushes();
         }
     }
@@ -56,7 +54,7 @@ impl Node {
         let (pacing, cx) = (&mut self.pacing, &mut self.cx);
         if cx.now >= pacing.next_beat {
             pacing.next_beat = cx.now + cx.limits.tick / BEATS_PER_TICK;
-            pacing.crowded = std::mem::take(&mut pacing.pushers).len() >= cx.limits.crowd;
+            cx.crowded = std::mem::take(&mut pacing.pushers).len() >= cx.limits.crowd;
             if !pacing.held.is_empty() {
                 cx.cover("pushes held for a beat");
                 self.release_pushes();
@@ -67,10 +65,7 @@ impl Node {
     fn release_pushes(&mut self) {
         self.pacing.held_bytes = 0;
         for (asker, shard, push) in std::mem::take(&mut self.pacing.held) {
-            match self.touch(shard) {
-                Some((replica, cx)) => replica.submit(cx, asker, push),
-                None => self.cx.respond(asker, None, Err(Decline::NotHere)),
-            }
+            self.submit_or_relay(asker, shard, push);
         }
     }
 }

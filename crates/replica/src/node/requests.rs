@@ -10,7 +10,7 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use crate::ConnectionId;
-use crate::context::Asker;
+use crate::context::{Asker, Route};
 use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
@@ -23,7 +23,9 @@ impl Node {
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.set_time(now);
-        let asker = Asker { connection: from, id: request.id };
+        let is_gathered = matches!(request.op, Op::Push { relay: true, .. });
+        let route = if is_gathered { Route::Gathered } else { Route::Direct };
+        let asker = Asker { connection: from, id: request.id, route };
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
                 Some(Err(Decline::WrongCluster(map.cluster)))
@@ -74,7 +76,7 @@ impl Node {
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
-            Op::Push { shard, tag, tables_version, batch } => {
+            Op::Push { shard, tag, tables_version, batch, .. } => {
                 self.pace(asker, shard, Proposal::Push { tag, tables_version, batch });
                 return None;
             }

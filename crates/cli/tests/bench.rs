@@ -52,6 +52,14 @@ fn a_run_through_a_paused_leader_is_checked_and_leaves_no_files() {
 }
 
 #[test]
+fn a_crowd_whose_pushes_are_relayed_keeps_the_promises_through_a_kill() {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = "--nodes 12 --shards 12 --no-pin --data . --fault kill --fault-after 1s --fault-for 1s";
+    let line = format!("bench {SMALL_JOB} --workers 100 --period 500ms --seconds 4 {cluster} --json");
+    correct_report(&line, folder.path());
+}
+
+#[test]
 fn parts_merge_into_one_verdict_that_a_wrong_value_would_overturn() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();

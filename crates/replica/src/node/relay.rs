@@ -56,3 +56,25 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{Answer, Time};
+
+    use super::*;
+    use crate::{Config, Limits, Output};
+
+    #[test]
+    fn an_answer_for_an_earlier_life_of_the_relay_reaches_no_client() {
+        let config =
+            Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
+        let start = |seed| Node::new(config.clone(), Default::default(), seed, Time::default());
+        let (earlier, mut node) = (start(1), start(2));
+        for (process, responses) in [(earlier.discovery.process, 0), (node.discovery.process, 1)] {
+            let result = Ok(Answer::Saved { index: 1, credit_bytes: 0 });
+            node.handle_relayed(process, 0, Response { id: 7, leader: None, map_version: 0, result });
+            let outputs = node.poll(Time::default());
+            assert_eq!(outputs.filter(|output| matches!(output, Output::Response(..))).count(), responses);
+        }
+    }
+}

@@ -133,6 +133,21 @@ fn the_loss_of_a_zone_stops_no_shard() {
     );
 }
 
+/// Large enough for pushes to be relayed and announcements to be stretched.
+#[test]
+fn a_large_cluster_repairs_the_loss_of_a_zone() {
+    let mut plan = Plan::calm(0);
+    (plan.nodes, plan.zones, plan.settings.shards, plan.settings.grace) = (40, 4, 40, ms(5000));
+    plan.workload.step = ms(300);
+    let mut world = World::found(plan);
+    assert_no_errors(&mut world, |world| {
+        (0..40).step_by(4).for_each(|node| world.destroy(node));
+        world.settle();
+    });
+    world.finish();
+    assert!(world.coverage().contains_key("push answered through a relay"));
+}
+
 #[test]
 fn the_nodes_in_join_find_the_cluster_again_after_all_coming_back_empty() {
     tell(

@@ -1,6 +1,7 @@
 //! Stories of one core and three nodes, `a`, `b` and `c`, whose every answer the test writes.
 
 mod catalog;
+mod fan_out;
 mod pulls;
 mod pushes;
 

@@ -1,11 +1,8 @@
 //! A task for each shard runs its row jobs, in order.
 //!
-//! Shards take turns of about a millisecond, first come first served, and after each turn the sockets and
-//! the driver run. So a heartbeat waits for one turn however many shards are busy, and a hot shard gets no
+//! Shards take turns of about a millisecond, first come first served, and after a few turns the sockets and
+//! the driver run. So a heartbeat waits for those few however many shards are busy, and a hot shard gets no
 //! more turns than its neighbours. A job too long for a turn goes to a thread that the kernel can interrupt.
-//!
-//! A pull of a few rows takes less time than waking a task, so the driver does it itself if nothing is ahead of it.
-//! The answers to all the shards of one message then leave together.
 //!
 //! The queues have no bound here, because the node bounds in bytes the work that it hands out.
 
@@ -23,6 +20,8 @@ use tokio::task;
 use crate::inbox::{Inbox, Urgent};
 
 const TURN: Duration = Duration::from_millis(1);
+/// With fewer, the sockets would take in more than the rows get through, and pulls would wait behind it.
+const TURNS_IN_A_ROW: usize = 8;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
@@ -55,8 +54,7 @@ impl Shard {
 
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
-        // Where there are several threads, one is always free for the sockets.
-        let turns = Arc::new(Semaphore::new((threads - 1).max(1)));
+        let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
         Self { queues: BTreeMap::new(), turns, inbox }
     }
 

@@ -76,7 +76,7 @@ impl Default for Limits {
             queue_bytes: usize::MAX,
             pending_push_bytes: 64 << 20,
             pending_pull_bytes: 64 << 20,
-            apply_bytes: 4 << 20,
+            apply_bytes: 1 << 20,
             replication_bytes: 16 << 20,
             log_cache_bytes: 256 << 20,
             sessions: 65_536,

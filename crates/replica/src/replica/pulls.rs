@@ -69,7 +69,7 @@ impl Replica {
 
     fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
         let caught_up = self.applied >= pull.min_index && self.state.tables.version >= pull.tables_version;
-        if !self.is_fresh(pull.arrived) || (!caught_up && cx.now - pull.arrived >= cx.limits.pull_wait) {
+        if !self.is_fresh(pull.arrived) || (!caught_up && !self.is_worth_waiting(cx, &pull)) {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
         }
         if !caught_up {
@@ -100,7 +100,15 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
+    /// Behind a backlog of entries, a pull is better off at another replica.
+fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
+let log = self.log();
+let backlog_bytes = log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(pull.min_index));
+let is_close = pull.min_index <= log.last().index && (backlog_bytes <= 2 * cx.limits.apply_bytes || pull.min_index <= self.applied + 2);
+is_close && cx.now - pull.arrived < cx.limits.pull_wait
+}
+
+pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
         if let Some((_, asker, cost_bytes)) = self.pulls.gathering.pop_front_if(|(ours, ..)| *ours == ticket)
         {
             self.pulls.pending_bytes -= cost_bytes;

@@ -22,7 +22,7 @@ pub struct Limits {
     pub hedge_share: f64,
     /// The hedges that can be saved up.
     pub hedge_burst: f64,
-    /// How long a replica that has declined is the last choice for its shard.
+    /// A replica that has declined is the last choice for its shard. After this long it is probed.
     pub shun: Duration,
 
     /// When a shard's oldest push has waited this long, the other replicas are asked who leads.
@@ -53,7 +53,7 @@ impl Default for Limits {
             min_hedge: Duration::from_millis(8),
             hedge_share: 0.045,
             hedge_burst: 16.0,
-            shun: Duration::from_secs(1),
+            shun: Duration::from_millis(200),
             push_late: Duration::from_millis(150),
             relay_nodes: 12,
             in_flight_bytes: 16 << 20,

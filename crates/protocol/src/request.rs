@@ -54,7 +54,7 @@ pub enum Op {
     OpenSession { shard: ShardId, key: u64 },
     /// To the leader, for [`Answer::Done`].
     CloseSession { shard: ShardId, session: SessionId },
-    /// To any member, for [`Answer::Done`] and the [`Response::leader`] beside it.
+    /// To any member, for the [`Response::leader`], and [`Answer::Done`] unless it is unfit for pulls.
     FindLeader { shard: ShardId },
     /// To any node, for [`Answer::Map`] from its own copy. `have` is the client's version, or 0.
     Map { have: u64 },

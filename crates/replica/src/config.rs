@@ -39,6 +39,8 @@ pub struct Limits {
     pub queue_bytes: usize,
     /// For each shard: pushes that its leader has taken and not yet answered.
     pub pending_push_bytes: usize,
+    /// For each shard: the part of those that is in the log, besides what only waits for a disk.
+    pub working_push_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
     pub pending_pull_bytes: usize,
     /// For each shard: entries handed to its rows and not yet applied. A pull waits behind at most this.
@@ -75,6 +77,7 @@ impl Default for Limits {
             row_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             pending_push_bytes: 64 << 20,
+            working_push_bytes: 1 << 20,
             pending_pull_bytes: 64 << 20,
             apply_bytes: 1 << 20,
             replication_bytes: 16 << 20,

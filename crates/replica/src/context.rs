@@ -80,6 +80,8 @@ pub(crate) struct Context {
     batch: Option<(Ticket, Vec<Record>)>,
     unsynced: VecDeque<(Ticket, Time)>,
     synced: Ticket,
+    /// How long a write has lately taken to be synced.
+    pub(crate) sync_time: Duration,
     /// All that was ever written to the log, which gives each record an offset.
     pub(crate) log_offset: u64,
 }
@@ -112,6 +114,7 @@ impl Context {
             batch: None,
             unsynced: VecDeque::new(),
             synced: Ticket(0),
+            sync_time: Duration::ZERO,
             log_offset: log_bytes,
         }
     }
@@ -213,8 +216,8 @@ impl Context {
 
     pub(crate) fn handle_synced(&mut self, ticket: Ticket) {
         self.synced = self.synced.max(ticket);
-        while self.unsynced.front().is_some_and(|(waiting, _)| *waiting <= ticket) {
-            self.unsynced.pop_front();
+        while let Some((_, since)) = self.unsynced.pop_front_if(|(waiting, _)| *waiting <= ticket) {
+            self.sync_time = (self.sync_time * 15 + (self.now - since)) / 16;
         }
     }
 

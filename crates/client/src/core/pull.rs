@@ -181,6 +181,10 @@ impl Pulls {
             }
             _ => {
                 let copy = part.copies.remove(at);
+                let (took, usual) = (cx.now - copy.at, self.latency.usual(part.answer_bytes));
+                if took > usual {
+                    cx.nodes.pull_took(cx.now, &copy.node, took, usual);
+                }
                 cx.nodes.pull_ended(&copy.node);
                 part.declined.push(copy.node);
                 cx.wake(Task::Pull(serial));

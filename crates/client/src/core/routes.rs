@@ -67,6 +67,8 @@ impl Context {
             if !matches!(decline, Decline::Gap | Decline::Busy) {
                 route.leader.take_if(|leader| leader.node == *from);
             }
+        } else {
+            route.declines.retain(|(node, ..)| node != from);
         }
         if let Some(hint) = &response.leader
             && !matches!(response.result, Err(Decline::WrongCluster(_)))
@@ -81,10 +83,15 @@ impl Context {
         changed
     }
 
-    /// Whether the node has lately declined a request for the shard.
-    pub(super) fn is_shunned(&self, shard: ShardId, node: &Address) -> bool {
+    /// Whether the node's last word on the shard was to decline. If that was a while ago it is asked again, by
+    /// a probe: a real pull would keep a worker waiting for as long as a slow node takes to say no.
+    pub(super) fn is_shunned(&mut self, shard: ShardId, node: &Address) -> bool {
         let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
-        declines.iter().any(|(from, at, _)| from == node && self.now < *at + self.limits.shun)
+        let Some((_, at, _)) = declines.iter().find(|(from, ..)| from == node) else { return false };
+        if self.now >= *at + self.limits.shun {
+            self.probe(node, shard);
+        }
+        true
     }
 
     /// Who leads the shard as far as is known, unless that node is silent.

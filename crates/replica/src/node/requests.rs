@@ -65,7 +65,7 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
             Op::FindLeader { shard } => {
-                return self.hand_to(shard, |replica, cx| replica.respond(cx, asker, Ok(Answer::Done)));
+                return self.hand_to(shard, |replica, cx| replica.handle_enquiry(cx, asker));
             }
             Op::ReadDigest { shard, index } => {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));

@@ -4,7 +4,8 @@
 //! That is one round later than Raft needs. No worker waits for it, and it is what lets any replica prove
 //! itself fresh without the leader.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
@@ -17,10 +18,8 @@ use embedps_table::{TableSet, batch};
 use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
+use super::throttle::Throttle;
 use crate::context::{Asker, Context};
-
-/// The sessions' credits add up to this fraction of the bound. Each may pass its own by one push.
-const CREDIT_SHARE: usize = 4;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -33,7 +32,7 @@ pub(super) struct Leader {
     pub(super) term: u64,
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
     first_index: u64,
-    /// Not yet in the log, because the term is too new or is being handed over.
+    /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: VecDeque<(Asker, Proposal)>,
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Result<Answer, Decline>)>,
@@ -42,8 +41,7 @@ pub(super) struct Leader {
     /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     tables: Option<TableSet>,
-    /// The sessions that have pushed in this period of counting, and how many did in the one before.
-    pushers: (BTreeSet<u64>, usize),
+    pub(super) throttle: Throttle,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Option<Aging>,
@@ -66,7 +64,7 @@ impl Leader {
             pending_bytes: 0,
             next_sequences: BTreeMap::new(),
             tables: None,
-            pushers: Default::default(),
+            throttle: Throttle::default(),
             last_handover: now,
             aging: None,
         }
@@ -82,17 +80,6 @@ impl Leader {
         if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
             self.unacknowledged.push_back((pending, result));
         }
-    }
-
-    /// Starts a new period of counting the sessions that push.
-    pub(super) fn recount_pushers(&mut self) {
-        self.pushers = (BTreeSet::new(), self.pushers.0.len());
-    }
-
-    /// Each session's share of what may be pending. Clients that keep to it queue their pushes at home,
-    /// where that costs nothing. A declined push has crossed the network in vain, and so have those behind it.
-    fn credit_bytes(&self, cx: &Context) -> u64 {
-        (cx.limits.pending_push_bytes / CREDIT_SHARE / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -160,7 +147,9 @@ impl Replica {
             return;
         }
         self.propose_tables(cx);
-        while let Some((asker, proposal)) = self.leader_mut().inbox.pop_front() {
+        while self.has_admissible(cx)
+            && let Some((asker, proposal)) = self.leader_mut().inbox.pop_front()
+        {
             let cost_bytes = proposal.cost_bytes();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
@@ -171,6 +160,7 @@ impl Replica {
             match entry {
                 Ok((command, payload)) => {
                     let index = self.propose(cx, command, payload);
+                    self.leader_mut().throttle.admitted(cost_bytes);
                     self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });
                 }
                 Err(decline) => {
@@ -180,6 +170,19 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Whether something waits to be admitted that now could be.
+    pub(super) fn has_admissible(&self, cx: &Context) -> bool {
+        let sync_time = self.sync_time(cx);
+        self.is_in_office()
+            && self.leader.as_ref().is_some_and(|leader| {
+                !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, sync_time)
+            })
+    }
+
+    fn sync_time(&self, cx: &Context) -> Duration {
+        if self.durable { cx.sync_time } else { Duration::ZERO }
     }
 
     fn propose_tables(&mut self, cx: &mut Context) {
@@ -219,7 +222,7 @@ impl Replica {
             return Err(Decline::Behind);
         }
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
-        self.leader_mut().pushers.0.insert(tag.session.index);
+        self.leader_mut().throttle.count_pusher(tag.session);
         match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),
             Err(refusal) => {
@@ -254,15 +257,21 @@ impl Replica {
                 self.send(cx, member.id, Body::Commit { position });
             }
         }
+        let sync_time = self.sync_time(cx);
         while let Some(index) = self.leader_mut().unacknowledged.front().map(|(pending, _)| pending.index)
             && self.majority_knows(index)
         {
             let leader = self.leader_mut();
             let (pending, mut result) = leader.unacknowledged.pop_front().expect("just seen");
             if let Ok(Answer::Saved { credit_bytes, .. }) = &mut result {
-                *credit_bytes = leader.credit_bytes(cx);
+                *credit_bytes = leader.throttle.credit_bytes(
+                    &cx.limits,
+                    sync_time,
+                    cx.queue_bound(cx.limits.pending_push_bytes),
+                );
             }
             leader.pending_bytes -= pending.cost_bytes;
+            leader.throttle.answered(pending.cost_bytes);
             self.respond(cx, pending.asker, result);
         }
     }

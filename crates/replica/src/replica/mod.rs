@@ -32,6 +32,7 @@ mod rest;
 mod sessions;
 mod source;
 mod state;
+mod throttle;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -252,10 +253,8 @@ impl Replica {
             self.applied_lately.pop_front();
         }
         self.applied_lately.push_back(self.applied);
-        if let Some(leader) =
-            self.leader.as_mut().filter(|_| cx.ticks.is_multiple_of(cx.limits.election_ticks as u64))
-        {
-            leader.recount_pushers();
+        if let Some(leader) = &mut self.leader {
+            leader.throttle.tick(cx.now, cx.election_timeout());
         }
         self.tick_raft(cx);
         if self.is_probe_due(cx) {
@@ -291,15 +290,17 @@ impl Replica {
         if matches!(self.stage, Stage::Joined { .. }) {
             // The replica that this entry removed may have been the only one to know it committed.
             self.learn_commit(Position { term: self.meta.members.term, index: self.meta.members.index });
-            // Before admitting, because the entry that opens a term must be applied first; and after,
-            // because a sole voter in memory mode commits at once.
-            for _ in 0..2 {
+            // Each step can make way for the first again: a sole voter in memory mode goes all the way round at once.
+            loop {
                 self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
+                self.acknowledge(cx);
+                if !self.has_admissible(cx) {
+                    break;
+                }
             }
             self.take_synced(cx);
-            self.acknowledge(cx);
             self.proofs.conclude(&self.state.members, self.applied);
         }
         self.serve_waiting_pulls(cx);

@@ -60,6 +60,17 @@ impl Replica {
         self.decline_pull(cx, pull.asker, decline);
     }
 
+    /// Says who leads, and whether a pull would be worth sending here.
+    pub(crate) fn handle_enquiry(&self, cx: &mut Context, asker: Asker) {
+        let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !cx.strained;
+        let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));
+        self.respond(
+            cx,
+            asker,
+            if is_ready { Ok(Answer::Done) } else { Err(self.why_not(cx, Decline::Behind)) },
+        );
+    }
+
     pub(super) fn serve_waiting_pulls(&mut self, cx: &mut Context) {
         for pull in std::mem::take(&mut self.pulls.waiting) {
             self.pulls.pending_bytes -= pull.waiting_bytes();
@@ -101,14 +112,16 @@ impl Replica {
     }
 
     /// Behind a backlog of entries, a pull is better off at another replica.
-fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
-let log = self.log();
-let backlog_bytes = log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(pull.min_index));
-let is_close = pull.min_index <= log.last().index && (backlog_bytes <= 2 * cx.limits.apply_bytes || pull.min_index <= self.applied + 2);
-is_close && cx.now - pull.arrived < cx.limits.pull_wait
-}
+    fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
+        let log = self.log();
+        let backlog_bytes =
+            log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(pull.min_index));
+        let is_close = pull.min_index <= log.last().index
+            && (backlog_bytes <= 2 * cx.limits.apply_bytes || pull.min_index <= self.applied + 2);
+        is_close && cx.now - pull.arrived < cx.limits.pull_wait
+    }
 
-pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
+    pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
         if let Some((_, asker, cost_bytes)) = self.pulls.gathering.pop_front_if(|(ours, ..)| *ours == ticket)
         {
             self.pulls.pending_bytes -= cost_bytes;

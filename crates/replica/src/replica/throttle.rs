@@ -1,0 +1,74 @@
+//! How much a leader lets its clients send, and how much of that it lets into the log at once.
+//!
+//! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every
+//! replica, in sockets and queues that know no priority. So only as much is let in as keeps the group busy.
+//! A backlog, say after an election, then waits where it costs nothing: here, and mostly at the clients.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embedps_protocol::{SessionId, Time};
+
+use crate::Limits;
+
+/// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
+const SYNCS_PER_ENTRY: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    /// Of the entries that are in the log and not yet answered.
+    bytes: usize,
+    newest_bytes: usize,
+    period_began: Time,
+    /// Of this period, and of the one before.
+    pushers: (BTreeSet<u64>, usize),
+    answered_bytes: (usize, usize),
+    period: Duration,
+}
+
+impl Throttle {
+    /// What may be in the log. Entries that only wait for a disk compete with nothing, so they come on top.
+    fn window_bytes(&self, limits: &Limits, sync_time: Duration) -> usize {
+        let share = (sync_time * SYNCS_PER_ENTRY).div_duration_f64(self.period.max(limits.tick));
+        let syncing_bytes = self.answered_bytes.0.max(self.answered_bytes.1) as f64 * share;
+        limits.working_push_bytes.max(2 * self.newest_bytes).saturating_add(syncing_bytes as usize)
+    }
+
+    pub(super) fn has_room(&self, limits: &Limits, sync_time: Duration) -> bool {
+        self.bytes < self.window_bytes(limits, sync_time)
+    }
+
+    /// Each session's share of twice the window. Clients that keep to it are not declined, which would waste
+    /// the bytes of that push and of all those behind it.
+    pub(super) fn credit_bytes(
+        &self,
+        limits: &Limits,
+        sync_time: Duration,
+        pending_bound_bytes: usize,
+    ) -> u64 {
+        let total_bytes = self.window_bytes(limits, sync_time).saturating_mul(2).min(pending_bound_bytes / 2);
+        (total_bytes / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
+    }
+
+    pub(super) fn count_pusher(&mut self, session: SessionId) {
+        self.pushers.0.insert(session.index);
+    }
+
+    pub(super) fn admitted(&mut self, bytes: usize) {
+        self.newest_bytes = bytes;
+        self.bytes += bytes;
+    }
+
+    pub(super) fn answered(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+        self.answered_bytes.0 += bytes;
+    }
+
+    pub(super) fn tick(&mut self, now: Time, period: Duration) {
+        if now - self.period_began >= period {
+            (self.period_began, self.period) = (now, period);
+            self.pushers = (BTreeSet::new(), self.pushers.0.len());
+            self.answered_bytes = (0, self.answered_bytes.0);
+        }
+    }
+}

@@ -19,6 +19,8 @@ use crate::{DiskHealth, Weather, World};
 /// How long any one stage of healing may take, beyond the grace period.
 const PATIENCE: Duration = ms(60_000);
 const LOOK_PERIOD: Duration = ms(100);
+/// How often to start a comparison again because the shard's members changed under it.
+const DIGEST_ATTEMPTS: usize = 10;
 
 impl World {
     /// Runs until `check` passes. If it never does, fails with what it last said.
@@ -93,10 +95,11 @@ impl World {
             });
         }
         self.ledger.judge_finally();
+        // A stall from the bad weather can outlast it, and keep one voter from its leader.
+        self.run_for(self.network.clear_at().saturating_sub(self.now));
         for shard in self.shards() {
-            self.eventually(|world| {
-                world.compare_replicas(shard).ok_or(format!("replicas give no digests: shard {shard}"))
-            });
+            let compared = (0..DIGEST_ATTEMPTS).any(|_| self.compare_replicas(shard).is_some());
+            assert!(compared, "replicas give no digests: shard {shard}\n{}", self.picture());
         }
         if let Some(mortal) = self.map().and_then(|map| Some(map.tables.named(MORTAL)?.id)) {
             self.eventually(|world| {

@@ -114,6 +114,11 @@ impl Network {
         self.partitions.clear();
     }
 
+    /// When every lane has delivered what it holds now.
+    pub(crate) fn clear_at(&self) -> Duration {
+        self.lane_tails.values().copied().max().unwrap_or_default()
+    }
+
     pub(crate) fn is_cut(&self, from: Host, to: Host) -> bool {
         self.partitions.values().any(|partition| partition.links.contains(&(from, to)))
     }

@@ -233,11 +233,16 @@ fn the_dead_are_replaced_before_the_draining() {
 #[test]
 fn a_node_that_returns_in_time_gets_its_places_back() {
     let mut cluster = Cluster::new(&[""; 5], 20, 3);
+    let catalog = cluster.map.catalog.clone();
     cluster.set(0, NodeState::Dead, false);
     assert!(cluster.plan());
     cluster.set(0, NodeState::Active, true);
     cluster.settle();
     assert_eq!((cluster.copies, cluster.leads()), (0, vec![4; 5]));
+    // The catalog's move goes through, since the newcomer is as good. It is the only one.
+    let now = voters(&cluster.map.catalog);
+    assert_eq!(now.len(), 3);
+    assert!(voters(&catalog).into_iter().all(|node| *node == address(0) || now.contains(node)));
 }
 
 #[test]

@@ -18,10 +18,11 @@
 //! | `world`, `time`, `network`, `disk` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
 //! | `faults`, `nemesis`, `fault_model`, `disaster` | what can go wrong, who chooses, and within which bounds |
-//! | `witness`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
+//! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod agreement;
 mod describe;
 mod dice;
 mod disaster;

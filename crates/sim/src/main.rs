@@ -28,6 +28,9 @@ struct Args {
     /// Run this many at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Begin no more seeds once one has failed with a message that starts like this
+    #[arg(long, requires = "seeds")]
+    stop_at: Option<String>,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -57,7 +60,7 @@ fn main() -> ExitCode {
         (Some(seed), _) => replay(seed, args),
         (None, seeds) => {
             let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            sweep(args.first, seeds.unwrap_or_default(), threads)
+            sweep(args.first, seeds.unwrap_or_default(), threads, args.stop_at.as_deref())
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
@@ -75,7 +78,7 @@ fn replay(seed: u64, Args { trace, messages, shard, .. }: Args) -> bool {
     outcome.is_ok()
 }
 
-fn sweep(first: u64, seeds: u64, threads: usize) -> bool {
+fn sweep(first: u64, seeds: u64, threads: usize, stop_at: Option<&str>) -> bool {
     let (began, taken, mut summary) = (Instant::now(), AtomicU64::new(0), Summary::default());
     std::thread::scope(|scope| {
         let (sender, outcomes) = mpsc::sync_channel(threads);
@@ -94,7 +97,12 @@ fn sweep(first: u64, seeds: u64, threads: usize) -> bool {
                         *summary.coverage.entry(name).or_default() += count;
                     }
                 }
-                Err(failure) => _ = summary.failures.entry(failure.kind()).or_default().insert(seed, failure),
+                Err(failure) => {
+                    if stop_at.is_some_and(|opening| failure.message.starts_with(opening)) {
+                        taken.store(seeds, Ordering::Relaxed);
+                    }
+                    summary.failures.entry(failure.kind()).or_default().insert(seed, failure);
+                }
             }
             if reported.elapsed() > PROGRESS_PERIOD {
                 reported = Instant::now();
@@ -117,7 +125,7 @@ fn sweep(first: u64, seeds: u64, threads: usize) -> bool {
     }
     let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
     let missed: Vec<_> =
-        REQUIRED_PATHS.lines().filter(is_missed).filter(|_| seeds >= COVERING_SEEDS).collect();
+        REQUIRED_PATHS.lines().filter(is_missed).filter(|_| summary.passed >= COVERING_SEEDS).collect();
     missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
     let (hours, took) = (summary.simulated.as_secs_f64() / 3600.0, began.elapsed());
     println!("\n{} of {seeds} seeds passed, {hours:.1} simulated hours in {took:.1?}", summary.passed);

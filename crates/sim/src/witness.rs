@@ -15,6 +15,7 @@ use embedps_protocol::{
 use embedps_replica::disk::Record;
 
 use crate::Host;
+use crate::agreement::Agreement;
 
 /// A bad time for a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +60,7 @@ struct Asked {
 
 pub(crate) struct Witness {
     settings: Settings,
+    agreement: Agreement,
     /// By shard and term.
     leaders: BTreeMap<(ShardId, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
@@ -88,6 +90,7 @@ impl Witness {
     pub(crate) fn new(settings: Settings) -> Self {
         Self {
             settings,
+            agreement: Agreement::default(),
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
@@ -111,10 +114,11 @@ impl Witness {
 
     pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
         for note in &frame.notes {
-            let Note::Replica { shard, from, body, .. } = note else { continue };
+            let Note::Replica { shard, from, to, body } = note else { continue };
             let moment = match body {
                 Body::Raft(message) => {
                     self.require_synced(sender, *shard, *from, message);
+                    self.agreement.saw_raft(*shard, (*from, *to), message);
                     self.saw_raft(*shard, *from, message)
                 }
                 Body::Probe { round } => {

@@ -5,6 +5,7 @@
 
 mod disasters;
 mod failover;
+mod members;
 mod placement;
 mod restarts;
 

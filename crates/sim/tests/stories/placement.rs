@@ -1,6 +1,6 @@
 //! Replicas move: to replace a dead node, to fill a new one, or to empty an old one.
 
-use embedps_protocol::Phase;
+use embedps_protocol::{Durability, Phase};
 use embedps_sim::{Moment, Plan, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, short_log, tell};
@@ -41,6 +41,22 @@ fn a_dead_node_is_rebuilt_elsewhere_under_load() {
             begin_rebuild(world);
             world.settle();
         });
+    });
+}
+
+#[test]
+fn a_rebuild_ends_though_the_log_has_room_for_no_entry() {
+    let stage = |plan: &mut Plan| {
+        slow_rebuild(plan);
+        (plan.settings.durability, plan.limits.log_cache_bytes) = (Durability::Memory, 1);
+        (plan.workload.step, plan.limits.copy_bytes_per_s) = (ms(10), 2000);
+    };
+    tell(stage, |world| {
+        let [_, target] = begin_rebuild(world);
+        assert!(
+            world.run_until(ms(30_000), |world| world.voters(SHARD).contains(&target)),
+            "the rebuild never ends"
+        );
     });
 }
 

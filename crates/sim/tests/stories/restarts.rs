@@ -1,7 +1,7 @@
 //! A node comes back, with the disk it had or with a worse one.
 
-use embedps_protocol::{Durability, MAX_STALENESS};
-use embedps_sim::{Image, Moment, World, ms};
+use embedps_protocol::{Durability, MAX_STALENESS, ReplicaReport};
+use embedps_sim::{Host, Image, Moment, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, short_log, tell};
 
@@ -23,7 +23,10 @@ fn the_hard_case(forget: impl Fn(&mut World, usize, Image)) {
             let since = world.now();
             for _ in 0..20 {
                 world.run_for(ms(400));
-                assert!(!world.read_from(b, SHARD) && !world.read_from(c, SHARD));
+                assert!(
+                    !world.read_from(b, SHARD) && !world.read_from(c, SHARD),
+                    "two that lack a push serve"
+                );
             }
             let service = world.service(SHARD, since);
             assert!(service.pulls_served == 0 && service.pushes_saved == 0, "{service:?}");
@@ -55,6 +58,35 @@ fn two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot() {
         world.roll_back(b, old);
         world.power_off(b);
     });
+}
+
+/// As above, but B has just had A's answer when A is cut off.
+#[test]
+fn hearing_of_a_push_is_not_holding_it() {
+    tell(
+        |_| (),
+        |world| {
+            let [a, b, c] = cast(world);
+            world.cut(&[Host::Node(a)], &[Host::Node(c)], true, None);
+            let old = world.snapshot(b);
+            world.await_service(&[SHARD]);
+            let term = world.replica(a, SHARD).unwrap().term;
+            world.roll_back(b, old);
+            world.power_off(b);
+            world.start(b);
+            assert!(
+                world.run_until(ms(1000), |world| world.replica(b, SHARD).is_some_and(|it| it.term > term))
+            );
+            world.isolate(&[a]);
+            for _ in 0..20 {
+                world.run_for(ms(400));
+                assert!(
+                    !world.read_from(b, SHARD) && !world.read_from(c, SHARD),
+                    "two that lack a push serve"
+                );
+            }
+        },
+    );
 }
 
 #[test]
@@ -154,4 +186,36 @@ fn in_memory_any_two_of_five_may_crash() {
             });
         },
     );
+}
+
+/// The nemesis never deals this. The disk names nobody to ask, so only the mark or the others can give it away.
+#[test]
+fn a_disk_from_when_its_replica_was_alone_is_found_out_by_the_mark_or_by_the_others() {
+    for reboots in [false, true] {
+        tell(
+            |plan| plan.settings.shards = 1,
+            |world| {
+                let [a, b, c] = cast(world);
+                [b, c].into_iter().for_each(|node| world.wipe(node));
+                world.expect_refusal();
+                [b, c].into_iter().for_each(|node| world.start(node));
+                world.recover();
+                let is_alone = |it: ReplicaReport| it.fresh && it.members.voters.len() == 1;
+                assert!(world.run_until(ms(1000), |world| world.replica(a, SHARD).is_some_and(is_alone)));
+                let old = world.snapshot(a);
+                world.settle();
+                world.await_service(&[SHARD]);
+                world.run_for(ms(1000));
+
+                world.roll_back(a, old);
+                if reboots {
+                    world.power_off(a);
+                } else {
+                    world.isolate(&[a]);
+                }
+                world.start(a);
+                assert!(!world.run_until(ms(4000), |world| world.replica(a, SHARD).is_some_and(is_alone)));
+            },
+        );
+    }
 }

@@ -1,0 +1,53 @@
+//! Catches two majorities in one group, from Raft's messages alone.
+//!
+//! A split group may never get as far as a wrong answer, because an acknowledgement takes more than a commit.
+//! It is one fault away from it all the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::peer::{RaftKind, RaftMessage};
+use embedps_protocol::{Command, Position, ReplicaId, ShardId};
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    /// The term of each index that a replica has called committed.
+    committed: BTreeMap<(ShardId, u64), u64>,
+    /// The replicas that have spoken in each group, and so have been its members.
+    speakers: BTreeMap<ShardId, BTreeSet<ReplicaId>>,
+    /// For each proposed change of members, the earlier speakers that it leaves out.
+    left_out: BTreeMap<(ShardId, Position), Vec<ReplicaId>>,
+}
+
+impl Agreement {
+    pub(crate) fn saw_raft(
+        &mut self,
+        shard: ShardId,
+        (from, to): (ReplicaId, ReplicaId),
+        message: &RaftMessage,
+    ) {
+        let commit = message.commit;
+        let term = *self.committed.entry((shard, commit.index)).or_insert(commit.term);
+        assert!(
+            term == commit.term,
+            "two entries are committed at one index: shard {shard}, {commit:?} and that of term {term}"
+        );
+
+        let speakers = self.speakers.entry(shard).or_default();
+        speakers.insert(from);
+        for entry in &message.entries {
+            if let Command::Members { voters, learners } = &entry.command {
+                let is_out = |id: &ReplicaId| voters.iter().chain(learners).all(|member| member.id != *id);
+                let left_out = || speakers.iter().copied().filter(is_out).collect();
+                self.left_out.entry((shard, entry.position)).or_insert_with(left_out);
+            }
+        }
+        if message.kind == RaftKind::PreVote {
+            // A committed entry vouches for those before it in its own term.
+            let mut known = self.left_out.range((shard, Position { index: 0, ..commit })..=(shard, commit));
+            assert!(
+                known.all(|(_, left_out)| !left_out.contains(&to)),
+                "a candidate counts on a voter that it knows to be removed: shard {shard}, {to:?}, as of {commit:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The members change at a bad time. There must never be two majorities.
+
+use embedps_protocol::ShardId;
+use embedps_sim::{Host, Moment, ms};
+
+use crate::{SHARD, cast, tell};
+
+/// The leader commits a change, but the two old followers never hear that. Then it is left with the newcomer.
+#[test]
+fn a_group_that_splits_during_a_move_has_one_majority() {
+    for changes_before in 0..4 {
+        tell(
+            |plan| plan.settings.shards = 1,
+            |world| {
+                let leaders = [SHARD, ShardId::CATALOG].map(|group| world.leader(group));
+                let leaving = (0..3).find(|node| !leaders.contains(&Some(*node))).unwrap();
+                let newcomer = world.add_node();
+                world.drain(leaving);
+                let changes =
+                    (0..=changes_before).map(|_| world.await_moment(Moment::ChangingMembers, ms(10_000)));
+                let [leader, _] = changes.last().flatten().expect("the shard and the catalog both move");
+                let followers: Vec<_> = (0..3).filter(|node| *node != leader).map(Host::Node).collect();
+                world.cut(&[leader, newcomer].map(Host::Node), &followers, false, None);
+                world.run_for(ms(20));
+                world.isolate(&[leader, newcomer]);
+                world.run_for(ms(4000));
+            },
+        );
+    }
+}
+
+/// A follower knows that a voter is removed, but has not applied that when the leader goes.
+#[test]
+fn a_replica_whose_rows_lag_does_not_stand_under_old_members() {
+    tell(
+        |plan| (plan.settings.shards, plan.limits.apply_bytes) = (1, 1),
+        |world| {
+            let [leader, _, lost] = cast(world);
+            world.weather.rows_delay = ms(1000);
+            world.run_for(ms(300));
+            world.wipe(lost);
+            world.start(lost);
+            world.await_moment(Moment::ChangingMembers, ms(5000)).unwrap();
+            world.run_for(ms(100));
+            world.pause(leader);
+            world.run_for(ms(3000));
+        },
+    );
+}
+
+#[test]
+fn replicas_that_were_moved_away_stay_gone() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (6, 1),
+        |world| {
+            let old = cast(world);
+            old.into_iter().for_each(|node| world.drain(node));
+            world.settle();
+            world.isolate(&old);
+            for node in old {
+                world.crash(node);
+                world.start(node);
+            }
+            world.run_for(ms(3000));
+            assert!(old.into_iter().all(|node| !world.read_from(node, SHARD)));
+        },
+    );
+}

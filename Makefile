@@ -12,7 +12,7 @@ BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: build demo movielens torch test test-rust test-sim test-python lint fmt clean
+.PHONY: build demo movielens torch test test-rust test-sim test-python planted lint fmt clean
 .NOTPARALLEL:
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
@@ -38,6 +38,10 @@ test-sim: build
 
 test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
+
+# Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
+planted: build .venv/.test
+	PYTHONPATH=tests $(BIN)/python -m planted $(BUGS)
 
 lint: .venv/.test
 	cargo fmt --all --check

@@ -119,7 +119,7 @@ fn check_harm(machine: &Machine, moments: &[Moment], disk: &Image, with_mark: bo
             assert_ne!(trust, Trust::Current, "{what}");
             assert!(
                 if machine.has_set_log_aside() { state == State::default() } else { state == before.state },
-                "{what}"
+                "synced writes are lost in silence: {what}"
             );
             true
         }

@@ -18,6 +18,15 @@ fn refuse(machine: &Machine, refused: Action, kind: ErrorKind) -> mpsc::Receiver
     refusals
 }
 
+/// Waits for what is `wanted`, and fails at once if the `other` comes instead.
+fn receive_before<T, U>(wanted: &mpsc::Receiver<T>, other: &mpsc::Receiver<U>, complaint: &str) -> T {
+    let look = |_| {
+        assert!(other.try_recv().is_err(), "{complaint}");
+        wanted.recv_timeout(PATIENCE / 1000).ok()
+    };
+    (0..1000).find_map(look).expect("one of the two comes")
+}
+
 #[test]
 fn a_write_waits_for_room_and_reads_go_on() {
     for (refused, bytes) in [(Action::Write, 100), (Action::Write, 90_000), (Action::Create, 90_000)] {
@@ -83,12 +92,13 @@ fn a_failed_sync_is_not_tried_again_and_takes_the_mark_with_it() {
         running.write([meta(A, 1)]);
         let refusals = refuse(&machine, Action::Sync, kind);
         running.store.log(LogOp::Write { ticket: Ticket(1), records: vec![meta(A, 2)] });
-        let event = running.events.recv_timeout(PATIENCE).unwrap();
+        refusals.recv_timeout(PATIENCE).unwrap();
+        let event = receive_before(&running.events, &refusals, "a failed sync is tried again");
         assert!(matches!(event, StoreEvent::Failed(message) if message.contains("cannot sync")));
         machine.mend_disk();
         running.store.log(LogOp::Write { ticket: Ticket(2), records: vec![meta(A, 3)] });
         drop(running.store);
-        assert_eq!((running.events.iter().count(), refusals.try_iter().count()), (0, 1));
+        assert_eq!((running.events.iter().count(), refusals.try_iter().count()), (0, 0));
         assert_eq!(machine.open().1.trust, Trust::Unproven);
     }
 }
@@ -110,7 +120,7 @@ fn writes_that_wait_share_one_sync_and_none_is_confirmed_before_it() {
     });
     let write = |index| LogOp::Write { ticket: Ticket(index), records: vec![entry(A, 1, index, 100)] };
     running.store.log(write(1));
-    arrivals.recv_timeout(PATIENCE).unwrap();
+    receive_before(&arrivals, &running.events, "a write is answered with no sync");
     (2..=20).for_each(|index| running.store.log(write(index)));
     assert!(running.events.try_recv().is_err() && image(&machine.marks()) == marks);
     drop(release);

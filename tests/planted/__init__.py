@@ -1,0 +1,9 @@
+"""Bugs planted on purpose, to show that the tests can fail. `make planted` replays them.
+
+Each is a few exact replacements in a scratch copy of the source. It names one of the checks of `make test`
+that must then fail, and the words with which it must. A build error or any other failure is no catch.
+"""
+
+from planted import pushes, reads, replicas, storage
+
+BUGS = [*pushes.BUGS, *reads.BUGS, *replicas.BUGS, *storage.BUGS]

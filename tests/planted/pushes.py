@@ -1,0 +1,104 @@
+"""Bugs that lose a push, apply it twice, or misreport what became of it."""
+
+from planted.bug import REPLICA, Bug, Edit, PythonTest, Seeds
+
+WINDOW = "crates/client/src/core/window.rs"
+LEADER = f"{REPLICA}/leader.rs"
+SESSIONS = f"{REPLICA}/sessions.rs"
+FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
+
+BUGS = [
+    Bug(
+        "retry-as-new",
+        "After an election, the client sends its unanswered pushes under a new identity.",
+        [Edit(WINDOW, "let patience = cx.limits.resend", f"if reelected {{ {FORGET_TAGS} }} @")],
+        Seeds("AppliedTwice"),
+    ),
+    Bug(
+        "doubt-as-refusal",
+        "A closing client reports a push that was sent and not answered as never sent.",
+        [Edit(WINDOW, "Some(_) => (part, Outcome::InDoubt)", "Some(_) => (part, unsent.clone())")],
+        Seeds("RefusedButApplied"),
+    ),
+    Bug(
+        "ended-session-accepts",
+        "A shard applies whatever comes under a session that it no longer remembers.",
+        [
+            Edit(LEADER, "self.state.sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
+            Edit(SESSIONS, "return Verdict::SessionEnded;", "return Verdict::Apply;"),
+        ],
+        Seeds("AppliedTwice"),
+    ),
+    Bug(
+        "ended-session-resends",
+        "When its session has ended, the client sends the pushes in doubt again in the next one.",
+        [Edit(WINDOW, "Ok(Answer::SessionEnded) => {", f"@ {FORGET_TAGS}")],
+        Seeds("AppliedTwice"),
+    ),
+    Bug(
+        "high-water-mark",
+        "A push that overtakes another is applied, and the other then passes for a repeat.",
+        [
+            Edit(LEADER, "Some(next) if tag.sequence == next", "Some(next) if tag.sequence >= next"),
+            Edit(
+                SESSIONS,
+                "if tag.sequence != session.next",
+                "session.next = session.next.max(tag.sequence); @",
+            ),
+        ],
+        Seeds("Lost"),
+    ),
+    Bug(
+        "shared-session",
+        "Two workers push in one session, as a parent and its forked child would.",
+        [
+            Edit(WINDOW, "cx.rng.random()", "7"),
+            Edit(
+                f"{REPLICA}/state.rs",
+                "let session = SessionId { index, key: *key };",
+                """let session = SessionId { index: 1, key: *key };
+                if self.state.sessions.next_sequence(session).is_some() {
+                    return Ok(Answer::Session(session));
+                }""",
+            ),
+        ],
+        Seeds("Lost"),
+    ),
+    Bug(
+        "fork-keeps-client",
+        "A forked child goes on with its parent's client.",
+        [Edit("python/embedps/_connection.py", "return self._adopt(self._first.", "return self._first  # @")],
+        PythonTest("tests/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),
+    ),
+    Bug(
+        "follower-confirms-unsynced",
+        "Followers confirm entries that are not yet on their disks.",
+        [
+            Edit(
+                f"{REPLICA}/journal.rs",
+                "log.append(entry);",
+                """@ let follows = self.engine.raft().is_some_and(|raft| raft.leader_id != raft.id);
+                let log = self.engine.log_mut();
+                if follows { log.synced = index; }""",
+            ),
+            Edit(
+                f"{REPLICA}/consensus.rs",
+                "let about_synced_entries = match message.kind {",
+                "@ RaftKind::AppendResponse => true,",
+            ),
+        ],
+        Seeds("a push is acknowledged before a majority has synced it"),
+    ),
+    Bug(
+        "leader-sends-unsynced",
+        "A leader sends entries that are not yet on its own disk.",
+        [
+            Edit(
+                f"{REPLICA}/consensus.rs",
+                "let about_synced_entries = match message.kind {",
+                "@ RaftKind::Append => true,",
+            )
+        ],
+        Seeds("a leader sends an entry before it is synced"),
+    ),
+]

@@ -1,0 +1,78 @@
+"""Bugs that let a replica answer with rows that are too old."""
+
+from planted.bug import REPLICA, Bug, Edit, Seeds, story
+
+FRESHNESS = f"{REPLICA}/freshness.rs"
+STALE = "a stale replica takes itself for fresh"
+SERVES = "two that lack a push serve"
+
+BUGS = [
+    Bug(
+        "ignores-own-pushes",
+        "A replica answers a client before it has applied that client's last saved push.",
+        [Edit(f"{REPLICA}/pulls.rs", "self.applied >= pull.min_index", "(@ || true)")],
+        Seeds("OwnPushMissing"),
+    ),
+    Bug(
+        "late-answer-counts",
+        "An answer to an old question, held up by a pause, counts for the newest one.",
+        [
+            Edit(
+                FRESHNESS,
+                "self.rounds.iter_mut().find(|round| round.number == number)",
+                "self.rounds.back_mut()",
+            )
+        ],
+        Seeds(STALE),
+    ),
+    Bug(
+        "rounds-restart-at-zero",
+        "A restarted replica numbers its questions as its earlier life did.",
+        [Edit(f"{REPLICA}/mod.rs", "Proofs::new(cx.nonce())", "Proofs::new(0)")],
+        Seeds("a round number is used again"),
+    ),
+    Bug(
+        "acknowledges-at-commit",
+        "The leader acknowledges a push while it alone knows that the push is committed.",
+        [Edit(f"{REPLICA}/leader.rs", "self.majority_knows(index)", "(@ || true)")],
+        Seeds(STALE),
+    ),
+    Bug(
+        "serves-while-replaying",
+        "A restarted replica serves as soon as it has read its checkpoint.",
+        [Edit(FRESHNESS, "self.proofs.cover(time)", "matches!(self.stage, Stage::Replaying) || @")],
+        Seeds(STALE),
+    ),
+    Bug(
+        "trusts-forgotten-commit",
+        "A restarted replica vouches for a commit index lower than the one it knew before.",
+        [Edit(FRESHNESS, "*committed >= started_at", "(@ || true)")],
+        Seeds(STALE),
+    ),
+    Bug(
+        "empty-disk-votes",
+        "A node that comes back empty takes up its old identity, and votes.",
+        [Edit("crates/replica/src/node/discovery.rs", " != Some(self.discovery.process)", ".is_none()")],
+        story("restarts", "two_that_lack_a_push_refuse_after_an_empty_disk", f"{STALE}|{SERVES}"),
+    ),
+    Bug(
+        "old-disk-votes",
+        "A rebooted node trusts its disk, and votes without asking the others.",
+        [Edit(f"{REPLICA}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
+        story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", f"{STALE}|{SERVES}"),
+    ),
+    Bug(
+        "votes-below-floor",
+        "A recovering replica votes for a log shorter than one that it has heard of.",
+        [Edit(f"{REPLICA}/consensus.rs", "message.position < floor", "@ && false")],
+        story(
+            "restarts", "hearing_of_a_push_is_not_holding_it", f"{STALE}|{SERVES}|two entries are committed"
+        ),
+    ),
+    Bug(
+        "keeps-term-when-asked",
+        "A leader goes on counting on what a recovering replica confirmed in its earlier life.",
+        [Edit(f"{REPLICA}/recovery.rs", "&& is_new", "@ && false")],
+        Seeds("a voter does not catch up"),
+    ),
+]

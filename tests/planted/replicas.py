@@ -1,0 +1,102 @@
+"""Bugs in who belongs to a group, who leads it, and how a new member gets its copy."""
+
+from planted.bug import REPLICA, Bug, Edit, Seeds, story
+
+MEMBERS = f"{REPLICA}/members.rs"
+SOURCE = f"{REPLICA}/source.rs"
+ROWS = "crates/table/src/rows.rs"
+
+
+def second_hand_copy(loss: str) -> Edit:
+    state = f"{{ let mut state = self.state.clone(); if cx.counters.copies > 0 {{ {loss}; }} state }}"
+    return Edit(SOURCE, "self.state.encode()", f"{state}.encode()")
+
+
+BUGS = [
+    Bug(
+        "swaps-voters-at-once",
+        "One entry adds a voter and removes another, so an old and a new majority need not meet.",
+        [
+            Edit(
+                MEMBERS,
+                "members.voters.push(learner.clone());",
+                "members.voters.retain(|voter| voter.id == self.meta.id || target.contains(&voter.node)); @",
+            )
+        ],
+        story("members", "a_group_that_splits_during_a_move_has_one_majority", "two entries are committed"),
+    ),
+    Bug(
+        "stands-under-old-members",
+        "A candidate counts votes among members that it knows to have changed.",
+        [Edit(f"{REPLICA}/consensus.rs", "members.index > self.meta.commit", "@ || true")],
+        story("members", "a_replica_whose_rows_lag_does_not_stand_under_old_members", "knows to be removed"),
+    ),
+    Bug(
+        "removed-replicas-return",
+        "A removed replica begins again with the members it first had, and those that did so elect a leader.",
+        [
+            Edit(f"{REPLICA}/mod.rs", "pub(crate) struct Replica {", "@ founders: Membership,"),
+            Edit(f"{REPLICA}/mod.rs", "recovery: (meta.trust", "founders: meta.members.clone(), @"),
+            Edit(
+                MEMBERS,
+                "let is_member = members.contains(self.meta.id);",
+                "@ if !is_member && self.meta.members.index == 1 { return; }",
+            ),
+            Edit(
+                MEMBERS,
+                "self.end(cx, Fate::Removed);",
+                """@ if self.founders.index == 1 {
+                    *self = Self::founder(cx, self.shard, self.meta.id, self.founders.clone());
+                }""",
+            ),
+        ],
+        story(
+            "members",
+            "replicas_that_were_moved_away_stay_gone",
+            "two leaders|two entries are committed|stale replica",
+        ),
+    ),
+    Bug(
+        "hung-leader-stays",
+        "A leader whose disk hangs goes on sending heartbeats.",
+        [Edit(MEMBERS, "cx.disk_trouble()", "false")],
+        story("failover", "a_leader_whose_disk_hangs_or_fills_gives_way", "gives the workers no service"),
+    ),
+    Bug(
+        "copy-replays-twice",
+        "The last entry that a piece of a copy already holds is applied to it again.",
+        [Edit(ROWS, "stamp < index", "stamp <= index")],
+        Seeds("AppliedTwice"),
+    ),
+    Bug(
+        "copy-skips-an-entry",
+        "The first entry after a piece of a copy was cut is never applied to it.",
+        [Edit(ROWS, "stamp < index", "stamp + 1 < index")],
+        Seeds("Lost"),
+    ),
+    Bug(
+        "copy-of-copy-loses-sessions",
+        "A replica that was itself copied passes on no sessions.",
+        [second_hand_copy("state.sessions = Default::default()")],
+        Seeds("replicas differ"),
+    ),
+    Bug(
+        "copy-of-copy-loses-members",
+        "A replica that was itself copied passes on one voter too few.",
+        [second_hand_copy("state.members.voters.retain(|voter| voter.id != self.meta.id)")],
+        Seeds("replicas differ"),
+    ),
+    Bug(
+        "rebuild-never-ends",
+        "Entries wait behind a copy's rows, and are freed meanwhile, so the copy starts over and over.",
+        [
+            Edit(
+                SOURCE,
+                "peer.progress = if fetch.begun",
+                "peer.progress = if true { u64::MAX } else if fetch.begun",
+            ),
+            Edit(f"{REPLICA}/copy.rs", "if swamped ||", "@ cx.now < cx.next_piece_at ||"),
+        ],
+        story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
+    ),
+]

@@ -1,0 +1,108 @@
+"""Bugs in the log's files, and bugs that make the rows of two replicas differ."""
+
+from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
+
+LOG = "crates/store/src/log"
+FAULTS = "crates/store/src/tests/faults.rs"
+TABLE = "crates/table/src"
+
+BUGS = [
+    Bug(
+        "log-confirms-unsynced",
+        "The log confirms a write that it has not synced.",
+        [Edit(f"{LOG}/writer.rs", "chain(contents.chunks()))?;", "@ if true { return Ok(()); }")],
+        RustTest(FAULTS, "writes_that_wait_share_one_sync_and_none_is_confirmed_before_it", "no sync"),
+    ),
+    Bug(
+        "failed-sync-retried",
+        "A sync that failed is tried again, though the kernel may have dropped the data.",
+        [Edit(f"{LOG}/queue.rs", "!error.wants_room()", "@ && !error.is_sync()")],
+        RustTest(FAULTS, "a_failed_sync_is_not_tried_again_and_takes_the_mark_with_it", "is tried again"),
+    ),
+    Bug(
+        "damage-as-torn-tail",
+        "The log is taken to end at the first batch that does not read, though more follow.",
+        [Edit(f"{LOG}/chain.rs", "self.check_nothing_follows(last, files, buffer)?;", "")],
+        RustTest("crates/store/src/tests/damage.rs", "no_flipped_bit_goes_unnoticed", "lost in silence"),
+    ),
+    Bug(
+        "random-admission",
+        "Each replica throws dice of its own over whether a push counts towards a new row.",
+        [
+            Edit(
+                f"{TABLE}/store/mod.rs",
+                "counts.admits(",
+                "std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), id) % 64 > 0 && @",
+            )
+        ],
+        Seeds("replicas differ"),
+    ),
+    Bug(
+        "expiry-by-own-clock",
+        "Each replica reads the shard's age off its own clock, and not from the log.",
+        [
+            Edit(
+                f"{REPLICA}/state.rs",
+                "sweep: *sweep",
+                """sweep: embedps_table::Sweep {
+                    age_s: (cx.now - embedps_protocol::Time::default()).as_secs() as u32,
+                    ..*sweep
+                }""",
+            )
+        ],
+        Seeds("replicas differ"),
+    ),
+    Bug(
+        "fused-multiply-add",
+        "The code for wide vectors rounds once where the plain code rounds twice.",
+        [
+            Edit(
+                f"{TABLE}/cpu.rs",
+                "pub(crate) const CACHE_LINE_BYTES",
+                "thread_local!(pub(crate) static WIDE: std::cell::Cell<bool> = false.into()); @",
+            ),
+            Edit(
+                f"{TABLE}/cpu.rs",
+                "pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {",
+                "@ let work = || (WIDE.set(true), work(), WIDE.set(false)).1;",
+            ),
+            Edit(
+                f"{TABLE}/optimizer.rs",
+                "*w - rate * g)",
+                "if crate::cpu::WIDE.get() { g.mul_add(-rate, *w) } else { *w - rate * g })",
+            ),
+        ],
+        RustTest(
+            f"{TABLE}/optimizer.rs",
+            "rows_stay_finite_and_are_the_same_with_and_without_wide_vectors",
+            r"left == right",
+        ),
+    ),
+    Bug(
+        "state-saved-apart",
+        "A copy has each row's weights as of its piece, but the optimizer's state as of the first piece.",
+        [
+            Edit(
+                f"{TABLE}/store/ranges.rs",
+                "const ID_BYTES",
+                """type States = std::collections::BTreeMap<(*const Store, u64), f32>;
+                thread_local!(static STATES: std::cell::RefCell<States> = Default::default()); @""",
+            ),
+            Edit(
+                f"{TABLE}/store/ranges.rs",
+                "pub(crate) fn span(&self, from_hash: u32, max_rows: usize) -> Span {",
+                """@ for slot in self.index.ordered(0).filter(|_| from_hash == 0) {
+                    STATES.with_borrow_mut(|states| states.insert((self, slot.id), slot.state));
+                }""",
+            ),
+            Edit(
+                f"{TABLE}/store/ranges.rs",
+                "out.extend_from_slice(&slot.id.to_le_bytes());",
+                """@ let state = STATES.with_borrow(|states| states.get(&(self, slot.id)).copied());
+                let mut slot = slot.clone();
+                slot.state = state.unwrap_or(slot.state);""",
+            ),
+        ],
+        Seeds("replicas differ"),
+    ),
+]

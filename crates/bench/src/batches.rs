@@ -14,9 +14,6 @@ use crate::job::{DIM, Job};
 use crate::options::Workload;
 use crate::zipf::{Zipf, bisect, fit_exponent};
 
-/// How many times its share of the distinct IDs the hot shard gets.
-const HOT_FACTOR: f64 = 10.0;
-
 /// Rows at which a step's window into the gradients may begin.
 const GRADIENT_OFFSETS: usize = 4096;
 
@@ -42,6 +39,7 @@ pub(crate) fn random_gradients(rows: usize, random: &mut Random) -> Vec<f32> {
 pub(crate) struct Batches {
     zipf: Zipf,
     ids_per_step: usize,
+    pub(crate) hot_shard: Option<u32>,
     /// Every row of the hot shard, and how many of a step's IDs are drawn evenly from them.
     hot_ids: Vec<u64>,
     hot_draws: usize,
@@ -54,6 +52,7 @@ impl Batches {
         let mut batches = Batches {
             zipf: Zipf::new(job.rows, exponent(job)),
             ids_per_step,
+            hot_shard: None,
             hot_ids: vec![],
             hot_draws: 0,
             gradients: random_gradients(
@@ -62,15 +61,14 @@ impl Batches {
             ),
         };
         if job.workload == Workload::HotShard {
-            ensure!(
-                f64::from(shards) > HOT_FACTOR,
-                "hot-shard needs over 10 shards; this cluster has {shards}"
-            );
+            let factor = job.hot_factor;
+            ensure!(shards > factor, "hot-shard needs over {factor} shards; this cluster has {shards}");
             let hot = shard_of(id_of(job.seed % job.rows));
+            batches.hot_shard = Some(hot);
             batches.hot_ids = (0..job.rows).map(id_of).filter(|id| shard_of(*id) == hot).collect();
             let enough = |draws: f64| {
                 batches.hot_draws = draws as usize;
-                batches.distinct_share(|id| shard_of(id) == hot) >= HOT_FACTOR / f64::from(shards)
+                batches.distinct_share(|id| shard_of(id) == hot) >= f64::from(factor) / f64::from(shards)
             };
             batches.hot_draws = bisect(0.0, ids_per_step as f64, enough) as usize;
         }

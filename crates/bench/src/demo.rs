@@ -25,6 +25,7 @@ pub(crate) fn job() -> Job {
         workers: 4,
         rows: 200_000,
         ids_per_step: 4096,
+        hot_factor: 10,
         period_ms: 100.0,
         warmup_s: 1.0,
         seconds: 16,

@@ -31,6 +31,8 @@ pub(crate) struct Job {
     pub(crate) rows: u64,
     pub(crate) wire: Wire,
     pub(crate) ids_per_step: u32,
+    /// How many times its share of the distinct IDs the hot shard gets, if the workload has one.
+    pub(crate) hot_factor: u32,
     /// Zero when steps follow each other with no pause.
     pub(crate) period_ms: f64,
     pub(crate) warmup_s: f64,
@@ -57,6 +59,7 @@ impl Job {
             rows: options.rows,
             wire: options.wire,
             ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
+            hot_factor: options.hot_factor,
             period_ms: if options.no_pause { 0.0 } else { options.period.as_secs_f64() * 1e3 },
             warmup_s: options.warmup.as_secs_f64(),
             seconds: options.seconds,

@@ -4,6 +4,7 @@
 //! `record` of every step, which `report` judges and sums up, alone or merged with those of other machines.
 
 mod batches;
+mod bystander;
 mod capacity;
 mod check;
 mod clock;

@@ -97,6 +97,9 @@ pub(crate) struct RunOptions {
     /// Skip and count a step once the next one is due too
     #[arg(long, help_heading = "The job")]
     pub(crate) drop_overdue: bool,
+    /// On hot-shard: how many times its share that shard gets; 1 gives the run to compare with
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
+    pub(crate) hot_factor: u32,
     /// Decides the IDs and gradients [default: new each run]
     #[arg(long, help_heading = "The job")]
     pub(crate) seed: Option<u64>,

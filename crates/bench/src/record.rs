@@ -54,6 +54,8 @@ pub(crate) struct Comparison {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Trace {
     pub(crate) steps: Vec<Step>,
+    /// The pulls of the [`crate::bystander`].
+    pub(crate) bystander: Vec<Step>,
     pub(crate) history: History,
     pub(crate) errors: Vec<String>,
     /// Counted for each shard.
@@ -109,6 +111,7 @@ impl Trace {
     /// Both must have been timed by the same clock, or their histories taken out.
     pub(crate) fn absorb(&mut self, other: Trace) {
         self.steps.extend(other.steps);
+        self.bystander.extend(other.bystander);
         self.history.pushes.extend(other.history.pushes);
         self.history.pulls.extend(other.history.pulls);
         other.errors.iter().for_each(|error| self.note_error(error));

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::capacity::Trial;
 use crate::cluster::Layout;
-use crate::figures::{self, FaultFigures, Latency};
+use crate::figures::{self, FaultFigures, Latency, Spread};
 use crate::floor::{Floor, Limit};
 use crate::job::Job;
 use crate::meter::ServerUse;
@@ -53,6 +53,8 @@ pub(crate) struct Speed {
     /// Leaves out the steps that a fault may have touched.
     #[serde(flatten)]
     pub(crate) latency: Latency,
+    /// On `hot-shard`: of small pulls that touch only the other shards.
+    pub(crate) other_shards_pull_ms: Option<Spread>,
     pub(crate) backlog_grows: bool,
     /// Empty if this load is within capacity.
     pub(crate) missed_targets: Vec<&'static str>,
@@ -136,7 +138,8 @@ impl Speed {
     fn new(run: &Record, servers: &ServerUse, failed_steps: usize) -> Speed {
         let Record { job, fault, trace: Trace { steps, pulls, hedges, push_resends, .. }, .. } = run;
         let disturbed = |due| fault.as_ref().is_some_and(|fault| figures::is_disturbed(due, fault, job));
-        let latency = Latency::of(steps, |due| due >= job.opens() && !disturbed(due));
+        let counts = |due| due >= job.opens() && !disturbed(due);
+        let (latency, bystander) = (Latency::of(steps, counts), Latency::of(&run.trace.bystander, counts));
         let backlog_grows = figures::backlog_grows(steps, job);
         let targets = [
             (latency.step_wait_ms.p99 <= MAX_STEP_WAIT_MS, "p99 step wait within 50 ms"),
@@ -156,6 +159,7 @@ impl Speed {
             ids_per_s: completed as f64 * f64::from(job.ids_per_step) / f64::from(job.seconds),
             rows_per_step: rows as f64 / completed as f64,
             latency,
+            other_shards_pull_ms: (bystander.steps > 0).then_some(bystander.step_wait_ms),
             backlog_grows,
             missed_targets: targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect(),
             per_row: PerRow {

@@ -18,7 +18,7 @@ use crate::job::{Job, table_name};
 use crate::options::Part;
 use crate::record::{Record, Trace};
 use crate::worker::{Progress, Shared, Worker, recorded_pull};
-use crate::{meter, oracle, preload};
+use crate::{bystander, meter, oracle, preload};
 
 /// From when the last worker has its thread until the first step is due.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -65,6 +65,9 @@ impl Rig {
             let work = |(number, client)| scope.spawn(move || Worker::new(shared, number, client).run());
             let workers: Vec<_> = numbers.into_iter().zip(clients).map(work).collect();
             let servers = (part.index == 0).then(|| scope.spawn(|| meter::measure(cluster, job, clock)));
+            let auditor = &auditor;
+            let bystander =
+                shared.batches.hot_shard.map(|hot| scope.spawn(move || bystander::run(shared, auditor, hot)));
             let own_use = scope.spawn(|| watch(shared));
             clock.start_in(HEAD_START);
             let harm = fault.zip(processes.as_mut());
@@ -74,6 +77,9 @@ impl Rig {
 
             let mut trace = Trace::default();
             workers.into_iter().for_each(|worker| trace.absorb(worker.join().expect("a worker panicked")));
+            trace
+                .bystander
+                .extend(bystander.into_iter().flat_map(|it| it.join().expect("the bystander panicked")));
             let (client_cpu, client_wire_bytes) = own_use.join().expect("the progress thread panicked");
             let servers = servers.map(|meter| meter.join().expect("the meter panicked"));
             let (job, part) = (job.clone(), *part);

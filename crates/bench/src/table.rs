@@ -140,6 +140,9 @@ impl Report {
         let apart = if speed.fault.is_some() { " (away from the fault)" } else { "" };
         row!(f, "step wait", "{}{apart}", latency.step_wait_ms)?;
         row!(f, "acknowledgement", "{}{apart}", latency.ack_ms)?;
+        if let Some(wait) = speed.other_shards_pull_ms {
+            row!(f, "other shards", "pulls that avoid the hot shard: {wait}{apart}")?;
+        }
         if let Some(fault) = &speed.fault {
             write!(f, "{fault}")?;
         }

@@ -52,6 +52,8 @@ pub enum Note {
         zone: String,
         process: u64,
         groups: Vec<(ShardId, Membership)>,
+        /// The rows a second that clients have pulled from and pushed to this node since it last said so.
+        loads: Vec<(ShardId, u32)>,
     },
     /// Answers an announcement. `leads` is whether the sender leads the catalog.
     Welcome {

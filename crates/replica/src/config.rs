@@ -32,6 +32,8 @@ pub struct Limits {
     pub peer_patience: Duration,
     /// When this many clients push within half a tick, their small pushes wait for each other.
     pub crowd: usize,
+    /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
+    pub hot_rows_per_s: u64,
 
     /// The memory that rows may take before the node's shards refuse pushes.
     pub row_bytes: u64,
@@ -74,6 +76,7 @@ impl Default for Limits {
             disk_patience: Duration::from_secs(2),
             peer_patience: Duration::from_secs(2),
             crowd: 4,
+            hot_rows_per_s: 50_000,
             row_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             pending_push_bytes: 64 << 20,

@@ -59,6 +59,8 @@ pub struct Workload {
     pub scratch: bool,
     /// Whether they also try out the lifetimes of rows, and change a learning rate.
     pub lifetimes: bool,
+    /// Whether each pull also asks shard 0 for many times its share of rows.
+    pub hot_shard: bool,
 }
 
 impl Plan {
@@ -78,6 +80,7 @@ impl Plan {
                 model_rows: 400,
                 scratch: false,
                 lifetimes: false,
+                hot_shard: false,
             },
             weather: Weather::CALM,
             codec: true,
@@ -119,6 +122,7 @@ impl Plan {
                 model_rows: dice.scale(10..=500),
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
+                hot_shard: seed.is_multiple_of(5),
             },
             weather: Weather::draw(dice),
             codec: dice.chance(0.25),
@@ -150,6 +154,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         peer_patience: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
         crowd: tiny(1, 2, usual.crowd as u64) as usize,
+        hot_rows_per_s: 1,
         row_bytes: u64::MAX,
         queue_bytes: tiny(1 << 20, 16 << 20, usual.queue_bytes as u64) as usize,
         pending_push_bytes: tiny(300, 20_000, usual.pending_push_bytes as u64) as usize,

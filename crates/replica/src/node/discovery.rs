@@ -141,7 +141,10 @@ impl Node {
         if !is_eager && groups.is_empty() && !has_waited(period) {
             return;
         }
-        discovery.last_announcement = Some(cx.now);
+        let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
+        let rows = self.replicas.iter_mut().map(|(shard, replica)| (*shard, replica.take_client_rows()));
+        let per_s = |(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32);
+        let loads = rows.filter(|(_, rows)| *rows > 0).map(per_s).collect();
         discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > period * 2);
 
         let mut recipients = BTreeSet::new();
@@ -162,7 +165,7 @@ impl Node {
             }
             (None, _) => recipients.extend(discovery.seeds.iter().chain([&cx.address]).cloned()),
         }
-        let note = Note::Announce { zone: self.zone.clone(), process: discovery.process, groups };
+        let note = Note::Announce { zone: self.zone.clone(), process: discovery.process, groups, loads };
         recipients.iter().for_each(|node| cx.send(node, note.clone()));
     }
 
@@ -172,11 +175,12 @@ impl Node {
         zone: String,
         process: u64,
         groups: Vec<(ShardId, Membership)>,
+        loads: Vec<(ShardId, u32)>,
     ) {
         if self.cx.map.is_some() {
             self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {
-                steward.hear(self.cx.now, node, zone, groups);
+                steward.hear(self.cx.now, node, zone, groups, loads);
             }
         } else if self.discovery.lobby.len() < MAX_LOBBY {
             let info = NodeInfo { zone, state: NodeState::Active, founder: Some(process) };

@@ -94,8 +94,8 @@ impl Node {
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
-            Note::Announce { zone, process, groups } => {
-                self.handle_announce(sender.node, zone, process, groups)
+            Note::Announce { zone, process, groups, loads } => {
+                self.handle_announce(sender.node, zone, process, groups, loads)
             }
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),

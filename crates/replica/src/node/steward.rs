@@ -11,7 +11,7 @@ use embedps_protocol::{Address, Change, ClusterMap, Membership, NodeInfo, NodeSt
 use super::Node;
 use super::discovery::SILENT_ANNOUNCEMENTS;
 use crate::context::Context;
-use crate::placement;
+use crate::placement::{self, Heat, Weights};
 
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
@@ -20,10 +20,14 @@ pub(super) struct Steward {
     /// The zone of each node that has announced itself, and when it last did.
     heard: BTreeMap<Address, (String, Time)>,
     groups: BTreeMap<ShardId, Membership>,
+    /// What each node that is up last announced.
+    loads: BTreeMap<Address, Vec<(ShardId, u32)>>,
+    heat: Heat,
+    next_sample: Time,
     /// When the nodes that have not been heard are next called on.
     next_call: Time,
-    /// A version of the map and the nodes that were up, for which there was nothing to do.
-    settled: (u64, BTreeSet<Address>),
+    /// A version of the map, the nodes that were up and the weights, for which there was nothing to do.
+    settled: (u64, BTreeSet<Address>, Weights),
 }
 
 impl Steward {
@@ -33,9 +37,25 @@ impl Steward {
         node: &Address,
         zone: String,
         groups: Vec<(ShardId, Membership)>,
+        loads: Vec<(ShardId, u32)>,
     ) {
         self.heard.insert(node.clone(), (zone, now));
         self.groups.extend(groups);
+        self.loads.insert(node.clone(), loads);
+    }
+
+    /// Samples the shards' loads once in each period of announcements.
+    fn weigh(&mut self, cx: &Context, map: &ClusterMap, up: &BTreeSet<Address>) -> Weights {
+        if cx.now >= self.next_sample {
+            self.next_sample = cx.now + cx.announce_period(map.nodes.len());
+            self.loads.retain(|node, _| up.contains(node));
+            let mut sums = vec![0; map.shards.len()];
+            for (shard, rows_per_s) in self.loads.values().flatten() {
+                sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
+            }
+            self.heat.sample(&sums, cx.limits.hot_rows_per_s);
+        }
+        self.heat.weights()
     }
 
     fn decide(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
@@ -78,14 +98,16 @@ impl Steward {
                 }
             }
         }
+        let weights = self.weigh(cx, map, &up);
+        let situation = (map.version, up, weights);
         // Until every node has had time to find this leader, the ones that are up are not known.
-        let is_settled = changes.is_empty() && self.settled.0 == map.version && self.settled.1 == up;
+        let is_settled = changes.is_empty() && self.settled == situation;
         if cx.now - self.since >= down_after && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
-            changes.extend(placement::plan(&next, &up));
+            changes.extend(placement::plan(&next, &situation.1, &situation.2));
             if changes.is_empty() {
-                self.settled = (map.version, up);
+                self.settled = situation;
             }
         }
         changes
@@ -111,6 +133,9 @@ impl Node {
             last_round: cx.now,
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
+            loads: BTreeMap::new(),
+            heat: Heat::default(),
+            next_sample: cx.now,
             next_call: cx.now,
             settled: Default::default(),
         });

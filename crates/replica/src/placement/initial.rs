@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use embedps_protocol::{Address, NodeInfo};
 
+use super::heat::Scale;
 use super::{Zones, catalog_replicas, leaders};
 
 /// The target of each shard, and of the catalog. There must be at least `replicas` nodes.
@@ -28,7 +29,7 @@ pub(crate) fn initial(
     runs.zip((0..targets.len()).cycle()).for_each(|(node, shard)| targets[shard].push(node));
     // Taking turns leaves little to balance.
     (0..).zip(&mut targets).for_each(|(shard, target)| target.rotate_left(shard % replicas as usize));
-    leaders::balance(&mut targets, nodes.len(), |_, _| true);
+    leaders::balance(&mut targets, nodes.len(), &Scale::default(), |_, _| true);
 
     order.sort_by_key(|node| shares[*node]);
     let catalog = zones.spread(&order, catalog_replicas(nodes.len(), replicas));

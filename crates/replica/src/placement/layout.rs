@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState};
 
-use super::Zones;
+use super::{Weights, Zones};
 
 pub(super) struct Node<'a> {
     address: &'a Address,
     pub(super) state: NodeState,
     pub(super) up: bool,
-    /// Shards whose target names it. The catalog is too small to count, here and below.
+    /// Shards whose target names it, each by its weight. The catalog is too small to count, here and below.
     pub(super) replicas: usize,
     /// Copies that it is receiving, or is about to.
     pub(super) inbound: usize,
@@ -33,6 +33,7 @@ pub(super) struct Group {
 /// Groups are numbered like shards, and the catalog is the last.
 pub(super) struct Layout<'a> {
     map: &'a ClusterMap,
+    pub(super) weights: &'a Weights,
     pub(super) nodes: Vec<Node<'a>>,
     pub(super) zones: Zones,
     pub(super) groups: Vec<Group>,
@@ -42,7 +43,7 @@ pub(super) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn new(map: &'a ClusterMap, up: &BTreeSet<Address>) -> Self {
+    pub(super) fn new(map: &'a ClusterMap, up: &BTreeSet<Address>, weights: &'a Weights) -> Self {
         let node =
             |address, state| Node { address, state, up: up.contains(address), replicas: 0, inbound: 0 };
         let mut nodes: Vec<Node> =
@@ -67,8 +68,8 @@ impl<'a> Layout<'a> {
                 voters.iter().filter(|voter| nodes[**voter].up).count() >= placement.members.majority();
             groups.push(Group { voters, learners, has_majority });
         }
-        for (group, target) in groups.iter().zip(&targets).take(map.shards.len()) {
-            target.iter().for_each(|node| nodes[*node].replicas += 1);
+        for (shard, (group, target)) in groups.iter().zip(&targets).take(map.shards.len()).enumerate() {
+            target.iter().for_each(|node| nodes[*node].replicas += weights.replicas.of(shard));
             let invited =
                 target.iter().filter(|node| !group.voters.contains(node) && !group.learners.contains(node));
             if group.has_majority {
@@ -79,11 +80,16 @@ impl<'a> Layout<'a> {
             .iter()
             .flat_map(|target| target.iter().flat_map(move |a| target.iter().map(|b| (*a, *b))));
         let partners = pairs.filter(|(a, b)| a < b).collect();
-        Self { map, nodes, zones, groups, targets, partners }
+        Self { map, weights, nodes, zones, groups, targets, partners }
     }
 
     pub(super) fn catalog(&self) -> usize {
         self.map.shards.len()
+    }
+
+    /// How many replicas each of the group's counts for.
+    pub(super) fn weight(&self, group: usize) -> usize {
+        self.weights.replicas.of(group)
     }
 
     pub(super) fn usable_nodes(&self) -> Vec<usize> {
@@ -124,8 +130,9 @@ impl<'a> Layout<'a> {
         self.partners.extend(self.targets[group].iter().map(|other| pair(joining, *other)));
         self.targets[group].push(joining);
         if group != self.catalog() {
-            leaving.into_iter().for_each(|node| self.nodes[node].replicas -= 1);
-            self.nodes[joining].replicas += 1;
+            let weight = self.weight(group);
+            leaving.into_iter().for_each(|node| self.nodes[node].replicas -= weight);
+            self.nodes[joining].replicas += weight;
             self.nodes[joining].inbound += usize::from(self.needs_copy(group, joining));
         }
     }

@@ -3,21 +3,32 @@
 //! A busy node often shares no shard with an idle one, because nodes have few partners. So leadership is
 //! passed along a chain, in which only the two ends see their count change. Each chain narrows a gap of two
 //! or more, so the work ends, and an even placement is left as it is.
+//!
+//! A hot shard counts as several, and is in no chain. It moves only to get away from other hot shards.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::heat::Scale;
+
 /// Reorders targets, whose first node leads. A shard passes only between nodes for which
 /// `may_lead(shard, node)` holds.
-pub(super) fn balance(targets: &mut [Vec<usize>], nodes: usize, may_lead: impl Fn(usize, usize) -> bool) {
+pub(super) fn balance(
+    targets: &mut [Vec<usize>],
+    nodes: usize,
+    weights: &Scale,
+    may_lead: impl Fn(usize, usize) -> bool,
+) {
+    let hot = part_hot_shards(targets, nodes, weights, &may_lead);
+    let count = |led: &[Vec<usize>], node: usize| led[node].len() + hot[node];
     let mut led = vec![Vec::new(); nodes];
-    for (shard, target) in targets.iter().enumerate() {
+    for (shard, target) in targets.iter().enumerate().filter(|(shard, _)| weights.of(*shard) == 1) {
         target.iter().take(1).for_each(|leader| led[*leader].push(shard));
     }
-    let fewest = led.iter().map(Vec::len).min().unwrap_or(0);
+    let fewest = (0..nodes).map(|node| count(&led, node)).min().unwrap_or(0);
     // Nodes from which no chain can help, now or after other chains.
     let mut settled = vec![false; nodes];
-    while let Some(busiest) = (0..nodes).filter(|node| !settled[*node]).max_by_key(|node| led[*node].len())
-        && led[busiest].len() >= fewest + 2
+    while let Some(busiest) = (0..nodes).filter(|node| !settled[*node]).max_by_key(|node| count(&led, *node))
+        && count(&led, busiest) >= fewest + 2
     {
         // For each node that was reached, the shard that it would take over.
         let mut takes = BTreeMap::from([(busiest, None)]);
@@ -35,8 +46,8 @@ pub(super) fn balance(targets: &mut [Vec<usize>], nodes: usize, may_lead: impl F
                     });
                 }
             }
-            let relieves = |node: &usize| led[*node].len() + 2 <= led[busiest].len();
-            idle = queue.iter().copied().filter(relieves).min_by_key(|node| led[*node].len());
+            let relieves = |node: &usize| count(&led, *node) + 2 <= count(&led, busiest);
+            idle = queue.iter().copied().filter(relieves).min_by_key(|node| count(&led, *node));
         }
         let Some(mut taker) = idle else {
             takes.keys().for_each(|node| settled[*node] = true);
@@ -50,6 +61,31 @@ pub(super) fn balance(targets: &mut [Vec<usize>], nodes: usize, may_lead: impl F
             taker = giver;
         }
     }
+}
+
+/// Returns the weight of the hot shards that each node then leads.
+fn part_hot_shards(
+    targets: &mut [Vec<usize>],
+    nodes: usize,
+    weights: &Scale,
+    may_lead: impl Fn(usize, usize) -> bool,
+) -> Vec<usize> {
+    let mut hot = vec![0; nodes];
+    for (&shard, weight) in &weights.hot {
+        targets[shard].iter().take(1).for_each(|leader| hot[*leader] += weight);
+    }
+    for (&shard, weight) in &weights.hot {
+        let heirs = targets[shard].iter().copied().filter(|node| may_lead(shard, *node));
+        if let Some(heir) = heirs.min_by_key(|node| hot[*node])
+            && let leader = targets[shard][0]
+            && hot[heir] + weight < hot[leader]
+        {
+            hot[leader] -= weight;
+            hot[heir] += weight;
+            put_first(&mut targets[shard], heir);
+        }
+    }
+    hot
 }
 
 pub(super) fn put_first(target: &mut [usize], leader: usize) {

@@ -1,8 +1,10 @@
 //! Decides which nodes should hold each group, and which of them should lead it.
 //!
-//! These are pure functions of the map, so a new leader of the catalog carries on where the last one left
-//! off. They only set targets. Each group moves itself, by its own log, so no decision here can lose data.
+//! These are pure functions of the map and the weights of hot shards, so a new leader of the catalog carries on
+//! where the last one left off. They only set targets. Each group moves itself, by its own log, so no decision
+//! here can lose data.
 
+mod heat;
 mod initial;
 mod layout;
 mod leaders;
@@ -14,6 +16,7 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, NodeInfo};
 
+pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
 pub(crate) use plan::plan;
 

@@ -2,7 +2,7 @@
 //!
 //! It cannot flap. Every move lowers one of these and raises none that comes before it: places missing or
 //! given to nodes that are not active; crowding in zones; and the sum of the squares of the nodes' replica
-//! counts.
+//! counts, in which a hot shard counts as several.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,14 +10,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use embedps_protocol::{Address, Change, ClusterMap, NodeState};
 
 use super::layout::Layout;
-use super::{catalog_replicas, leaders};
+use super::{Weights, catalog_replicas, leaders};
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
 
 /// The targets to change next, given the nodes that are `up`. Apply them before calling again.
-pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>) -> Vec<Change> {
-    let mut layout = Layout::new(map, up);
+pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>, weights: &Weights) -> Vec<Change> {
+    let mut layout = Layout::new(map, up, weights);
     let usable = layout.usable_nodes();
     let mut movable: Vec<usize> =
         (0..layout.groups.len()).filter(|group| layout.groups[*group].has_majority).collect();
@@ -32,7 +32,9 @@ pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>) -> Vec<Change> {
     }
     grow_catalog(&mut layout, catalog_replicas(usable.len(), map.settings.replicas), &usable);
     spread_over_zones(&mut layout, &movable, &usable);
-    balance_replicas(&mut layout, usable);
+    if !weights.replicas.is_rising {
+        balance_replicas(&mut layout, usable);
+    }
     choose_leaders(&mut layout);
     layout.changes()
 }
@@ -51,7 +53,8 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
             let neighbours = |node| layout.neighbours(group, Some(newcomer), node);
             let load = |node: usize| if group == layout.catalog() { 0 } else { layout.nodes[node].replicas };
             // The newcomer's load already includes this replica.
-            (neighbours(voter), load(voter)) < (neighbours(newcomer), load(newcomer).saturating_sub(1))
+            let before = load(newcomer).saturating_sub(layout.weight(group));
+            (neighbours(voter), load(voter)) < (neighbours(newcomer), before)
         });
         if needless.is_some() {
             layout.replace(group, needless, voter);
@@ -154,7 +157,7 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
                     .collect()
             });
             let offers = for_zone.iter().copied().filter(|&&(_, shard, giver)| {
-                layout.nodes[giver].replicas >= enough
+                layout.nodes[giver].replicas > layout.nodes[taker].replicas + layout.weight(shard)
                     && !layout.targets[shard].contains(&taker)
                     && !layout.is_moving(shard)
             });
@@ -162,6 +165,8 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
                 let gives_up_lead = layout.targets[shard][0] == giver;
                 (
                     Reverse(layout.nodes[giver].replicas),
+                    // A hot shard fits into the gap only if it shares its node with another, or the taker is new.
+                    Reverse(layout.weight(shard)),
                     layout.new_partners(shard, Some(giver), taker),
                     gives_up_lead,
                 )
@@ -182,7 +187,7 @@ fn choose_leaders(layout: &mut Layout) {
     let settled: Vec<bool> = (0..layout.catalog())
         .map(|shard| layout.groups[shard].has_majority && !layout.is_moving(shard))
         .collect();
-    let Layout { nodes, groups, targets, .. } = layout;
+    let Layout { nodes, groups, targets, weights, .. } = layout;
     for (group, target) in groups.iter().zip(targets.iter_mut()) {
         if target.first().is_some_and(|first| nodes[*first].state != NodeState::Active) {
             let unfitness = |node: &usize| {
@@ -194,7 +199,9 @@ fn choose_leaders(layout: &mut Layout) {
             }
         }
     }
-    leaders::balance(&mut targets[..settled.len()], nodes.len(), |shard, node| {
-        settled[shard] && nodes[node].is_usable()
-    });
+    if !weights.leaders.is_rising {
+        leaders::balance(&mut targets[..settled.len()], nodes.len(), &weights.leaders, |shard, node| {
+            settled[shard] && nodes[node].is_usable()
+        });
+    }
 }

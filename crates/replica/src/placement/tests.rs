@@ -5,7 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::plan::MAX_INBOUND_COPIES;
-use super::{catalog_replicas, initial, plan};
+use super::{Weights, catalog_replicas, initial, plan};
 
 fn address(node: usize) -> Address {
     format!("n{node:03}:7400").as_str().into()
@@ -33,6 +33,7 @@ struct Cluster {
     map: ClusterMap,
     up: BTreeSet<Address>,
     copies: usize,
+    weights: Weights,
 }
 
 impl Cluster {
@@ -56,7 +57,7 @@ impl Cluster {
             catalog: placement(catalog),
             tables: Default::default(),
         };
-        Self { up: map.nodes.keys().cloned().collect(), map, copies: 0 }
+        Self { up: map.nodes.keys().cloned().collect(), map, copies: 0, weights: Weights::default() }
     }
 
     fn add(&mut self, zone: &str) {
@@ -113,7 +114,7 @@ impl Cluster {
 
     /// Applies one plan, checks what must hold after any, and says whether it changed anything.
     fn plan(&mut self) -> bool {
-        let (changes, inbound) = (plan(&self.map, &self.up), self.inbound());
+        let (changes, inbound) = (plan(&self.map, &self.up, &self.weights), self.inbound());
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
@@ -196,6 +197,42 @@ fn a_new_node_takes_its_share_and_nothing_else_moves() {
     cluster.add("");
     cluster.settle();
     assert_eq!((cluster.replicas(), cluster.leads(), cluster.copies), (vec![24; 5], vec![8; 5], 24));
+}
+
+#[test]
+fn a_hot_shard_stays_and_its_neighbours_leave() {
+    let mut cluster = Cluster::new(&[""; 12], 96, 3);
+    let hot = cluster.map.shards[7].target.clone();
+    cluster.weights.leaders.hot.insert(7, 11);
+    cluster.settle();
+    let leads = cluster.map.shards.iter().filter(|shard| shard.target[0] == hot[0]).count();
+    assert_eq!((cluster.map.shards[7].target == hot, leads, cluster.copies), (true, 2, 0));
+
+    cluster.weights.replicas.hot.insert(7, 11);
+    cluster.settle();
+    assert_eq!(cluster.map.shards[7].target, hot);
+    let usable = cluster.map.nodes.keys().zip(cluster.replicas());
+    let weighed: Vec<_> =
+        usable.map(|(node, count)| count + if hot.contains(node) { 10 } else { 0 }).collect();
+    assert!(gap(&weighed) <= 1 && cluster.copies <= 24, "{weighed:?} after {} copies", cluster.copies);
+
+    // As under a new leader of the catalog, which has yet to be sure of the heat.
+    cluster.weights = Weights::default();
+    (cluster.weights.leaders.is_rising, cluster.weights.replicas.is_rising) = (true, true);
+    assert!(!cluster.plan());
+}
+
+#[test]
+fn hot_shards_get_away_from_each_other() {
+    let mut cluster = Cluster::new(&[""; 6], 12, 3);
+    let first = cluster.map.shards[0].target.clone();
+    let twin = (1..12).find(|shard| cluster.map.shards[*shard].target[0] == first[0]).unwrap();
+    cluster.weights.leaders.hot.extend([(0, 9), (twin, 9)]);
+    cluster.settle();
+    assert_ne!(cluster.map.shards[0].target[0], cluster.map.shards[twin].target[0]);
+    cluster.weights.replicas = cluster.weights.leaders.clone();
+    cluster.settle();
+    assert!(voters(&cluster.map.shards[0]).is_disjoint(&voters(&cluster.map.shards[twin])));
 }
 
 #[test]
@@ -354,6 +391,21 @@ proptest! {
 }
 
 proptest! {
+    #[test]
+    fn any_weights_come_to_rest(
+        zones in vec(prop::sample::select(&["", "a", "b"][..]), 3..10),
+        weights in vec(vec(prop_oneof![4 => Just(1_usize), 1 => 2..12_usize], 24), 1..4),
+    ) {
+        let mut cluster = Cluster::new(&zones, 24, 3);
+        for weights in weights {
+            cluster.weights.leaders.hot = weights.into_iter().enumerate().filter(|(_, it)| *it > 1).collect();
+            cluster.weights.replicas = cluster.weights.leaders.clone();
+            cluster.plan();
+        }
+        cluster.settle();
+        cluster.assert_spread();
+    }
+
     /// A map can come from any peer, and from `embedps recover`.
     #[test]
     fn no_map_makes_the_plan_panic(
@@ -367,6 +419,6 @@ proptest! {
             *placement = Placement { members: membership(if at_rest { &target } else { &voters }), target };
         }
         up.into_iter().enumerate().for_each(|(node, up)| cluster.set(node, NodeState::Active, up));
-        plan(&cluster.map, &cluster.up);
+        plan(&cluster.map, &cluster.up, &cluster.weights);
     }
 }

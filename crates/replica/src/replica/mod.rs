@@ -76,6 +76,8 @@ pub(crate) struct Replica {
     applied: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
+    /// Pulled from it, or pushed to it as the leader, since the last announcement.
+    client_rows: u64,
 
     peers: Peers,
     journal: Journal,
@@ -141,6 +143,7 @@ impl Replica {
             state: State::default(),
             applied: 0,
             applied_lately: VecDeque::new(),
+            client_rows: 0,
             peers,
             journal: Journal::default(),
             proofs: Proofs::new(cx.nonce()),
@@ -379,6 +382,10 @@ impl Replica {
 
     pub(crate) fn awaits_sync(&self) -> bool {
         self.journal.awaits_sync()
+    }
+
+    pub(crate) fn take_client_rows(&mut self) -> u64 {
+        std::mem::take(&mut self.client_rows)
     }
 
     pub(crate) fn row_bytes(&self) -> u64 {

@@ -98,6 +98,7 @@ impl Replica {
             Ok((rows, bytes)) => {
                 cx.counters.pulls += 1;
                 cx.counters.pulled_rows += rows as u64;
+                self.client_rows += rows as u64;
                 let (ticket, cost_bytes) = (cx.ticket(), bytes + REQUEST_COST_BYTES);
                 self.pulls.pending_bytes += cost_bytes;
                 self.pulls.gathering.push_back((ticket, pull.asker, cost_bytes));

@@ -126,10 +126,12 @@ impl Replica {
         match self.state.sessions.judge(index, tag, intent) {
             Verdict::Apply => {
                 cx.counters.pushes += 1;
-                cx.counters.pushed_rows += batch::sections(&entry.payload)
+                let rows = batch::sections(&entry.payload)
                     .flatten()
                     .map(|section| section.ids.len() as u64)
                     .sum::<u64>();
+                cx.counters.pushed_rows += rows;
+                self.client_rows += if self.leader.is_some() { rows } else { 0 };
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
                 Ok(Answer::Saved { index, credit_bytes: 0 })

@@ -37,6 +37,8 @@ pub(crate) const TABLES: [(&str, TableSpec); 3] = [
     ),
     ("scratch", COUNTING),
 ];
+/// What a pull asks of the hot shard besides its share.
+const HOT_ROWS: usize = 200;
 const MAX_OPEN_PULLS: usize = 8;
 /// Duplicates of a request open sessions too, so a cap of this many is needed to be sure that none ends.
 const AMPLE_SESSIONS: u32 = 1000;
@@ -99,7 +101,11 @@ impl World {
         }
         let oracle_rows = self.pick_oracle_rows();
         let oracle_ids: Vec<_> = oracle_rows.iter().map(|(_, id)| *id).collect();
-        let model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 8);
+        let mut model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 8);
+        if self.plan.workload.hot_shard && oracle_rows.iter().any(|(shard, _)| shard.0 == 0) {
+            let map = worker.core.map().expect("a step waits for the map");
+            model_ids.extend((0..).filter(|id| map.shard_of(*id).0 == 0).take(HOT_ROWS));
+        }
         let scratch_ids = self.pick_ids(worker, &oracle_rows, 8, 4);
         let scratch = worker.tables[SCRATCH].as_ref().filter(|_| self.dice.chance(0.3));
         let mut keys = vec![

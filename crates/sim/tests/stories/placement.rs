@@ -1,6 +1,6 @@
 //! Replicas move: to replace a dead node, to fill a new one, or to empty an old one.
 
-use embedps_protocol::{Durability, Phase};
+use embedps_protocol::{Durability, Phase, ShardId};
 use embedps_sim::{Moment, Plan, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, short_log, tell};
@@ -175,4 +175,25 @@ fn the_nodes_in_join_find_the_cluster_again_after_all_coming_back_empty() {
             (0..3).for_each(|node| world.wipe(node));
         },
     );
+}
+
+#[test]
+fn others_move_away_from_a_hot_shard_and_then_all_stays_put_even_under_a_new_catalog_leader() {
+    let stage = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.shards, plan.limits.hot_rows_per_s) = (6, 16, 1000);
+        (plan.workload.hot_shard, plan.workload.workers) = (true, 3);
+    };
+    tell(stage, |world| {
+        let hot = cast(world);
+        assert_eq!(hot.map(|node| replicas_on(world, node)), [8; 3]);
+        assert_no_errors(world, |world| world.run_for(ms(25_000)));
+        world.settle();
+        assert_eq!((cast(world), hot.map(|node| replicas_on(world, node))), (hot, [6; 3]));
+        assert_eq!(world.shards().into_iter().filter(|it| world.leader(*it) == Some(hot[0])).count(), 1);
+
+        let placed = world.map().unwrap().shards.clone();
+        restart(world, world.leader(ShardId::CATALOG).unwrap());
+        world.run_for(ms(20_000));
+        assert_eq!(world.map().unwrap().shards, placed);
+    });
 }

@@ -5,6 +5,7 @@
 
 mod batches;
 mod bystander;
+mod cache;
 mod capacity;
 mod check;
 mod clock;

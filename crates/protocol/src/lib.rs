@@ -5,6 +5,7 @@
 mod activity;
 pub mod codec;
 mod entry;
+pub mod experiment;
 mod map;
 mod names;
 pub mod peer;

@@ -25,6 +25,7 @@ mod leader;
 mod load;
 mod log;
 mod members;
+mod merge;
 mod peers;
 mod pulls;
 mod recovery;

@@ -5,7 +5,6 @@
 
 mod batches;
 mod bystander;
-mod cache;
 mod capacity;
 mod check;
 mod clock;

@@ -14,7 +14,6 @@ use rand::SeedableRng;
 use tokio::runtime::Handle;
 
 use crate::batches::{Batches, Random};
-use crate::cache::Cache;
 use crate::clock::{Clock, nanos};
 use crate::job::{DIM, Job};
 use crate::options::Workload;
@@ -51,8 +50,6 @@ pub(crate) struct Worker<'a> {
     random: Random,
     /// Where pulled rows land, as they would in a tensor.
     rows: Vec<f32>,
-    /// Of the load's table and the oracle's.
-    caches: Option<[Cache; 2]>,
     /// Bounded by the client's windows.
     unanswered: VecDeque<SentPush>,
     trace: Trace,
@@ -82,7 +79,6 @@ impl<'a> Worker<'a> {
             client,
             random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
             rows: vec![0.0; shared.job.ids_per_step as usize * DIM],
-            caches: embedps_protocol::experiment::EXPERIMENT.starts_with("cache").then(Default::default),
             unanswered: VecDeque::new(),
             trace: Trace::default(),
         }
@@ -149,34 +145,8 @@ impl<'a> Worker<'a> {
         (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()))
     }
 
-    fn pull_through_cache(&mut self, batch: &Batch) -> Option<u32> {
-        let Shared { job, table, oracle_table, clock, runtime, .. } = self.shared;
-        let ([cache, oracle_cache], map, begin) = (self.caches.as_mut()?, self.client.map(), clock.now());
-        let (load, oracle) =
-            (cache.look_up(&map, &batch.ids, false), oracle_cache.look_up(&map, &batch.oracle_ids, true));
-        let keys = [Keys { table, ids: &load.misses }, Keys { table: oracle_table, ids: &oracle.misses }];
-        let rows = runtime.block_on(self.client.pull_many(&keys, job.call_timeout()));
-        let rows = rows.map_err(|error| self.trace.note_error(&error)).ok()?;
-        let distinct_ids = rows.distinct_ids() - oracle.misses.len() + load.distinct_hits;
-        let mut values = vec![0.0; batch.oracle_ids.len() * oracle::DIM];
-        oracle_cache.fill(oracle, oracle::DIM, |out| rows.write(1, out), &mut values);
-        let (begin_ns, end_ns) = (nanos(begin), nanos(clock.now()));
-        self.trace.history.pulls.push(Pull {
-            worker: self.number,
-            rows: batch.oracle_ids.clone(),
-            begin_ns,
-            end_ns,
-            values,
-        });
-        cache.fill(load, DIM, |out| rows.write(0, out), &mut self.rows);
-        Some(distinct_ids as u32)
-    }
-
     /// Returns the number of distinct IDs in the load, if all rows arrived.
     fn pull(&mut self, batch: &mut Batch) -> Option<u32> {
-        if self.caches.is_some() {
-            return self.pull_through_cache(batch);
-        }
         let (begin, pull) = batch.pull.take().unwrap_or_else(|| self.begin_pull(batch));
         let rows = pull.and_then(|pull| self.shared.runtime.block_on(pull));
         let rows = rows.map_err(|error| self.trace.note_error(&error)).ok()?;
@@ -207,7 +177,6 @@ impl<'a> Worker<'a> {
         };
         match pushed {
             Ok((ack, left_out)) => {
-                self.caches.iter_mut().flatten().for_each(|cache| cache.pushed(&ack));
                 let whole = left_out.is_empty();
                 if !whole {
                     self.trace.note_error(&Error::Unavailable(left_out));

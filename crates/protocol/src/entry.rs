@@ -78,8 +78,6 @@ pub enum Command {
     Catalog(Vec<Change>),
     /// Ages the shard, and deletes the expired rows of a range.
     Sweep(Sweep),
-    /// Applies the payload, the sum of these pushes, each of which is the next in its session.
-    Merged(Vec<PushTag>),
 }
 
 /// One entry of a log.

@@ -5,7 +5,6 @@
 mod activity;
 pub mod codec;
 mod entry;
-pub mod experiment;
 mod map;
 mod names;
 pub mod peer;

@@ -279,10 +279,6 @@ impl Part {
         live.iter().for_each(|(node, _)| cx.probe(node, shard));
 
         let mut free = cx.replicas(shard);
-        if *embedps_protocol::experiment::EXPERIMENT == "leader-pulls" {
-            let Some(leader) = cx.leader(shard) else { return cx.search_leader(shard, self.started) };
-            free.retain(|node| *node == leader.node);
-        }
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
         free.retain(|node| !cx.is_silent(node, shard, patience));
         let may_send = live.is_empty() || *hedge_budget >= 1.0;

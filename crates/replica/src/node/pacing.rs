@@ -9,7 +9,6 @@
 
 use std::collections::BTreeSet;
 
-use embedps_protocol::experiment::merge_window;
 use embedps_protocol::{ShardId, Time};
 
 use super::Node;
@@ -46,9 +45,7 @@ impl Node {
         }
         pacing.held.push((asker, shard, push));
         pacing.held_bytes += bytes;
-        if merge_window().is_none()
-            && (!self.cx.crowded || bytes > SMALL_PUSH_BYTES || pacing.held_bytes > MAX_HELD_BYTES)
-        {
+        if !self.cx.crowded || bytes > SMALL_PUSH_BYTES || pacing.held_bytes > MAX_HELD_BYTES {
             self.release_pushes();
         }
     }
@@ -56,7 +53,7 @@ impl Node {
     pub(super) fn beat_if_due(&mut self) {
         let (pacing, cx) = (&mut self.pacing, &mut self.cx);
         if cx.now >= pacing.next_beat {
-            pacing.next_beat = cx.now + merge_window().unwrap_or(cx.limits.tick / BEATS_PER_TICK);
+            pacing.next_beat = cx.now + cx.limits.tick / BEATS_PER_TICK;
             cx.crowded = std::mem::take(&mut pacing.pushers).len() >= cx.limits.crowd;
             if !pacing.held.is_empty() {
                 cx.cover("pushes held for a beat");

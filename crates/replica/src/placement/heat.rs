@@ -65,13 +65,7 @@ impl Heat {
 
     pub(crate) fn weights(&self) -> Weights {
         let most_extra = self.shards.div_ceil(SHARDS_PER_EXTRA_WEIGHT);
-        let weights =
-            Weights { leaders: self.leaders.scale(most_extra), replicas: self.replicas.scale(most_extra) };
-        match embedps_protocol::experiment::EXPERIMENT.as_str() {
-            "ignore-heat" => Weights::default(),
-            "move-leaders-only" => Weights { replicas: Scale::default(), ..weights },
-            _ => weights,
-        }
+        Weights { leaders: self.leaders.scale(most_extra), replicas: self.replicas.scale(most_extra) }
     }
 }
 

@@ -15,10 +15,10 @@ use embedps_protocol::{
 };
 use embedps_table::{TableSet, batch};
 
+use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::throttle::Throttle;
-use super::{Replica, merge};
 use crate::context::{Asker, Context};
 
 /// What a client wants in the log.
@@ -77,15 +77,8 @@ impl Leader {
         {
             self.next_sequences.remove(&tag.session);
         }
-        if let Command::Merged(tags) = command {
-            for tag in tags {
-                if self.next_sequences.get(&tag.session) == Some(&tag.sequence.wrapping_add(1)) {
-                    self.next_sequences.remove(&tag.session);
-                }
-            }
-        }
-        while let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
-            self.unacknowledged.push_back((pending, result.clone()));
+        if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
+            self.unacknowledged.push_back((pending, result));
         }
     }
 
@@ -154,7 +147,6 @@ impl Replica {
             return;
         }
         self.propose_tables(cx);
-        let (merges, mut merged) = (embedps_protocol::experiment::merge_window().is_some(), Vec::new());
         while self.has_admissible(cx)
             && let Some((asker, proposal)) = self.leader_mut().inbox.pop_front()
         {
@@ -166,13 +158,7 @@ impl Replica {
                 }
             };
             match entry {
-                Ok((Command::Push(tag), batch))
-                    if merges && merge::can_merge(&batch, self.tables_at_end()) =>
-                {
-                    merged.push((tag, batch, asker, cost_bytes))
-                }
                 Ok((command, payload)) => {
-                    self.propose_merged(cx, std::mem::take(&mut merged));
                     let index = self.propose(cx, command, payload);
                     self.leader_mut().throttle.admitted(cost_bytes);
                     self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });
@@ -184,19 +170,6 @@ impl Replica {
                 }
             }
         }
-        self.propose_merged(cx, merged);
-    }
-
-    fn propose_merged(&mut self, cx: &mut Context, pushes: Vec<(PushTag, Bytes, Asker, usize)>) {
-        let (tags, batches): (Vec<_>, Vec<_>) = pushes.iter().map(|it| (it.0, it.1.clone())).unzip();
-        let index = match &batches[..] {
-            [] => return,
-            [only] => self.propose(cx, Command::Push(tags[0]), only.clone()),
-            _ => self.propose(cx, Command::Merged(tags), merge::merge(&batches)),
-        };
-        pushes.iter().for_each(|(.., cost_bytes)| self.leader_mut().throttle.admitted(*cost_bytes));
-        let pending = pushes.into_iter().map(|(.., asker, cost_bytes)| Pending { index, asker, cost_bytes });
-        self.leader_mut().unapplied.extend(pending);
     }
 
     /// Whether something waits to be admitted that now could be.

@@ -25,7 +25,6 @@ mod leader;
 mod load;
 mod log;
 mod members;
-mod merge;
 mod peers;
 mod pulls;
 mod recovery;

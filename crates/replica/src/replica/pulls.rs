@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_protocol::experiment::{CACHE_SPAN, EXPERIMENT};
 use embedps_protocol::{Answer, Decline, Refusal, Time};
 use embedps_table::{Cursor, TableSet, batch};
 
@@ -50,9 +49,7 @@ impl Replica {
         self.pulls.last_arrival = pull.arrived;
         let decline = if cx.stopping {
             Decline::Stopping
-        } else if !self.is_fresh(pull.arrived)
-            || (EXPERIMENT.starts_with("cache") && !self.is_fresh(pull.arrived + CACHE_SPAN))
-        {
+        } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
         } else if self.pulls.pending_bytes >= cx.queue_bound(cx.limits.pending_pull_bytes) {
             cx.cover("pull declined as busy");

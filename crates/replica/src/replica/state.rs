@@ -90,15 +90,6 @@ impl Replica {
                 cx.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
             }
             Command::Push(tag) => return self.apply_push(cx, entry, tag, Intent::Apply),
-            Command::Merged(tags) => {
-                let Some((last, others)) = tags.split_last() else { return Ok(Answer::Done) };
-                // A sum cannot be taken apart, so one session that has ended voids it for all.
-                if tags.iter().any(|tag| self.state.sessions.next_sequence(tag.session).is_none()) {
-                    tags.iter().for_each(|tag| self.state.sessions.close(tag.session));
-                }
-                others.iter().for_each(|tag| drop(self.state.sessions.judge(index, tag, Intent::Apply)));
-                return self.apply_push(cx, entry, last, Intent::Apply);
-            }
             Command::Refuse(tag, refusal) => return self.apply_push(cx, entry, tag, Intent::Refuse(refusal)),
             Command::Repeat(tag) => return self.apply_push(cx, entry, tag, Intent::Repeat),
             Command::OpenSession { key, max_sessions } => {

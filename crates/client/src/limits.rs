@@ -31,7 +31,7 @@ pub struct Limits {
     pub relay_nodes: usize,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
-    /// A shard's window is full once its oldest push is this old...
+    /// A shard's window is full once its oldest push is this old, and admits less from half that age...
     pub window_span: Duration,
     /// ...unless it holds less than this.
     pub min_window_bytes: usize,

@@ -6,6 +6,7 @@
 //! and are never sent again.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
@@ -59,6 +60,8 @@ pub(super) struct Window {
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
+    /// Half the bytes answered, less those added, and never far from 0.
+    earned_bytes: isize,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
     round: Attempt,
@@ -87,6 +90,7 @@ impl Window {
             session: Session::None,
             parts: VecDeque::new(),
             bytes: 0,
+            earned_bytes: 0,
             waiting_since: Time::default(),
             round: 0,
             flight: None,
@@ -104,8 +108,20 @@ impl Window {
         self.parts.front().is_some_and(|oldest| {
             self.bytes >= limits.window_bytes
                 || cx.stats.window_bytes >= limits.total_window_bytes as u64
-                || (self.bytes >= limits.min_window_bytes && cx.now - oldest.admitted >= limits.window_span)
+                || (self.bytes >= limits.min_window_bytes && self.is_too_old(cx, cx.now - oldest.admitted))
         })
+    }
+
+    /// A shard that gives no answers gets the whole span, to outlast an election. One that answers and still
+    /// falls behind is overloaded, and takes one push for every two that it answers. Stopping altogether
+    /// until the backlog is young again would stall the worker for seconds.
+    fn is_too_old(&self, cx: &Context, age: Duration) -> bool {
+        let is_answering = cx.now - self.waiting_since < cx.limits.window_span / 4;
+        if is_answering {
+            age >= cx.limits.window_span / 2 && self.earned_bytes <= 0
+        } else {
+            age >= cx.limits.window_span
+        }
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
@@ -120,6 +136,8 @@ impl Window {
         if self.parts.is_empty() {
             self.waiting_since = cx.now;
         }
+        let cost_bytes = part.cost_bytes() as isize;
+        self.earned_bytes = (self.earned_bytes - cost_bytes).max(-cost_bytes);
         self.bytes += part.cost_bytes();
         cx.stats.window_bytes += part.cost_bytes() as u64;
         self.parts.push_back(part);
@@ -305,6 +323,8 @@ impl Window {
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
+        let cost_bytes = part.cost_bytes() as isize;
+        self.earned_bytes = (self.earned_bytes + cost_bytes / 2).min(2 * cost_bytes);
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

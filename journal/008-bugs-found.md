@@ -1,0 +1,48 @@
+# 008: Every bug found, and what found it
+
+Bugs in code that had been committed, by the method that found them. One could give a wrong answer; it is marked.
+
+## The simulator
+
+| what happened | the fix |
+|---|---|
+| **Wrong answer.** A catalog had grown from one voter to three. One was rebooted on a disk from when it was alone, and elected itself. | It knows of nobody to ask, so this is a documented edge. A sole voter now listens for an election timeout first, and peers correct a stale membership. |
+| A checkpoint was finished before the record that restarted the log was synced. After a crash the log had a gap. | Finish waits for that record, and loading checks for the gap. |
+| With a small log cache a copy started over for ever: its source dropped entries between two requests. | The newest entries are always kept for a replica that answers. |
+| A voter dropped its rows to copy from entry 7, and the leader died. The third had entry 7, but did not know it was committed, and could not be elected without the copier. | The request for a copy says what is committed. |
+| A whole copy waited to be level with its source, while its own entries filled the log. | It joins as soon as its checkpoint is written. |
+| Followers whose logs were full of an old term's entries refused those that would have committed them. | A full log still accepts a new leader's first entries. |
+| A recovering replica's floor outlived the only log that reached it (007). | The floor follows its witness. |
+| A sole voter had heard that its predecessor was removed, but not of the commit, and waited for that vote. | A membership carries its entry's position, which proves the commit. |
+| A silent voter was removed before its successor was promoted. Two losses then took the majority of four. | Promote first, unless the voter is lost. |
+| A late "I am stuck" got a sound voter removed, just as the third was damaged. | It must be said for an election timeout, and counts only with more than three voters. |
+| That fix kept a *learner* that had rebooted during its copy for ever, and the shard at two replicas. | A stuck learner is always replaced. |
+| The catalog moved between two equally good nodes for ever. The planner called off a move that it did not yet know had ended. | It calls one off only for a better node. |
+| All `--join` nodes came back empty, and nobody ever spoke to them. | Nodes keep announcing themselves to their seeds. |
+| After `recover` moved the catalog, idle nodes kept announcing to the dead, and were declared dead. | The catalog calls on nodes that it has not heard. |
+
+## Real processes
+
+| what happened | the fix |
+|---|---|
+| With 48 shards a node in 256 MiB, the kernel killed two of three nodes: each shard's queues had a bound of their own. | They share one bound for the node. |
+| `--log-limit 2MiB` left 79 MB on disk, because the log is freed in whole files. The simulator has no files. | Files are an eighth of the limit. |
+| `pull_available` waited 2 s for each shard of the same dead nodes in turn. | They share one wait. |
+| 3,000 clients kept a shard from ever serving: its freshness probes queued behind their sockets. | The control lane runs first. |
+| A pull addressed to the catalog got no final answer. A second `init` could not be told from other refusals. | Both are refused by name. |
+
+## Fuzzers
+
+| what happened | the fix |
+|---|---|
+| A vote that carried entries and won an election made the new leader panic. 88,000 runs found nothing, until forged messages were given terms and indexes near real ones. | Only an append's entries count. |
+| A map that named one node twice in a target made the planner panic. | The planner takes any map. |
+
+## Faults of the tests themselves
+
+- The checker reported an invented value when a worker had never heard of a refusal. Its search was too narrow. It is still
+  bounded, so a false alarm is possible, but no false pass.
+- The floor's update loop compiled to scalar code, 105 ns a row against 70 for the same loop in C. That flattered every
+  ratio to it.
+- The test of the hard case still saw a refusal when we forged the mark on purpose. Connected workers wait for their own
+  pushes, which hid that the shard was serving. It now asks as a new client too.

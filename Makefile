@@ -12,7 +12,7 @@ BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: build demo movielens torch test test-rust test-sim test-python planted lint fmt clean
+.PHONY: benchmarks build demo movielens torch test test-rust test-sim test-python planted lint fmt clean
 .NOTPARALLEL:
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
@@ -25,6 +25,10 @@ demo: build
 
 movielens: build torch
 	$(BIN)/python examples/movielens/compare.py --plot target/movielens.png
+
+# Needs redis-server too. benchmarks/run.py describes the OPTIONS.
+benchmarks: build torch
+	$(BIN)/python benchmarks/run.py $(OPTIONS)
 
 torch: .venv/.torch
 

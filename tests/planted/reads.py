@@ -4,7 +4,8 @@ from planted.bug import REPLICA, Bug, Edit, Seeds, story
 
 FRESHNESS = f"{REPLICA}/freshness.rs"
 STALE = "a stale replica takes itself for fresh"
-SERVES = "two that lack a push serve"
+# A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
+FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
 
 BUGS = [
     Bug(
@@ -23,6 +24,12 @@ BUGS = [
                 "self.rounds.back_mut()",
             )
         ],
+        Seeds(STALE),
+    ),
+    Bug(
+        "no-margin-for-clocks",
+        "A proof lasts the whole 200 ms, on a clock that may run slow.",
+        [Edit(FRESHNESS, "* 98 / 100", "")],
         Seeds(STALE),
     ),
     Bug(
@@ -53,21 +60,19 @@ BUGS = [
         "empty-disk-votes",
         "A node that comes back empty takes up its old identity, and votes.",
         [Edit("crates/replica/src/node/discovery.rs", " != Some(self.discovery.process)", ".is_none()")],
-        story("restarts", "two_that_lack_a_push_refuse_after_an_empty_disk", f"{STALE}|{SERVES}"),
+        story("restarts", "two_that_lack_a_push_refuse_after_an_empty_disk", FORGOTTEN),
     ),
     Bug(
         "old-disk-votes",
         "A rebooted node trusts its disk, and votes without asking the others.",
         [Edit(f"{REPLICA}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
-        story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", f"{STALE}|{SERVES}"),
+        story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", FORGOTTEN),
     ),
     Bug(
         "votes-below-floor",
         "A recovering replica votes for a log shorter than one that it has heard of.",
         [Edit(f"{REPLICA}/consensus.rs", "message.position < floor", "@ && false")],
-        story(
-            "restarts", "hearing_of_a_push_is_not_holding_it", f"{STALE}|{SERVES}|two entries are committed"
-        ),
+        story("restarts", "hearing_of_a_push_is_not_holding_it", FORGOTTEN),
     ),
     Bug(
         "keeps-term-when-asked",

@@ -11,8 +11,10 @@ use embedps_protocol::Time;
 use crate::dice::Dice;
 
 const MILLION: u128 = 1_000_000;
+/// Just inside the 2% that the promise of fresh reads allows.
+const MAX_SLOW_PPM: u64 = 19_900;
 /// Half a percent: a hundred times what a bad crystal is off by.
-const MAX_RATE_ERROR_PPM: u64 = 5_000;
+const MAX_FAST_PPM: u64 = 5_000;
 
 /// One process's clock. It has its own origin, and runs a little fast or slow.
 #[derive(Clone, Copy)]
@@ -24,12 +26,12 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub(crate) fn new(now: Duration, dice: &mut Dice) -> Self {
-        let any = dice.between(0..=2 * MAX_RATE_ERROR_PPM);
-        let error = dice.pick(&[0, any, 2 * MAX_RATE_ERROR_PPM]);
+        let any = dice.between(0..=MAX_SLOW_PPM + MAX_FAST_PPM);
+        let error = dice.pick(&[0, any, MAX_SLOW_PPM + MAX_FAST_PPM]);
         Self {
             started: now,
             first_reading: Time::from_nanos(dice.scale(1..=1 << 55)),
-            rate_ppm: MILLION + u128::from(error) - u128::from(MAX_RATE_ERROR_PPM),
+            rate_ppm: MILLION + u128::from(error) - u128::from(MAX_SLOW_PPM),
         }
     }
 

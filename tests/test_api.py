@@ -197,3 +197,20 @@ def test_closing_ends_the_sessions(start_cluster: StartCluster) -> None:
 def test_the_example_in_the_docs_runs(start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("EMBEDPS_ADDRESS", start_cluster(1, replicas=1).address)
     exec((ROOT / "docs/python.md").read_text().split("```python")[1].split("```")[0], {})
+
+
+@pytest.mark.parametrize("pause_s", [0.0, 0.3])
+def test_a_large_prefetch_is_right_whenever_it_is_collected(
+    client: embedps.Client, name: str, pause_s: float
+) -> None:
+    """Its rows are put in order in the background, which `result` may or may not overtake."""
+    wide, narrow = client.table(name, dim=64), client.table(name + "-narrow", dim=1)
+    values = np.arange(1000 * 64, dtype=np.float32).reshape(1000, 64)
+    client.push_many({wide: (range(1000), -values), narrow: (range(1000), -values[:, :1])}).result()
+    ids = np.random.default_rng(0).integers(1000, size=50_000)
+    client.prefetch_many({wide: ids})
+    pull = client.prefetch_many({wide: ids, narrow: ids[:9]})
+    time.sleep(pause_s)
+    rows = pull.result()
+    assert np.array_equal(rows[wide], values[ids])
+    assert np.array_equal(rows[narrow], values[ids[:9], :1])

@@ -8,7 +8,8 @@ use pyo3::prelude::*;
 
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
-use crate::process::{Local, block_on, seconds};
+use crate::process::{Local, block_on, runtime, seconds};
+use crate::pulling::Pulling;
 use crate::table::{self, Definition, Table};
 use crate::waits::Wait;
 
@@ -120,7 +121,11 @@ impl Client {
         let (client, keys) = (self.client.get()?, keys.collect::<PyResult<Vec<_>>>()?);
         let skip = if partial { Skip::Unavailable } else { Skip::Nothing };
         let prefetch = self.pull_wait.time(|| py.detach(|| client.prefetch(&keys, skip, seconds(timeout))));
-        Ok(Pull::new(prefetch.map_err(exception)?, self.pull_wait.clone()))
+        let floats: Vec<_> = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).collect();
+        Ok(Pull::new(
+            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats),
+            self.pull_wait.clone(),
+        ))
     }
 
     /// Also returns the shards that were left out.

@@ -1,31 +1,20 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
-use embedps_client::{Error, Prefetch, Rows};
+use embedps_client::{Error, Rows};
 use numpy::PyArray1;
 use pyo3::prelude::*;
-use tokio::sync::{Mutex, OnceCell};
 
 use crate::errors::exception;
 use crate::process::{Local, block_on, seconds};
+use crate::pulling::Pulling;
 use crate::waits::Wait;
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Pull(Local<Pulling>, Wait);
 
-struct Pulling {
-    prefetch: Mutex<Prefetch>,
-    result: OnceCell<Result<Rows, Error>>,
-}
-
-impl Pulling {
-    async fn result(&self) -> &Result<Rows, Error> {
-        self.result.get_or_init(async || (&mut *self.prefetch.lock().await).await).await
-    }
-}
-
 impl Pull {
-    pub(crate) fn new(prefetch: Prefetch, wait: Wait) -> Self {
-        Self(Local::new(Pulling { prefetch: Mutex::new(prefetch), result: OnceCell::new() }), wait)
+    pub(crate) fn new(pulling: Pulling, wait: Wait) -> Self {
+        Self(Local::new(pulling), wait)
     }
 
     fn outcome(&self, py: Python) -> PyResult<&Rows> {
@@ -50,8 +39,8 @@ impl Pull {
 
     /// Flat. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
     fn rows<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<f32>>> {
-        let rows = self.outcome(py)?;
-        Ok(PyArray1::from_vec(py, py.detach(|| rows.to_vec(nth))))
+        let (pulling, rows) = (self.0.get()?, self.outcome(py)?);
+        Ok(PyArray1::from_vec(py, py.detach(|| pulling.take(rows, nth))))
     }
 
     fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {

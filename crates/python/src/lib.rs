@@ -9,6 +9,7 @@ mod command;
 mod errors;
 mod handles;
 mod process;
+mod pulling;
 mod table;
 mod waits;
 

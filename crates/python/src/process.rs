@@ -46,7 +46,7 @@ impl<T> Drop for Local<T> {
 
 /// The runtime that this process's clients share. Python forks only while holding the GIL, and the lock is
 /// taken only while holding it too, so no child inherits it locked.
-fn runtime(_gil: Python) -> PyResult<&'static Runtime> {
+pub(crate) fn runtime(_gil: Python) -> PyResult<&'static Runtime> {
     static RUNTIME: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
     let mut current = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
     if let Some((_, runtime)) = current.filter(|(process, _)| *process == std::process::id()) {

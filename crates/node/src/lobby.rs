@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::panic::Location;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -112,11 +113,13 @@ impl Lobby {
     }
 }
 
+/// Each place in the code has its own period, so that a flood of one complaint hides no other.
+#[track_caller]
 pub(crate) fn complain(complaint: std::fmt::Arguments) {
-    static LAST: Mutex<Option<Instant>> = Mutex::new(None);
+    static LAST: Mutex<BTreeMap<&Location, Instant>> = Mutex::new(BTreeMap::new());
     let mut last = LAST.lock().expect("a panic aborts the process");
-    if last.is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {
-        *last = Some(Instant::now());
+    if last.get(Location::caller()).is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {
+        last.insert(Location::caller(), Instant::now());
         tracing::warn!("{complaint}");
     }
 }

@@ -27,6 +27,19 @@ row whose columns differ widely in size, which is why bfloat16 stays beside it, 
 - Rounding the largest float32 up would give infinity, so packing saturates. The leader refuses a step that could
   overflow.
 
+## What it saves
+
+Bytes a row over all servers, with 3 replicas on disk (`embedps bench --workers 4 --rows 1000000 --wire ...`, 91d3d24
+and later). The replicas were identical after each run.
+
+| form | sent | received | written to disk |
+|---|---|---|---|
+| float32 | 785 | 802 | 829 |
+| bfloat16 | 401 | 418 | 409 |
+| 8 bits | 222 | 238 | 229 |
+
+Both are kept, on these bytes and the AUC. What they gain in rows a second has not been timed on a quiet machine.
+
 ## The client's own cost
 
 The same step of 600,000 IDs showed that bytes were not the Python worker's first problem. On a 32-core x86 machine,
@@ -36,6 +49,9 @@ with four cores for the worker and float32 (`benchmarks/full_step.py`, three run
 |---|---|---|---|---|---|
 | one thread, the system's allocator (69542c5) | 57-63 | 26-32 | 95-112 | 3.9-4.3 | 254-280 |
 | up to four threads, buffers reused (c9e5a84) | 19-21 | 12-15 | 21-26 | 8.8-9.5 | 200-205 |
+
+That still missed ten steps a second, since a step also computes for 50 ms. So fcda651 moved the work of `result()` into
+the background, where it overlaps the computing. That change has not been timed on a quiet machine.
 
 - IDs are dealt to shards first and deduplicated there, so each index fits the cache and a thread can take a shard.
 - We guessed that changing the allocator would end the page faults. It gives back anything over 32 MiB at once, which

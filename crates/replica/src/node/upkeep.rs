@@ -58,11 +58,12 @@ impl Node {
         // A shard's log is freed only at the end of its checkpoint, so a round must end one shard early.
         let round_bytes = self.row_bytes() + replicas.clone().map(Replica::row_bytes).max().unwrap_or(0);
         let logged_bytes = cx.log_offset - self.log_offset_at_tick;
-        let share = cx
-            .limits
-            .tick
-            .div_duration_f64(cx.limits.checkpoint_period)
-            .max(logged_bytes as f64 / span_bytes as f64);
+        // With a log, the period only shortens a restart. That is not worth making pushes wait for the disk.
+        let is_disk_busy =
+            logged_bytes > cx.limits.piece_bytes as u64 / 4 && cx.sync_time > cx.limits.tick / 3;
+        let by_time =
+            if is_disk_busy { 0.0 } else { cx.limits.tick.div_duration_f64(cx.limits.checkpoint_period) };
+        let share = by_time.max(logged_bytes as f64 / span_bytes as f64);
         let overdue = replicas.map(|replica| replica.uncovered_log_bytes(cx)).any(|bytes| bytes > span_bytes);
         let earned_bytes = (share * round_bytes as f64) as i64 * if overdue { 4 } else { 1 };
         let earned_bytes = earned_bytes.max(cx.limits.piece_bytes as i64 / 4);

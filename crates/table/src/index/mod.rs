@@ -16,7 +16,8 @@ use crate::slab::Slab;
 
 /// The only segment of a small table starts with this many slots, and doubles.
 const MIN_SEGMENT_SLOTS: usize = 8;
-const MAX_SEGMENT_SLOTS: usize = 1024;
+/// Large enough that the directory and the list of segments stay in the cache between two batches.
+const MAX_SEGMENT_SLOTS: usize = 4096;
 /// Segments all split at about the same time, and are then half this full. Slots take 40 bytes a row at worst.
 const MAX_LOAD_SIXTEENTHS: usize = 13;
 

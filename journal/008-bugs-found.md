@@ -17,6 +17,7 @@ Bugs in code that had been committed, by the method that found them. One could g
 | A silent voter was removed before its successor was promoted. Two losses then took the majority of four. | Promote first, unless the voter is lost. |
 | A late "I am stuck" got a sound voter removed, just as the third was damaged. | It must be said for an election timeout, and counts only with more than three voters. |
 | That fix kept a *learner* that had rebooted during its copy for ever, and the shard at two replicas. | A stuck learner is always replaced. |
+| A rolled-back replica counted a rolled-back *former* member towards a forgetful majority, and never recovered. | Only present voters count. |
 | The catalog moved between two equally good nodes for ever. The planner called off a move that it did not yet know had ended. | It calls one off only for a better node. |
 | All `--join` nodes came back empty, and nobody ever spoke to them. | Nodes keep announcing themselves to their seeds. |
 | After `recover` moved the catalog, idle nodes kept announcing to the dead, and were declared dead. | The catalog calls on nodes that it has not heard. |

@@ -75,8 +75,11 @@ impl Replica {
         let own = self.testimony();
         let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.
-        let too_forgetful =
-            heard().filter(|testimony| testimony.rolled_back).count() >= self.meta.members.majority();
+        let forgetful = recovery
+            .witnesses
+            .iter()
+            .filter(|(id, witness)| witness.newest.rolled_back && self.meta.members.is_voter(**id));
+        let too_forgetful = forgetful.count() + usize::from(own.rolled_back) >= self.meta.members.majority();
         let floor = recovery.witnesses.values().map(|witness| witness.least).max().unwrap_or_default();
 
         let to_ask: Vec<ReplicaId> = if recovery.floor.is_some() {

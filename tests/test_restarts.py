@@ -90,6 +90,27 @@ def test_b_and_c_refuse_while_only_a_holds_a_push(
     load.finish()
 
 
+def test_b_and_c_refuse_when_b_returns_to_its_former_folder(
+    start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    cluster = start_cluster()
+    load, (a, b, c) = start_load(cluster, through_outages=True), cluster.nodes
+    former, b.data = b.data, b.save_disk()
+    b.start()
+    cluster.wait_healthy()
+    c.kill()
+    load.advance()
+
+    a.pause()
+    b.kill()
+    b.data = former
+    b.start()
+    c.start()
+    load.assert_refused()
+    a.resume()
+    load.finish()
+
+
 def test_a_node_comes_back_with_damaged_checkpoints(
     start_cluster: StartCluster, start_load: StartLoad
 ) -> None:

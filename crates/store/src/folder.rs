@@ -60,6 +60,11 @@ pub(crate) fn identify(disk: &Disk, folder: &Path, address: &Address) -> Result<
     Ok(disk_id)
 }
 
+/// The disk's ID, if the folder is this node's and sound. It changes nothing.
+pub(crate) fn disk_id(folder: &Path, address: &Address) -> Option<u64> {
+    parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, address)?.ok()
+}
+
 /// Every version of the format must keep the first line and the last, so that it is refused and not replaced.
 pub(crate) fn format(version: u32, disk_id: u64, address: &Address) -> String {
     let text = format!("format {version}\ndisk {disk_id:016x}\naddress {address}\n");

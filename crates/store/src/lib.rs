@@ -107,10 +107,10 @@ impl Store {
         events: Box<dyn Fn(StoreEvent) + Send + Sync>,
     ) -> Result<(Self, Found), OpenError> {
         let lock = folder::lock(disk, folder)?;
-        let mark_path = mark::path(&options.mark_folder, folder, address);
+        let disk_id = folder::identify(disk, folder, address)?;
+        let mark_path = mark::path(&options.mark_folder, address, disk_id);
         let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
         let load = || {
-            let disk_id = folder::identify(disk, folder, address)?;
             // First, because deleting the drafts may be what makes room for the log.
             let (checkpoints, heads) = Checkpoints::open(disk, folder)?;
             let mark = Mark::open(mark_path.clone(), disk_id);
@@ -158,7 +158,9 @@ pub fn available_bytes(folder: &Path) -> io::Result<u64> {
 
 /// Removes what a node keeps in the machine's memory. Call it before deleting the node's folder for good.
 pub fn remove_mark(folder: &Path, address: &Address) {
-    mark::remove(&mark::path(&Options::default().mark_folder, folder, address));
+    if let Some(disk_id) = folder::disk_id(folder, address) {
+        mark::remove(&mark::path(&Options::default().mark_folder, address, disk_id));
+    }
 }
 
 /// Waits for its threads when it is dropped.

@@ -7,7 +7,6 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -24,10 +23,9 @@ use crate::log::BatchId;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MARK_BYTES: usize = 24;
 
-/// Where the mark of this node and folder is.
-pub(crate) fn path(mark_folder: &Path, folder: &Path, address: &Address) -> PathBuf {
-    let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
-    let key = checksum(checksum(0, address.as_str().as_bytes()), folder.as_os_str().as_bytes());
+/// All copies of a disk share one mark, wherever they lie. With a mark of its own, an old copy would be vouched for.
+pub(crate) fn path(mark_folder: &Path, address: &Address, disk_id: u64) -> PathBuf {
+    let key = checksum(disk_id, address.as_str().as_bytes());
     mark_folder.join(format!("embedps-{key:016x}.mark"))
 }
 

@@ -85,9 +85,21 @@ fn two_lives_that_write_the_same_are_still_two_histories() {
 }
 
 #[test]
+fn a_folder_that_was_left_for_a_copy_of_it_is_rolled_back() {
+    let (machine, elsewhere) = (Machine::new(), Machine::new());
+    fs::create_dir(elsewhere.data()).unwrap();
+    restore(&elsewhere.data(), &write_term(&machine, 1));
+    fs::remove_dir(elsewhere.marks()).unwrap();
+    std::os::unix::fs::symlink(machine.marks(), elsewhere.marks()).unwrap();
+    write_term(&elsewhere, 2);
+    assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
+}
+
+#[test]
 fn a_mark_of_another_disk_or_one_left_behind_proves_nothing() {
     let machine = Machine::new();
     let first_disk = write_term(&machine, 1);
+    machine.reboot();
     restore(&machine.data(), &Image::new());
     write_term(&machine, 1);
     restore(&machine.data(), &first_disk);

@@ -2,7 +2,8 @@
 //!
 //! It walks the pushes in order and keeps every *world*, a choice for the uncertain pushes so far, that the
 //! readings allow. A reading rules out nearly all wrong worlds, so few are alive at once. The choice is only a
-//! proposal: the judge holds every reading to it, so a mistake here can never excuse a violation.
+//! proposal: the judge holds every reading to it, so a mistake here can never excuse a violation. It can raise a
+//! false alarm: the search is bounded, and may fail if dozens of unread pushes were refused here and there.
 
 use crate::Outcome;
 use crate::lane::Lane;

@@ -2,12 +2,17 @@
 //!
 //! `embedps recover` may lose pushes, and says so. The shard then begins a new epoch with oracle rows of its
 //! own. The old epoch is still judged, up to that moment.
+//!
+//! A worker that dies leaves pushes whose fate it never learned. If dozens are refused here and there, the
+//! checker's bounded search may miss the choice that fits. So it is told which of them no replica ever applied.
+//! That only takes choices away: no pull may show such a push.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_checker::{History, Outcome, Pull, Push, check};
 use embedps_protocol::{ClusterMap, Settings, ShardId};
+use embedps_table::batch;
 
 use crate::World;
 
@@ -22,6 +27,8 @@ pub(crate) struct Ledger {
     /// IDs below this have been considered for an epoch.
     next_row: u64,
     reads: Vec<Read>,
+    /// What some replica has applied, as worker, weight and row.
+    applied: BTreeSet<(u32, i32, u64)>,
 }
 
 struct Epoch {
@@ -115,9 +122,32 @@ impl Ledger {
         self.reads.push(Read { shard, began, took: now - began, served });
     }
 
+    /// Notes the oracle rows in a batch that a replica applies.
+    pub(crate) fn saw_applied(&mut self, batch: &[u8]) {
+        for section in batch::sections(batch).flatten().filter(|it| it.dim as usize == ORACLE_DIM) {
+            for (id, gradient) in section.ids.iter().zip(section.values.chunks(ORACLE_DIM)) {
+                let columns = gradient.chunks(2).map(|pair| [pair[0], pair[1]].map(f32::from_le_bytes));
+                if let Some((worker, [_, weight])) = (0..).zip(columns).find(|(_, [count, _])| *count != 0.0) {
+                    self.applied.insert((worker, -weight as i32, u64::from_le_bytes(*id)));
+                }
+            }
+        }
+    }
+
+    /// The history, in which an uncertain push that no replica has applied counts as refused.
+    fn narrowed(&self) -> History {
+        let mut history = self.history.clone();
+        for push in history.pushes.iter_mut().filter(|push| push.outcome != Outcome::Saved) {
+            if !push.rows.iter().any(|row| self.applied.contains(&(push.worker, push.weight, *row))) {
+                push.outcome = Outcome::Refused;
+            }
+        }
+        history
+    }
+
     /// Holds every pull so far to the promises.
     pub(crate) fn judge(&self) {
-        let verdict = check(std::slice::from_ref(&self.history));
+        let verdict = check(&[self.narrowed()]);
         assert!(verdict.passed(), "{verdict}");
     }
 
@@ -125,7 +155,7 @@ impl Ledger {
     pub(crate) fn judge_finally(&self) {
         self.judge();
         let numbers: BTreeSet<_> = self.epochs.values().map(|epoch| epoch.number).collect();
-        let mut present = self.history.clone();
+        let mut present = self.narrowed();
         present.pushes.retain(|push| numbers.contains(&push.shard));
         let is_present = |id: &u64| self.rows().any(|(_, rows)| rows.contains(id));
         present.pulls.retain(|pull| pull.rows.iter().all(is_present));

@@ -263,6 +263,9 @@ impl World {
     /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
     fn run_rows(&mut self, life: Life, shard: ShardId, job: RowJob) {
         let (now, takes) = (self.now, self.dice.latency(self.weather.rows_delay));
+        if let RowJob::Apply { batch, .. } = &job {
+            self.ledger.saw_applied(batch);
+        }
         let rows = self.process(life.node).rows.entry(shard).or_default();
         rows.busy_until = rows.busy_until.max(now) + takes;
         if let Some((ticket, result)) = rows.worker.run(job) {

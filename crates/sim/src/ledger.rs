@@ -127,7 +127,8 @@ impl Ledger {
         for section in batch::sections(batch).flatten().filter(|it| it.dim as usize == ORACLE_DIM) {
             for (id, gradient) in section.ids.iter().zip(section.values.chunks(ORACLE_DIM)) {
                 let columns = gradient.chunks(2).map(|pair| [pair[0], pair[1]].map(f32::from_le_bytes));
-                if let Some((worker, [_, weight])) = (0..).zip(columns).find(|(_, [count, _])| *count != 0.0) {
+                if let Some((worker, [_, weight])) = (0..).zip(columns).find(|(_, [count, _])| *count != 0.0)
+                {
                     self.applied.insert((worker, -weight as i32, u64::from_le_bytes(*id)));
                 }
             }

@@ -87,8 +87,11 @@ impl Replica {
         if swamped || cx.now < copy.next_request_at {
             return;
         }
+        // The memory limit holds back no voter. Its group counts on it, and cannot even delete rows without a
+        // majority. It takes only the memory that it would have taken by following the log.
+        let has_room = !cx.out_of_memory || self.meta.members.is_voter(self.meta.id);
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
-        let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && !cx.out_of_memory);
+        let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && has_room);
         let (committed, rows_from) = match &copy.intake {
             None if !may_grow => return,
             None => (self.meta.origin.position(), Cursor::START),

@@ -152,3 +152,26 @@ fn a_node_at_its_memory_limit_has_pushes_refused_until_it_is_raised() {
         },
     );
 }
+
+#[test]
+fn a_voter_that_must_copy_does_so_at_its_memory_limit() {
+    tell(crate::short_log, |world| {
+        let [_, full, other] = cast(world);
+        world.crash(full);
+        world.run_for(ms(4000));
+        world.set_memory_limit(full, 1);
+        world.start(full);
+        let is_whole =
+            |world: &embedps_sim::World| world.replica(full, SHARD).is_some_and(|replica| replica.whole);
+        world.run_until(ms(5000), is_whole);
+        assert!(world.run_until(ms(5000), |world| !is_whole(world)), "the story needs a copy");
+        world.crash(other);
+        world.run_for(ms(5000));
+        let since = world.now();
+        world.run_for(ms(3000));
+        let service = world.service(SHARD, since);
+        assert!(service.pulls_served > 0 && service.pulls_failed == 0, "{service:?}");
+        world.crash(full);
+        world.set_memory_limit(full, u64::MAX);
+    });
+}

@@ -103,6 +103,7 @@ impl<'a> Nemesis<'a> {
         nemesis.world.eventually(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
+            limited.iter().for_each(|node| move_sole_copies(world, *node));
             let complaint = format!("the cluster never heals enough for a restart: of {limited:?}");
             limited.is_empty().then_some(()).ok_or(complaint)
         });
@@ -359,4 +360,15 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
         world.start(node);
     }
     true
+}
+
+/// A shard with one replica in memory survives no restart, so the operator must drain its node first.
+fn move_sole_copies(world: &mut World, node: usize) {
+    let is_sole = world.plan.settings.replicas == 1 && !world.is_on_disk(ShardId(0));
+    if is_sole && world.shards().into_iter().any(|shard| world.voters(shard) == [node]) {
+        if !std::mem::replace(&mut world.machines[node].draining, true) {
+            world.replenish();
+        }
+        world.set_node_state(world.machines[node].address.clone(), NodeState::Draining);
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Durability, Settings};
 use embedps_replica::Limits;
+use embedps_table::Wire;
 
 use crate::dice::{Dice, ms};
 use crate::{Fault, Weather};
@@ -55,6 +56,8 @@ pub struct Workload {
     pub oracle_rows: usize,
     /// Rows of the Adagrad table, which gives checkpoints and copies their bulk.
     pub model_rows: u64,
+    /// How its rows and gradients travel.
+    pub model_wire: Wire,
     /// Whether the steps also use a table that may be dropped at any time.
     pub scratch: bool,
     /// Whether they also try out the lifetimes of rows, and change a learning rate.
@@ -78,6 +81,7 @@ impl Plan {
                 step: ms(40),
                 oracle_rows: 2,
                 model_rows: 400,
+                model_wire: Wire::Float32,
                 scratch: false,
                 lifetimes: false,
                 hot_shard: false,
@@ -120,6 +124,7 @@ impl Plan {
                 step: dice.span(ms(25)..=ms(200)),
                 oracle_rows: dice.pick(&[1, 2, 4]),
                 model_rows: dice.scale(10..=500),
+                model_wire: [Wire::Float32, Wire::Float32, Wire::Bfloat16, Wire::Int8][seed as usize % 4],
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
                 hot_shard: seed.is_multiple_of(5),

@@ -58,7 +58,9 @@ impl World {
         let wanted = if self.plan.workload.scratch { TABLES.len() } else { SCRATCH };
         let lacking = worker.tables[..wanted].iter().position(Option::is_none);
         if let (Some(which), None) = (lacking, worker.opening) {
-            let call = TableCall::Create(TABLES[which].0.into(), TABLES[which].1);
+            let (name, spec) = TABLES[which];
+            let wire = if which == MODEL { self.plan.workload.model_wire } else { spec.wire };
+            let call = TableCall::Create(name.into(), TableSpec { wire, ..spec });
             worker.opening =
                 Some((worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT), which));
         }

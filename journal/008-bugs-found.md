@@ -1,6 +1,6 @@
 # 008: Every bug found, and what found it
 
-Bugs in code that had been committed, by the method that found them. One could give a wrong answer; it is marked.
+Bugs in code that had been committed, by the method that found them. Those that could give a wrong answer are marked.
 
 ## The simulator
 
@@ -38,6 +38,22 @@ Bugs in code that had been committed, by the method that found them. One could g
 |---|---|
 | A vote that carried entries and won an election made the new leader panic. 88,000 runs found nothing, until forged messages were given terms and indexes near real ones. | Only an append's entries count. |
 | A map that named one node twice in a target made the planner panic. | The planner takes any map. |
+
+## An independent check
+
+Someone who had not seen the code listed the documents' promises, and held real clusters to them through about 350 random
+faults and many chosen ones. The random faults broke nothing. The chosen ones found these.
+
+| what happened | the fix |
+|---|---|
+| **Wrong answer.** A node was moved to a copy of its folder, and later started on the former one. The mark was named after the folder's path, so each copy had its own, and the old one passed for current. It helped to elect a leader that lacked 10 acknowledged pushes. The simulator has no paths. | The mark is named after the address and the disk's ID. |
+| **Wrong answer.** The same with `EMBEDPS_MARK_DIR` changed and changed back. The node that held the lost pushes then stayed "catching up", and logged nothing. | This stays, as a documented edge. Removing the mark at a graceful stop misses a crash, and peers cannot tell of a later life that they were down for. But a replica that hears of forgotten entries, or of two leaders in one term, now stops and says so (`amnesia.rs`). |
+| **Wrong answer.** The only replica's log lost its synced end, and the machine rebooted. It served 46 of 100 pushes. | A documented edge: those are the bytes of an old disk, and there is nobody to ask. |
+| With a majority of the disks rolled back, `status` said "it mends itself" for ever, and `recover` blamed the sound disk. | Replicas report that they have lost writes. |
+| In the first moments of such an outage `recover` found nothing to do, as the old leader still answered. The new tests found that. | In an unhealthy cluster it first waits 1.5 s. |
+| The guarantees named two cases that need `recover`, and there were more. They promised service with any majority, even a rebooted one. | Corrected, with a test for each case. |
+| A lone node with a damaged log advised `init`, and promised a rebuild from the others. `status` advised bringing back a node that was up. A log was said to break off and to go on at the same byte. | Each says what is the case. |
+| With a read token, `drain` complained of the number of nodes, and `recover` succeeded in doing nothing. | Both check the role first. |
 
 ## Faults of the tests themselves
 

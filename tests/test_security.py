@@ -80,7 +80,9 @@ def test_each_token_does_what_its_role_allows_and_no_more(
         cluster.run("export", "t", str(tmp_path / f"export{claim}"))
         for command in (
             ["tables", "drop", "t"],
+            ["drain", node.address],
             ["drain", "--undo", node.address],
+            ["recover"],
             ["verify", "--timeout", "1"],
             ["token", "--role", "train"],
             ["status", "--page-key"],

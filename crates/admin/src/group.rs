@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Member, Membership, NodeState, Phase, Relic, ReplicaReport, ShardId,
+    Address, ClusterMap, Forgot, Member, Membership, NodeState, Phase, Relic, ReplicaReport, ShardId,
 };
 
 use crate::Reports;
@@ -73,6 +73,21 @@ impl<'a> Group<'a> {
     /// The nodes of the voters in this phase.
     pub(crate) fn in_phase(&self, phase: Phase) -> Vec<&'a Address> {
         sorted(self.voters().filter(|(_, replica)| replica.phase == phase).map(|(node, _)| node))
+    }
+
+    /// The nodes of the voters that know their disks to have lost writes.
+    pub(crate) fn forgetful(&self) -> Vec<&'a Address> {
+        sorted(self.voters().filter(|(_, replica)| replica.forgot.is_some()).map(|(node, _)| node))
+    }
+
+    /// The nodes with whose history some voter has found its own to be at odds.
+    pub(crate) fn contradicting(&self) -> Vec<&'a Address> {
+        let mut nodes = sorted(self.voters().filter_map(|(_, replica)| match &replica.forgot {
+            Some(Forgot::HistoryOf(node)) => Some(node),
+            _ => None,
+        }));
+        nodes.dedup();
+        nodes
     }
 
     /// A deposed leader may not know it yet, so the highest term decides.

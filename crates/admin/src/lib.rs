@@ -61,7 +61,10 @@ pub enum Error {
     Link { node: Address, source: embedps_net::Error },
     #[error("no node answers ({0}); check the address, and that `embedps serve` runs there")]
     Unreachable(String),
-    #[error("{0} belongs to no cluster yet; run `embedps init`, or name another node if it is only new")]
+    #[error(
+        "{0} belongs to no cluster. If the cluster is new, run `embedps init`. If not, its disk is empty or \
+         damaged: read its log, and name another node"
+    )]
     Uninitialized(Address),
     #[error("{0} already belongs to a cluster, so nothing was changed; `embedps status` shows it")]
     AlreadyInitialized(Address),

@@ -37,6 +37,10 @@ pub struct Restart {
     pub above: u64,
     /// The nodes of the voters that are down or have lost their replica.
     pub missing: Vec<Address>,
+    /// The nodes of the voters that know their disks to have lost writes.
+    pub forgetful: Vec<Address>,
+    /// Whether its replicas have found that they have different histories.
+    pub forked: bool,
 }
 
 /// The best that is left of a group.
@@ -84,9 +88,17 @@ impl Restart {
                 "start anew on {node}, from the newest map that a node holds.\n    \
                  MAY LOSE: tables created or dropped just before the failure."
             ),
-            Source::Replica(_) if self.missing.is_empty() => format!(
+            Source::Replica(_) if self.forked => format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES: acknowledged pushes that are only in the other history."
+            ),
+            Source::Replica(_) if self.forgetful.contains(node) && self.missing.is_empty() => format!(
                 "start anew from the replica on {node}.\n    \
                  MAY LOSE: acknowledged pushes that its disk has forgotten."
+            ),
+            Source::Replica(_) if self.missing.is_empty() => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: acknowledged pushes that it lacks, and that the other disks have forgotten."
             ),
             Source::Replica(_) => format!(
                 "start anew from the replica on {node}.\n    \
@@ -154,6 +166,8 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         source,
         above: replicas.chain(relics).fold(group.members.index.max(map_version), u64::max),
         missing: group.missing().into_iter().cloned().collect(),
+        forgetful: group.forgetful().into_iter().cloned().collect(),
+        forked: !group.contradicting().is_empty(),
     })
 }
 

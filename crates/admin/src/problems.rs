@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{NodeState, Phase, Settings, ShardId};
+use embedps_protocol::{Address, NodeState, Phase, Settings, ShardId};
 
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
-const RECOVER: &str = "Bring back what is missing; only if it is gone for good, run `embedps recover`";
 const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile";
 
 /// The gravest first.
@@ -19,7 +18,7 @@ pub(crate) fn list(
 ) -> Vec<String> {
     let mut causes = BTreeMap::<(bool, String), Vec<ShardId>>::new();
     for group in groups.values().filter(|group| !group.is_healthy()) {
-        causes.entry((group.leader().is_some(), cause(group))).or_default().push(group.id);
+        causes.entry((group.leader().is_some(), cause(group, nodes))).or_default().push(group.id);
     }
     let mut problems: Vec<_> =
         causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))).collect();
@@ -52,24 +51,48 @@ pub(crate) fn list(
     problems
 }
 
-fn cause(group: &Group) -> String {
+fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
+    let (forgetful, contradicting) = (group.forgetful(), group.contradicting());
+    if !contradicting.is_empty() {
+        let (stopped, others) = (listed(&forgetful), listed(&contradicting));
+        return format!(
+            "two histories, after an old disk passed for a current one: {stopped} stopped on hearing from \
+             {others}. Each may hold acknowledged pushes. Save the folders, stop all but the node whose history \
+             you keep, and run `embedps recover`"
+        );
+    }
+    if forgetful.len() >= group.members.majority() {
+        let forgetful = listed(&forgetful);
+        return format!(
+            "writes were lost by a majority of the disks, on {forgetful}. Only `embedps recover` helps"
+        );
+    }
     if !group.has_majority() {
-        return format!("no majority, for lack of the replicas on {}. {RECOVER}", listed(&missing));
+        let needed = group.members.majority() - group.voters().count();
+        return format!("no majority: {}", absence(&missing, needed, nodes));
     }
     if group.leader().is_none() {
         let recovering = group.in_phase(Phase::Recovering);
         let loading = group.in_phase(Phase::Loading);
         return if !loading.is_empty() {
-            format!("no leader while loading from disk on {}. {WAIT}", listed(&loading))
-        } else if !recovering.is_empty() && !missing.is_empty() {
-            let (recovering, missing) = (listed(&recovering), listed(&missing));
             format!(
-                "no leader: {recovering} cannot trust its disk without the replicas on {missing}. {RECOVER}"
+                "no leader while loading from disk on {}. Look again once that has ended",
+                listed(&loading)
             )
+        } else if !recovering.is_empty() && !missing.is_empty() {
+            // Either every witness is heard, or those who need none are a majority.
+            let trusted = group.voters().count() - recovering.len();
+            let needed = missing.len().min(group.members.majority().saturating_sub(trusted));
+            let (recovering, absence) = (listed(&recovering), absence(&missing, needed, nodes));
+            format!("no leader: {recovering} cannot trust its disk without all other replicas, and {absence}")
         } else if !recovering.is_empty() {
-            format!("no leader while checking the disk of {} against the others. {WAIT}", listed(&recovering))
+            let recovering = listed(&recovering);
+            format!(
+                "no leader while checking the disk of {recovering}. If that lasts, check that the nodes can \
+                 reach each other"
+            )
         } else {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()
         };
@@ -87,4 +110,23 @@ fn cause(group: &Group) -> String {
     } else {
         format!("{voters} of {wanted} replicas. If that lasts, add a node with free memory")
     }
+}
+
+/// Why these replicas are missing, and what to do if `needed` of them would be enough.
+fn absence(missing: &[&Address], needed: usize, nodes: &[NodeStatus]) -> String {
+    let is_up = |address: &&Address| nodes.iter().any(|node| node.up && node.address == **address);
+    let (emptied, down): (Vec<&Address>, Vec<_>) = missing.iter().copied().partition(is_up);
+    let mut facts = Vec::new();
+    if !down.is_empty() {
+        facts.push(format!("there is no answer from {}", listed(&down)));
+    }
+    if !emptied.is_empty() {
+        facts.push(format!("the replica is lost on {}, though the node is up", listed(&emptied)));
+    }
+    let advice = if !down.is_empty() && down.len() >= needed {
+        format!("Bring back {}; only if that is impossible, run `embedps recover`", listed(&down))
+    } else {
+        "Unless a former disk can be put back, only `embedps recover` helps".into()
+    };
+    format!("{}. {advice}", facts.join(", and "))
 }

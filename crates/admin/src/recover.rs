@@ -19,7 +19,13 @@ const PARALLEL_RESTARTS: usize = 32;
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
     pub async fn plan_recovery(&self) -> Result<RecoveryPlan, Error> {
-        let Survey { mut map, reports } = self.survey().await?;
+        let mut survey = self.survey().await?;
+        if !Status::assemble(&survey.map, &survey.reports).healthy {
+            // A group that has only just lost its majority still has a leader, and still answers.
+            sleep(2 * WATCH_PAUSE).await;
+            survey = self.survey_from(survey.map).await;
+        }
+        let Survey { mut map, reports } = survey;
         let mut watch = vec![reports];
         loop {
             let plan = RecoveryPlan::draw(&map, &watch);

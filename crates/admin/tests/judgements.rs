@@ -69,11 +69,21 @@ fn a_replica_knows_the_members_better_than_an_old_map() {
 #[test]
 fn a_lost_majority_is_recovered_catalog_first() {
     let reports = stalled(&["b"]);
-    assert!(Status::assemble(&map(NODES), &reports).problems[0].contains("lack of the replicas on a, c"));
+    assert!(Status::assemble(&map(NODES), &reports).problems[0].contains("no answer from a, c"));
     let plan = RecoveryPlan::draw(&map(NODES), &[reports]);
     let restarts: Vec<_> = plan.restarts.iter().map(|restart| (restart.shard, restart.above)).collect();
     assert_eq!(restarts, [(ShardId::CATALOG, 500), (SHARD, 100)]);
     assert_eq!(plan.dead, ["a", "c"].map(Address::from));
+}
+
+#[test]
+fn only_a_node_that_is_down_is_to_be_brought_back() {
+    let mut reports = stalled(&["a", "b", "c"]);
+    ["a", "c"].into_iter().for_each(|name| node(&mut reports, name).replicas.clear());
+    let problem = |reports: &Reports| Status::assemble(&map(NODES), reports).problems.remove(0);
+    assert!(problem(&reports).contains("lost on a, c") && !problem(&reports).contains("Bring back"));
+    reports.remove(&"c".into());
+    assert!(problem(&reports).contains("lost on a,") && problem(&reports).contains("Bring back c;"));
 }
 
 #[test]

@@ -48,6 +48,7 @@ pub(crate) async fn tables(args: args::Tables) -> Outcome {
 }
 
 pub(crate) async fn drain(args: args::Drain) -> Outcome {
+    Credentials::from_env()?.require_owner()?;
     let (admin, node) = (args.cluster.admin()?, args.node);
     if args.undo {
         admin.undo_drain(&node).await?;
@@ -59,6 +60,7 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
 }
 
 pub(crate) async fn recover(args: args::Recover) -> Outcome {
+    Credentials::from_env()?.require_owner()?;
     let admin = args.cluster.admin()?;
     let plan = admin.plan_recovery().await?;
     show(&plan)?;

@@ -150,7 +150,8 @@ impl Credentials {
         self.held().secrets()[0].role()
     }
 
-    fn require_owner(&self) -> Result<(), SettingError> {
+    /// Fails if this is only a token.
+    pub fn require_owner(&self) -> Result<(), SettingError> {
         match self.role() {
             Role::Owner => Ok(()),
             role => Err(self.0.sources.bad_secrets(format!("it holds {role}; this needs {}", Role::Owner))),

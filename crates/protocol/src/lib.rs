@@ -20,7 +20,7 @@ pub use map::{
     Settings,
 };
 pub use names::{Address, ClusterId, ReplicaId, ShardId};
-pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
+pub use report::{Counters, Forgot, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
 pub use time::Time;

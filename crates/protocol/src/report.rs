@@ -97,12 +97,23 @@ pub struct ReplicaReport {
     pub members: Membership,
     /// The nodes of the voters that it does not hear, or that have lost their replica.
     pub missing: Vec<Address>,
+    /// Only while that keeps it from voting.
+    pub forgot: Option<Forgot>,
     pub rows: Vec<(TableId, u64)>,
     pub row_bytes: u64,
     pub sessions: u64,
     /// Completed since the node started.
     pub checkpoints: u64,
     pub gauges: Gauges,
+}
+
+/// What a replica knows itself to have lost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Forgot {
+    /// Its disk lacks writes that were synced.
+    Writes,
+    /// Perhaps entries that this node holds as committed: their two logs contradict each other.
+    HistoryOf(Address),
 }
 
 /// How far a replica is behind, and what waits in it.

@@ -149,7 +149,10 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Decline {
-    #[error("the node belongs to no cluster yet; run `embedps init`")]
+    #[error(
+        "the node belongs to no cluster. If the cluster is new, run `embedps init`; if not, its disk is empty or \
+         damaged"
+    )]
     Uninitialized,
     #[error("the node belongs to another cluster, {0}")]
     WrongCluster(ClusterId),

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use embedps_protocol::{ClusterMap, NodeReport};
 
-pub(super) const NO_CLUSTER: &str = "the node belongs to no cluster yet; run `embedps init`, or check --join";
+pub(super) const NO_CLUSTER: &str = "the node belongs to no cluster. If the cluster is new, run `embedps init`; if not, check \
+    --join, and the node's log: its disk is empty or damaged";
 
 /// Says why not, if the node is not ready.
 pub(super) fn judge(report: &NodeReport, map: Option<&ClusterMap>) -> Result<(), String> {

@@ -39,6 +39,7 @@ impl Replica {
     }
 
     pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, message: RaftMessage) {
+        self.check_for_amnesia(cx, from, &message);
         let Some(raft) = self.engine.raft() else { return };
         let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
         match message.kind {
@@ -116,6 +117,7 @@ impl Replica {
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
                 cx.counters.elections_won += 1;
+                self.newest_leader = Some((term, self.meta.id));
                 self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
             }
         }

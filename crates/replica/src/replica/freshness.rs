@@ -142,6 +142,7 @@ impl Replica {
             self.proofs.record(round, from, committed.index);
             // With the leader gone, this lets the follower that heard less from it serve too.
             self.learn_commit(committed);
+            self.check_history(cx, from, committed);
         }
     }
 }

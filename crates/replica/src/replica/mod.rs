@@ -13,6 +13,7 @@
 //! on the strength of [`freshness`].
 
 mod aging;
+mod amnesia;
 mod checkpoint;
 mod consensus;
 mod copy;
@@ -95,6 +96,8 @@ pub(crate) struct Replica {
     stand_in_term: Option<u64>,
     /// The sender of the last heartbeat.
     last_leader: Option<ReplicaId>,
+    /// The highest term whose leader it has heard or been, and that leader.
+    newest_leader: Option<(u64, ReplicaId)>,
 }
 
 enum Stage {
@@ -136,7 +139,7 @@ impl Replica {
         Self {
             shard,
             durable: shard == ShardId::CATALOG || !in_memory,
-            recovery: (meta.trust != Trust::Current).then(|| Recovery::new(cx)),
+            recovery: (meta.trust != Trust::Current).then(|| Recovery::new(cx, None)),
             meta,
             stage,
             engine: Engine::out(Log::default()),
@@ -156,6 +159,7 @@ impl Replica {
             election_ticks: cx.limits.election_ticks + 1,
             stand_in_term: None,
             last_leader: None,
+            newest_leader: None,
         }
     }
 
@@ -314,7 +318,7 @@ impl Replica {
 
     /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
     fn give_up(&mut self, cx: &mut Context, why: &str) {
-        tracing::error!(shard = %self.shard, "giving up the replica, because {why}; it will be rebuilt from the others");
+        tracing::error!(shard = %self.shard, "giving up the replica, because {why}; it is rebuilt if the others are a majority");
         cx.cover("damaged replica given up");
         self.end(cx, Fate::Abandoned);
     }
@@ -418,6 +422,7 @@ impl Replica {
             applied: self.applied,
             members: self.meta.members.clone(),
             missing: self.missing(cx),
+            forgot: self.forgot(),
             rows: self.row_work.counts.clone(),
             row_bytes: self.row_work.bytes,
             sessions: self.state.sessions.len() as u64,

@@ -19,7 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Position, ReplicaId, Time};
+use embedps_protocol::{Address, Forgot, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
@@ -40,6 +40,8 @@ pub(super) struct Recovery {
     witnesses: BTreeMap<ReplicaId, Witness>,
     /// Once every witness has been heard.
     floor: Option<Position>,
+    /// A node whose committed entries differ from this replica's. No catching up mends that.
+    contradicted_by: Option<Address>,
 }
 
 struct Witness {
@@ -49,18 +51,22 @@ struct Witness {
 }
 
 impl Recovery {
-    pub(super) fn new(cx: &mut Context) -> Self {
+    pub(super) fn new(cx: &mut Context, contradicted_by: Option<Address>) -> Self {
         Self {
             nonce: cx.nonce(),
             began: cx.now,
             next_ask_at: cx.now,
             witnesses: BTreeMap::new(),
             floor: None,
+            contradicted_by,
         }
     }
 
+    /// Whether it should be replaced. One with a history of its own must be kept.
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
-        self.floor.is_none() && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
+        self.floor.is_none()
+            && self.contradicted_by.is_none()
+            && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
     }
 }
 
@@ -70,8 +76,15 @@ impl Replica {
         self.recovery.as_ref().map_or(Some(Position::default()), |recovery| recovery.floor)
     }
 
+    /// What the replica knows itself to have lost, while that keeps it out of its group.
+    pub(super) fn forgot(&self) -> Option<Forgot> {
+        let recovery = self.recovery.as_ref().filter(|recovery| recovery.floor.is_none())?;
+        let writes = (self.meta.trust == Trust::RolledBack).then_some(Forgot::Writes);
+        recovery.contradicted_by.clone().map(Forgot::HistoryOf).or(writes)
+    }
+
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
-        let Some(mut recovery) = self.recovery.take() else { return };
+        let Some(mut recovery) = self.recovery.take_if(|it| it.contradicted_by.is_none()) else { return };
         let own = self.testimony();
         let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.

@@ -163,6 +163,12 @@ impl Search<'_> {
                 let place = Place { file, offset, ..end };
                 let header = read_header(&mut window, place, ahead_bytes)?;
                 if header.is_some_and(|header| header.sequence.saturating_sub(last.header.sequence) > 1) {
+                    // A signpost stands right where the log ends.
+                    if (file, offset) == (end.file, end.offset) {
+                        return damaged(format!(
+                            "it goes on after file {file}, but the next file is unreadable"
+                        ));
+                    }
                     let (end, place) = (describe(end), describe(place));
                     return damaged(format!("it breaks off at {end}, but {place} shows that it went on"));
                 }

@@ -47,8 +47,9 @@ pub(crate) fn open(
         Err(Broken::Damaged(reason)) => {
             let kept = set_aside(disk, data, FOLDER)?;
             tracing::error!(
-                "the log is damaged: {reason}. It has been moved to {}, and this node's replicas will be \
-                 rebuilt from the others. Check the disk, and delete that folder once the cluster is healthy",
+                "the log is damaged: {reason}. It has been moved to {}, and this node has lost its replicas. \
+                 A shard that has a majority without them rebuilds them; any other refuses. Check the disk, and \
+                 delete that folder once the cluster is healthy",
                 kept.display()
             );
             disk.create_folder(&folder)?;

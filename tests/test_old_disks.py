@@ -1,0 +1,148 @@
+"""Old disks at and beyond the edge of the fault model: what is noticed, and what the operator is told."""
+
+from pathlib import Path
+
+import numpy as np
+
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from load import StartLoad
+
+IDS = np.arange(64)
+
+
+def add(cluster: Cluster, pushes: int) -> None:
+    """Adds 1 to every row that many times, in a log entry each."""
+    with cluster.connect() as client:
+        table = client.table("counts", dim=1, timeout=PATIENCE_S)
+        for _ in range(pushes):
+            table.push(IDS, -np.ones((len(IDS), 1), np.float32)).result(PATIENCE_S)
+
+
+def counts(cluster: Cluster) -> set[float]:
+    with cluster.connect() as client:
+        return set(client.table("counts", timeout=PATIENCE_S).pull(IDS, PATIENCE_S).ravel().tolist())
+
+
+def wait_for_problem(cluster: Cluster, *words: str) -> None:
+    """Until `status` says this about shard 0, and does not advise waiting for it."""
+
+    def is_told() -> bool:
+        problems = [problem for problem in cluster.status()["problems"] if "shard 0" in problem]
+        return any(all(word in p for word in words) and "mends itself" not in p for p in problems)
+
+    eventually(is_told, f"status to say {words}")
+
+
+def move_to_another_machine(node: Node) -> tuple[Path, Path]:
+    """Returns the disk and the marks that stay behind on the first, which does not reboot."""
+    left = node.save_disk(), node.marks
+    node.marks = node.marks.with_name("other-marks")
+    node.marks.mkdir()
+    node.start()
+    node.cluster.wait_healthy()
+    return left
+
+
+def move_back(node: Node, left: tuple[Path, Path]) -> None:
+    disk, node.marks = left
+    node.restore_disk(disk)
+    node.start()
+
+
+def test_a_leader_exposes_an_old_disk_that_a_stale_mark_vouches_for(
+    start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    cluster = start_cluster(shards=1)
+    load, leader = start_load(cluster), cluster.leader(0)
+    node = next(node for node in cluster.nodes if node is not leader)
+    left = move_to_another_machine(node)
+    load.advance()
+    cluster.verify()
+    move_back(node, left)
+    # The leader never sends again what was confirmed, so unless the node recovers it stays behind.
+    load.finish()
+
+
+def test_two_histories_are_reported_and_the_operator_chooses(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=1)
+    a, b, c = cluster.nodes
+    left = move_to_another_machine(b)
+    add(cluster, 10)
+    cluster.verify()
+    c.kill()
+    add(cluster, 10)
+    a.pause()
+    move_back(b, left)
+    c.start()
+    add(cluster, 1)
+
+    a.resume()
+    wait_for_problem(cluster, "histories", a.address, "embedps recover")
+    assert "MAY BE LOST" in cluster.logs()
+
+    # As `status` advises, to keep A's history.
+    b.kill()
+    c.kill()
+    cluster.run("recover", "--yes")
+    assert counts(cluster) == {20}
+
+
+def test_status_does_not_wait_for_a_majority_of_old_disks(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=1)
+    a, b, c = cluster.nodes
+    add(cluster, 1)
+    old = {node: node.save_disk() for node in (a, b)}
+    a.start()
+    b.start()
+    cluster.wait_healthy()
+    add(cluster, 10)
+    cluster.verify()
+    for node, disk in old.items():
+        node.restore_disk(disk)
+    a.start()
+    b.start()
+
+    wait_for_problem(cluster, a.address, b.address, "Only `embedps recover` helps")
+    plan = cluster.run("recover", "--yes").stdout
+    assert f"shard 0: start anew from the replica on {c}" in plan and "its disk has forgotten" not in plan
+    assert counts(cluster) == {11}
+
+
+def test_five_replicas_need_recover_when_one_is_gone_and_two_reboot(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(5, shards=1, replicas=5)
+    gone, *rebooted = cluster.nodes[:3]
+    add(cluster, 10)
+    gone.kill()
+    for node in rebooted:
+        node.power_off()
+    for node in rebooted:
+        node.start()
+
+    wait_for_problem(cluster, f"Bring back {gone}", "embedps recover")
+    assert "shard 0: start anew" in cluster.run("recover", "--yes").stdout
+    assert counts(cluster) == {10}
+
+
+def test_a_lone_replica_refuses_when_its_log_has_lost_its_tail(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    (node,) = cluster.nodes
+    add(cluster, 50)
+    node.kill()
+    file = max((node.data / "log").iterdir())
+    written = file.read_bytes().rstrip(b"\0")
+    file.write_bytes(written[: len(written) * 3 // 4])
+    node.start()
+
+    wait_for_problem(cluster, node.address, "Only `embedps recover` helps")
+    assert "its disk has forgotten" in cluster.run("recover", "--yes").stdout
+    assert 0 < max(counts(cluster)) < 50
+
+
+def test_a_lone_node_whose_log_is_damaged_does_not_pass_for_a_new_one(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    (node,) = cluster.nodes
+    node.kill()
+    max((node.data / "log").iterdir()).write_text("rubbish")
+    node.start()
+    assert "its disk is empty or damaged" in cluster.run("status", check=False).stderr
+    assert "will be rebuilt" not in node.log.read_text()

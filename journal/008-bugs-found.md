@@ -38,6 +38,7 @@ Bugs in code that had been committed, by the method that found them. Those that 
 |---|---|
 | A vote that carried entries and won an election made the new leader panic. 88,000 runs found nothing, until forged messages were given terms and indexes near real ones. | Only an append's entries count. |
 | A map that named one node twice in a target made the planner panic. | The planner takes any map. |
+| A pull that waited for the highest possible index overflowed a sum, which a debug build takes for a panic. | The sum saturates. |
 
 ## An independent check
 

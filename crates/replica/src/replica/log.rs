@@ -134,7 +134,7 @@ impl Log {
 
     /// How many entries up to `index` are cached.
     fn cached_through(&self, index: u64) -> usize {
-        ((index + 1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())
+        (index.saturating_add(1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())
     }
 
     /// The entry, if it is in memory. If it is only on the disk, it becomes [`Self::wanted`].

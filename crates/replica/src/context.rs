@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub(crate) log_full: bool,
     /// Some replica has fallen behind its group, so the node is too slow or too busy to lead.
     pub(crate) strained: bool,
+    /// When that was last so.
+    pub(crate) last_strained: Option<Time>,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
@@ -99,6 +101,7 @@ impl Context {
             out_of_memory: false,
             log_full: false,
             strained: false,
+            last_strained: None,
             checkpoint_credit_bytes: 0,
             replicas: 0,
             next_piece_at: now,

@@ -47,6 +47,9 @@ impl Node {
             self.cx.cover("log at its bound");
         }
         self.cx.strained = self.replicas.values().any(|replica| replica.is_lagging(&self.cx));
+        if self.cx.strained {
+            self.cx.last_strained = Some(self.cx.now);
+        }
         self.pace_checkpoints(span_bytes);
         self.start_checkpoints(span_bytes / 2);
     }

@@ -104,9 +104,10 @@ pub enum Body {
         term: u64,
         position: Position,
     },
-    /// From the leader: your log is committed up to here.
+    /// From the leader: your log is committed up to here. Every member has the entries up to `all_have`.
     Commit {
         position: Position,
+        all_have: u64,
     },
     /// Answers `Commit`: this much is committed, and synced here.
     Knows {

@@ -104,10 +104,9 @@ pub enum Body {
         term: u64,
         position: Position,
     },
-    /// From the leader: your log is committed up to here. Every member has the entries up to `all_have`.
+    /// From the leader: your log is committed up to here.
     Commit {
         position: Position,
-        all_have: u64,
     },
     /// Answers `Commit`: this much is committed, and synced here.
     Knows {

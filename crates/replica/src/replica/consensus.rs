@@ -36,7 +36,6 @@ impl Replica {
         self.engine.leave();
         self.end_leadership(cx);
         self.proofs.clear();
-        self.all_have = 0;
     }
 
     pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, message: RaftMessage) {

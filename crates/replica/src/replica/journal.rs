@@ -221,19 +221,6 @@ impl Replica {
         self.log().cache_bytes()
     }
 
-    /// Frees at once the entries that every member has. Their buffers are then reused while they are still in
-    /// the CPU's cache. Left for the next tick, they would push the rows' index and page tables out of it.
-    pub(super) fn free_spent_entries(&mut self) {
-        let spent = self.all_have.min(self.applied).min(self.log().synced);
-        let log = self.engine.log_mut();
-        if spent >= log.cached_from() {
-            log.evict(spent, 0);
-            if !self.journal.open {
-                log.compact(spent);
-            }
-        }
-    }
-
     /// Frees the entries that nobody needs. Those that only a lagging replica needs stay within these
     /// bounds; beyond them it will have to take a copy.
     ///

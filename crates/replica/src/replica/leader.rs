@@ -247,9 +247,6 @@ impl Replica {
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
         let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return };
         let me = self.meta.id;
-        let all_have =
-            raft.prs().iter().map(|(_, progress)| progress.matched).fold(self.meta.commit, u64::min);
-        self.all_have = all_have;
         for member in self.state.members.members().filter(|member| member.id != me) {
             let index =
                 raft.prs().get(member.id.0).map_or(0, |progress| progress.matched).min(self.meta.commit);
@@ -257,7 +254,7 @@ impl Replica {
                 && let Some(position) = raft.store().position(index)
             {
                 peer.told = index;
-                self.send(cx, member.id, Body::Commit { position, all_have });
+                self.send(cx, member.id, Body::Commit { position });
             }
         }
         let sync_time = self.sync_time(cx);

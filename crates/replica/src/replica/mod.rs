@@ -75,8 +75,6 @@ pub(crate) struct Replica {
     state: State,
     /// The last entry applied to `state` and handed to the rows.
     applied: u64,
-    /// By the leader's last word, every member has the entries up to here.
-    all_have: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
@@ -147,7 +145,6 @@ impl Replica {
             engine: Engine::out(Log::default()),
             state: State::default(),
             applied: 0,
-            all_have: 0,
             applied_lately: VecDeque::new(),
             client_rows: 0,
             peers,
@@ -214,8 +211,7 @@ impl Replica {
             Body::Raft(_) | Body::Probe { .. } if self.engine.raft().is_none() => self.excuse(cx, from),
             Body::Raft(message) => self.handle_raft(cx, from, message),
             Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
-            Body::Commit { position, all_have } => {
-                self.all_have = all_have;
+            Body::Commit { position } => {
                 self.learn_commit(position);
                 if self.engine.raft().is_some() && self.is_meta_synced(cx) {
                     self.send(cx, from, Body::Knows { index: self.known_commit() });
@@ -312,7 +308,6 @@ impl Replica {
                 }
             }
             self.take_synced(cx);
-            self.free_spent_entries();
             self.proofs.conclude(&self.state.members, self.applied);
         }
         self.serve_waiting_pulls(cx);

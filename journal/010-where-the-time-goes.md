@@ -27,6 +27,10 @@ stays in the cache. Those two were not timed on their own.
 **What failed.** Fetching all first lines and then the rest was slower on Intel (115 and 137 ns). Looking 24 rows ahead
 did nothing. A gain in this loop was not always a gain in the whole job, where runs differ by a fifth.
 
+Bytes cost more than their copies suggest: with 8-bit rows on the wire, the same job took 777 ns a row instead of 1,503. We
+guessed that the log's buffers push the index out of the cache, and freed each as soon as all members had it (fb6feae).
+In five pairs of runs on a busy machine the cost changed by -19% to +20%, so that was removed again.
+
 **Not tried.** Each operation needs two pages, the slot's and the row's. Keeping both in one would save a walk, but needs
 an index that is 90% full to stay within 300 bytes a row. Moving hot rows together would help the benchmark, which
 creates rows in scattered order on purpose; a real stream creates its hot rows first anyway.

@@ -22,7 +22,8 @@ acknowledgement carries the client's share, so the rest of the backlog stays in 
   workers on a slow disk resent 158,272 pushes in 12 s and got 0.59 million rows a second.
 - A slow node took 100 ms to *decline* a pull, and each client tried it again every second, for each shard.
 - A leader notices that it is slow from its node's *followers*, which fall behind their groups. It then steps down
-  without waiting to send its log.
+  without waiting to send its log. On six overloaded VMs that passed leadership round and round, 22 times in 15 s, so a
+  node must now have kept up for two seconds before it is handed anything.
 
 **What it cost.** Unpaced workers now run ahead of their pushes until their windows push back, so under overload an
 acknowledgement takes one to three seconds, where the baseline's took under one. At first the window stopped such a

@@ -13,6 +13,7 @@ import pytest
 from cluster import Cluster
 from web import needs
 
+WIRE_VERSION = 2
 # The claims of crates/net/src/handshake.rs.
 AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5
 
@@ -24,7 +25,7 @@ def token(cluster: Cluster, role: str) -> str:
 def prove(connection: socket.socket, secret: str, claim: int) -> bool:
     """Whether the node accepts the secret or token for that claim."""
     ours = bytes(32)
-    connection.sendall(b"embedps\0" + struct.pack("<I", 1) + ours + bytes([claim]))
+    connection.sendall(b"embedps\0" + struct.pack("<I", WIRE_VERSION) + ours + bytes([claim]))
     with connection.makefile("rb") as replies:
         theirs = replies.read(44)[12:]
         connection.sendall(hmac.digest(secret.encode(), b"caller" + ours + theirs + bytes([claim]), "sha256"))

@@ -15,6 +15,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually, reserve_port
+from intruder import WIRE_VERSION
 
 IDS = np.arange(100)
 ONES = np.ones((100, 2), dtype=np.float32)
@@ -224,7 +225,7 @@ def test_a_client_never_talks_to_another_cluster_at_the_same_address(start_clust
 def shake_hands(node: Node) -> socket.socket:
     """Opens a client's connection, as crates/net/src/handshake.rs describes it, with an empty secret."""
     connection, ours = node.dial(), bytes(32)
-    connection.sendall(b"embedps\0" + struct.pack("<I", 1) + ours + b"\0")
+    connection.sendall(b"embedps\0" + struct.pack("<I", WIRE_VERSION) + ours + b"\0")
     theirs = connection.makefile("rb").read(44)[12:]
     connection.sendall(hmac.digest(b"", b"caller" + ours + theirs + b"\0", "sha256"))
     assert connection.makefile("rb").read(32) == hmac.digest(b"", b"node" + ours + theirs + b"\0", "sha256")

@@ -59,7 +59,7 @@ BUGS = [
     Bug(
         "empty-disk-votes",
         "A node that comes back empty takes up its old identity, and votes.",
-        [Edit("crates/replica/src/node/discovery.rs", " != Some(self.discovery.process)", ".is_none()")],
+        [Edit("crates/replica/src/node/init.rs", " != Some(self.discovery.process)", ".is_none()")],
         story("restarts", "two_that_lack_a_push_refuse_after_an_empty_disk", FORGOTTEN),
     ),
     Bug(

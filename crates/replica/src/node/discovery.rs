@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{
-    Address, Answer, Change, ClusterId, ClusterMap, Decline, MapDelta, MapUpdate, Member, Membership,
-    NodeInfo, NodeState, Placement, Refusal, ReplicaId, Settings, ShardId, Time,
+    Address, Change, ClusterId, ClusterMap, MapDelta, MapUpdate, Membership, NodeInfo, NodeState, Placement,
+    ShardId, Time,
 };
 
 use super::Node;
+use crate::Output;
 use crate::context::Context;
 use crate::disk::Record;
-use crate::replica::{FIRST_POSITION, Replica};
-use crate::{Output, placement};
+use crate::replica::Replica;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
@@ -32,7 +32,7 @@ const EAGER_ANNOUNCEMENTS: u32 = 4;
 const MAX_LOBBY: usize = 65_536;
 
 pub(super) struct Discovery {
-    seeds: Vec<Address>,
+    pub(super) seeds: Vec<Address>,
     /// Tells this run of the node from every other.
     pub(super) process: u64,
     last_announcement: Option<Time>,
@@ -42,7 +42,7 @@ pub(super) struct Discovery {
     /// For each seed that has answered, whether it is of this node's cluster.
     seed_agrees: BTreeMap<Address, bool>,
     /// Before `init`: the nodes heard from, and when.
-    lobby: BTreeMap<Address, (NodeInfo, Time)>,
+    pub(super) lobby: BTreeMap<Address, (NodeInfo, Time)>,
     deltas: VecDeque<MapDelta>,
 }
 
@@ -279,20 +279,6 @@ impl Node {
         }
     }
 
-    /// Only the very process that `init` found may do this. A later one could have lost what they promised.
-    fn create_first_replicas(&mut self, map: &ClusterMap) {
-        if map.nodes.get(&self.cx.address).and_then(|info| info.founder) != Some(self.discovery.process) {
-            return;
-        }
-        for (shard, placement) in map.placements() {
-            if let Some(me) = placement.members.voters.iter().find(|voter| voter.node == self.cx.address) {
-                self.replicas
-                    .insert(shard, Replica::founder(&mut self.cx, shard, me.id, placement.members.clone()));
-                self.touched.insert(shard);
-            }
-        }
-    }
-
     fn map_changed(&mut self) {
         let Some(map) = self.cx.map.clone() else { return };
         self.cx.write(Record::Map(map.clone()));
@@ -312,80 +298,5 @@ impl Node {
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
         useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
-    }
-
-    /// Creates the cluster from the nodes that have announced themselves here.
-    pub(super) fn init(
-        &mut self,
-        cluster: ClusterId,
-        nodes: u32,
-        settings: Settings,
-    ) -> Result<Answer, Decline> {
-        let refuse = |why: String| Ok(Answer::Refused(Refusal::Invalid(why)));
-        match &self.cx.map {
-            Some(map) if map.cluster == cluster => return Ok(Answer::Map(MapUpdate::Whole(map.clone()))),
-            Some(map) => return Err(Decline::WrongCluster(map.cluster)),
-            None => {}
-        }
-        if ![1, 3, 5].contains(&settings.replicas) || nodes < settings.replicas {
-            return refuse("--replicas must be 1, 3 or 5, and no more than --nodes".into());
-        }
-        if !(1..=Settings::MAX_SHARDS).contains(&settings.shards) {
-            return refuse(format!("--shards must be from 1 to {}", Settings::MAX_SHARDS));
-        }
-        let (cx, Discovery { lobby, seeds, .. }) = (&mut self.cx, &mut self.discovery);
-        let silence = cx.announce_period(lobby.len()) * SILENT_ANNOUNCEMENTS;
-        lobby.retain(|_, (_, heard)| cx.now - *heard <= silence);
-        // Seeds hear every node. All send `init` on to the same one, so that two at once cannot both succeed.
-        let host = if seeds.contains(&cx.address) {
-            seeds.iter().filter(|seed| lobby.contains_key(seed)).min()
-        } else {
-            seeds.get((cx.nonce() % seeds.len().max(1) as u64) as usize)
-        };
-        if let Some(host) = host.filter(|host| **host != cx.address) {
-            return Err(Decline::Redirect(host.clone()));
-        }
-        if lobby.len() < nodes as usize {
-            return Err(Decline::TooFewNodes { found: lobby.keys().cloned().collect() });
-        }
-        let nodes = lobby.iter().map(|(node, (info, _))| (node.clone(), info.clone())).collect();
-        let map = Arc::new(first_map(cx, cluster, nodes, settings));
-        self.adopt_map(map.clone());
-        map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
-        Ok(Answer::Map(MapUpdate::Whole(map)))
-    }
-}
-
-fn first_map(
-    cx: &mut Context,
-    cluster: ClusterId,
-    nodes: BTreeMap<Address, NodeInfo>,
-    settings: Settings,
-) -> ClusterMap {
-    let (shards, catalog) = placement::initial(&nodes, settings.shards, settings.replicas);
-    let seed = cx.nonce();
-    let mut place = |target: Vec<Address>| {
-        let voters =
-            target.iter().map(|node| Member { id: ReplicaId(cx.nonce()), node: node.clone() }).collect();
-        Placement {
-            members: Membership {
-                index: FIRST_POSITION.index,
-                term: FIRST_POSITION.term,
-                voters,
-                learners: Vec::new(),
-            },
-            target,
-        }
-    };
-    let (shards, catalog) = (shards.into_iter().map(&mut place).collect(), place(catalog));
-    ClusterMap {
-        cluster,
-        version: FIRST_POSITION.index,
-        seed,
-        settings,
-        nodes,
-        shards,
-        catalog,
-        tables: Default::default(),
     }
 }

@@ -1,6 +1,7 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
 mod discovery;
+mod init;
 mod pacing;
 mod relay;
 mod requests;

@@ -26,9 +26,11 @@ mod leader;
 mod load;
 mod log;
 mod members;
+mod notes;
 mod peers;
 mod pulls;
 mod recovery;
+mod report;
 mod rest;
 mod sessions;
 mod source;
@@ -38,10 +40,9 @@ mod throttle;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Body, Note, RaftKind};
+use embedps_protocol::peer::{Body, Note};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, Durability, Membership, Phase, Position, ReplicaId, ReplicaReport,
-    ShardId, Time,
+    Address, Answer, ClusterMap, Decline, Durability, Membership, Position, ReplicaId, ShardId, Time,
 };
 
 use self::checkpoint::Checkpoints;
@@ -55,11 +56,11 @@ use self::leader::Leader;
 pub(crate) use self::leader::Proposal;
 use self::load::Load;
 use self::log::Log;
-use self::peers::{Peers, Standing};
+use self::peers::Peers;
 use self::pulls::Pulls;
 pub(crate) use self::pulls::{Pull, Wanted};
 use self::recovery::Recovery;
-use self::source::{Fetch, Source};
+use self::source::Source;
 use self::state::{RowWork, State};
 use crate::RowResult;
 use crate::context::{Asker, Context};
@@ -166,78 +167,6 @@ impl Replica {
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
         let (origin, trust) = (Origin::Copy(Position::default()), Trust::Current);
         Meta { id, term: 0, vote: None, commit: 0, trust, members, origin }
-    }
-
-    pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
-        // A founder has not yet written who it is, so it can promise nothing.
-        if matches!(self.stage, Stage::Founding | Stage::Gone(_))
-            || self.takeover.is_some()
-            || from == self.meta.id
-        {
-            return;
-        }
-        let peer = self.peers.meet(from, sender.node);
-        let was_heard =
-            peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
-        (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
-        peer.absent = matches!(body, Body::Absent);
-        if let Body::Away { stuck } = body {
-            peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
-        }
-        // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
-        // A learner can always be replaced.
-        let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
-            && (self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from));
-        peer.standing = match body {
-            Body::Absent => Standing::Lost,
-            Body::Away { .. } if is_stuck => Standing::Lost,
-            Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
-
-            Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
-            _ => peer.standing,
-        };
-        if peer.standing != Standing::InGroup {
-            peer.fit_since = None;
-        }
-        if !self.meta.members.contains(from)
-            && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
-        {
-            self.tell_members(cx, from);
-        }
-        if matches!(&body, Body::Raft(message) if message.kind == RaftKind::Heartbeat) {
-            self.last_leader = Some(from);
-        }
-        match body {
-            Body::Raft(_) | Body::Probe { .. } if self.engine.raft().is_none() => self.excuse(cx, from),
-            Body::Raft(message) => self.handle_raft(cx, from, message),
-            Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
-            Body::Commit { position } => {
-                self.learn_commit(position);
-                if self.engine.raft().is_some() && self.is_meta_synced(cx) {
-                    self.send(cx, from, Body::Knows { index: self.known_commit() });
-                }
-            }
-            Body::Knows { index } => self.peers.knows(from, index),
-            Body::Probe { round } => self.handle_probe(cx, from, round),
-            Body::Echo { round, committed, fit } => self.handle_echo(cx, from, round, committed, fit),
-            Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
-            Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
-            Body::Fetch { nonce, committed, begun, rows_from } => {
-                self.handle_fetch(from, Fetch { nonce, committed, begun, rows_from });
-            }
-            Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
-            Body::Joining => self.handle_joining(cx, from, sender.node),
-            Body::Away { .. } if self.leader.is_some() => self.tell_members(cx, from),
-            Body::Members(members) if members.index < self.meta.members.index => self.tell_members(cx, from),
-            Body::Members(members) => self.hear_members(cx, members),
-            Body::Away { .. } | Body::Absent => {}
-        }
-    }
-
-    /// Answers one who expects this replica to be in the group.
-    fn excuse(&self, cx: &mut Context, to: ReplicaId) {
-        let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
-        self.send(cx, to, Body::Away { stuck });
     }
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
@@ -352,30 +281,6 @@ impl Replica {
         cx.respond(to, self.leader_hint(cx), result);
     }
 
-    /// The lack of a majority if that is the trouble, and otherwise `decline`.
-    fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
-        let (missing, members) = (self.missing(cx), &self.meta.members);
-        let hopeless = members.voters.len() - missing.len() < members.majority() || self.floor().is_none();
-        if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
-    }
-
-    /// The nodes of the voters that are silent or lost.
-    fn missing(&self, cx: &Context) -> Vec<Address> {
-        let is_there = |id| {
-            let peer = self.peers.get(id);
-            id == self.meta.id
-                || peer
-                    .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout() * 2, cx.now))
-        };
-        self.meta
-            .members
-            .voters
-            .iter()
-            .filter(|voter| !is_there(voter.id))
-            .map(|voter| voter.node.clone())
-            .collect()
-    }
-
     pub(crate) fn id(&self) -> ReplicaId {
         self.meta.id
     }
@@ -399,35 +304,5 @@ impl Replica {
     /// The map, in a replica of the catalog.
     pub(crate) fn map(&self) -> Option<&Arc<ClusterMap>> {
         self.state.map.as_ref().filter(|_| self.takeover.is_none() && !matches!(self.stage, Stage::Founding))
-    }
-
-    pub(crate) fn report(&self, cx: &Context) -> ReplicaReport {
-        let phase = match self.stage {
-            Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,
-            _ if self.takeover.is_some() => Phase::Loading,
-            _ if self.recovery.is_some() => Phase::Recovering,
-            Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
-
-            _ if self.leader.is_some() => Phase::Leading,
-            Stage::Whole | Stage::Joined { .. } => Phase::Following,
-        };
-        ReplicaReport {
-            shard: self.shard,
-            id: self.meta.id,
-            phase,
-            fresh: self.is_fresh(cx.now),
-            whole: self.is_whole(),
-            term: self.meta.term,
-            last: self.log().last(),
-            applied: self.applied,
-            members: self.meta.members.clone(),
-            missing: self.missing(cx),
-            forgot: self.forgot(),
-            rows: self.row_work.counts.clone(),
-            row_bytes: self.row_work.bytes,
-            sessions: self.state.sessions.len() as u64,
-            checkpoints: self.checkpoints.count,
-            gauges: self.gauges(cx.now),
-        }
     }
 }

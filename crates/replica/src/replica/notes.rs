@@ -1,0 +1,83 @@
+//! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
+
+use embedps_protocol::ReplicaId;
+use embedps_protocol::peer::{Body, RaftKind};
+
+use super::peers::Standing;
+use super::source::Fetch;
+use super::{Replica, Sender, Stage};
+use crate::context::Context;
+
+impl Replica {
+    pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
+        // A founder has not yet written who it is, so it can promise nothing.
+        if matches!(self.stage, Stage::Founding | Stage::Gone(_))
+            || self.takeover.is_some()
+            || from == self.meta.id
+        {
+            return;
+        }
+        let peer = self.peers.meet(from, sender.node);
+        let was_heard =
+            peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
+        (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
+        peer.absent = matches!(body, Body::Absent);
+        if let Body::Away { stuck } = body {
+            peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
+        }
+        // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
+        // A learner can always be replaced.
+        let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
+            && (self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from));
+        peer.standing = match body {
+            Body::Absent => Standing::Lost,
+            Body::Away { .. } if is_stuck => Standing::Lost,
+            Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
+
+            Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
+            _ => peer.standing,
+        };
+        if peer.standing != Standing::InGroup {
+            peer.fit_since = None;
+        }
+        if !self.meta.members.contains(from)
+            && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
+        {
+            self.tell_members(cx, from);
+        }
+        if matches!(&body, Body::Raft(message) if message.kind == RaftKind::Heartbeat) {
+            self.last_leader = Some(from);
+        }
+        match body {
+            Body::Raft(_) | Body::Probe { .. } if self.engine.raft().is_none() => self.excuse(cx, from),
+            Body::Raft(message) => self.handle_raft(cx, from, message),
+            Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
+            Body::Commit { position } => {
+                self.learn_commit(position);
+                if self.engine.raft().is_some() && self.is_meta_synced(cx) {
+                    self.send(cx, from, Body::Knows { index: self.known_commit() });
+                }
+            }
+            Body::Knows { index } => self.peers.knows(from, index),
+            Body::Probe { round } => self.handle_probe(cx, from, round),
+            Body::Echo { round, committed, fit } => self.handle_echo(cx, from, round, committed, fit),
+            Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
+            Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
+            Body::Fetch { nonce, committed, begun, rows_from } => {
+                self.handle_fetch(from, Fetch { nonce, committed, begun, rows_from });
+            }
+            Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
+            Body::Joining => self.handle_joining(cx, from, sender.node),
+            Body::Away { .. } if self.leader.is_some() => self.tell_members(cx, from),
+            Body::Members(members) if members.index < self.meta.members.index => self.tell_members(cx, from),
+            Body::Members(members) => self.hear_members(cx, members),
+            Body::Away { .. } | Body::Absent => {}
+        }
+    }
+
+    /// Answers one who expects this replica to be in the group.
+    fn excuse(&self, cx: &mut Context, to: ReplicaId) {
+        let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
+        self.send(cx, to, Body::Away { stuck });
+    }
+}

@@ -1,0 +1,62 @@
+//! What a replica says of itself, to operators and to the clients that it turns away.
+
+use embedps_protocol::{Address, Decline, Phase, ReplicaReport};
+
+use super::{Replica, Stage};
+use crate::context::Context;
+
+impl Replica {
+    /// The lack of a majority if that is the trouble, and otherwise `decline`.
+    pub(super) fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
+        let (missing, members) = (self.missing(cx), &self.meta.members);
+        let hopeless = members.voters.len() - missing.len() < members.majority() || self.floor().is_none();
+        if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
+    }
+
+    /// The nodes of the voters that are silent or lost.
+    fn missing(&self, cx: &Context) -> Vec<Address> {
+        let is_there = |id| {
+            let peer = self.peers.get(id);
+            id == self.meta.id
+                || peer
+                    .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout() * 2, cx.now))
+        };
+        self.meta
+            .members
+            .voters
+            .iter()
+            .filter(|voter| !is_there(voter.id))
+            .map(|voter| voter.node.clone())
+            .collect()
+    }
+
+    pub(crate) fn report(&self, cx: &Context) -> ReplicaReport {
+        let phase = match self.stage {
+            Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,
+            _ if self.takeover.is_some() => Phase::Loading,
+            _ if self.recovery.is_some() => Phase::Recovering,
+            Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
+
+            _ if self.leader.is_some() => Phase::Leading,
+            Stage::Whole | Stage::Joined { .. } => Phase::Following,
+        };
+        ReplicaReport {
+            shard: self.shard,
+            id: self.meta.id,
+            phase,
+            fresh: self.is_fresh(cx.now),
+            whole: self.is_whole(),
+            term: self.meta.term,
+            last: self.log().last(),
+            applied: self.applied,
+            members: self.meta.members.clone(),
+            missing: self.missing(cx),
+            forgot: self.forgot(),
+            rows: self.row_work.counts.clone(),
+            row_bytes: self.row_work.bytes,
+            sessions: self.state.sessions.len() as u64,
+            checkpoints: self.checkpoints.count,
+            gauges: self.gauges(cx.now),
+        }
+    }
+}

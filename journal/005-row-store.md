@@ -1,4 +1,4 @@
-# The row store
+# 005: The row store
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Sixteen bits, and eight
+# 012: Sixteen bits, and eight
 
 A row of 64 floats is pulled once and pushed to three replicas: servers send about 790 bytes for it, receive 800, and
 log 790. Fewer bits a value is the one saving that shrinks all three.

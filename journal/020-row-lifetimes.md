@@ -1,4 +1,4 @@
-# Row lifetimes
+# 020: Row lifetimes
 
 A table fed by a live stream grows for ever, mostly with IDs seen once. It needs admission, expiry and deletion. The
 constraint comes from [copies](006-copies-outside-raft.md): their pieces are cut at different places in the log, so what

@@ -1,4 +1,4 @@
-# Export and import
+# 021: Export and import
 
 An export must hold every push acknowledged before it began, while training goes on and nodes fail.
 

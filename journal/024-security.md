@@ -1,4 +1,4 @@
-# Security
+# 024: Security
 
 **The problem.** One secret gave every worker the power of a node, could not be changed without a stop, and protected
 only the start of a connection.

@@ -1,0 +1,37 @@
+# Journal
+
+One file for each key decision: the problem, what was tried, the choice, and what failed or was guessed wrong.
+
+## Keeping the promises
+
+- [001: raft-rs for consensus, shown nothing but terms and indexes](001-consensus-library.md)
+- [002: A log of our own](002-log.md)
+- [003: Any replica answers pulls, on a proof that needs no leader](003-reads-without-a-leader.md)
+- [004: Exactly once, by sessions in the log](004-exactly-once.md)
+- [005: The row store](005-row-store.md)
+- [006: Copies run outside Raft](006-copies-outside-raft.md)
+- [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
+- [008: Every bug found, and what found it](008-bugs-found.md)
+
+## Speed
+
+- [010: Most of a row's cost is finding its page](010-where-the-time-goes.md)
+- [011: A backlog of pushes must wait where it costs nothing](011-pulls-before-pushes.md)
+- [012: Sixteen bits, and eight](012-sixteen-bits.md)
+- [013: No cache in the worker](013-worker-cache.md)
+- [014: Pulls go to any replica, not to the leader alone](014-pulls-from-any-replica.md)
+- [015: Different workers' gradients are not merged](015-merging-gradients.md)
+- [016: A hot shard counts as several](016-hot-shards.md)
+
+## Training and operating
+
+- [020: Row lifetimes](020-row-lifetimes.md)
+- [021: Export and import](021-export.md)
+- [022: PyTorch: when to push, and how much](022-pytorch.md)
+- [023: Finding the slow server and the hot shard](023-seeing.md)
+- [024: Security](024-security.md)
+
+## Scale
+
+- [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
+- [031: One message for each replica set](031-fan-out.md)

@@ -1,0 +1,76 @@
+"""Lets the machines of a run wait for each other, and hand their results to the observer.
+
+Only results and times travel here, without authentication: use it on a private network.
+"""
+
+import json
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+PATIENCE_S = 300
+CLOCK_READINGS = 8
+
+Report = dict[str, Any]
+
+
+def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Report, bytes]]]:
+    """Waits for all guests. Returns the start time that it gave them, and what each brought."""
+
+    def receive(guest: socket.socket) -> tuple[Any, Report, bytes]:
+        guest.settimeout(PATIENCE_S)
+        with guest:
+            stream = guest.makefile("rwb")
+        for _ in range(CLOCK_READINGS):
+            stream.readline()
+            _say(stream, time.time())
+        report = json.loads(stream.readline())
+        return stream, report, stream.read(report.pop("file_bytes"))
+
+    with socket.create_server(("", port), backlog=4096) as door, ThreadPoolExecutor(64) as pool:
+        door.settimeout(PATIENCE_S)
+        arrivals = [pool.submit(receive, door.accept()[0]) for _ in range(guests)]
+    arrived = [arrival.result() for arrival in arrivals]
+    start = int(time.time()) + 1 + lead_s
+    for stream, _, _ in arrived:
+        with stream:
+            _say(stream, start)
+    return start, [(report, file) for _, report, file in arrived]
+
+
+def attend(observer: str, port: int, report: Report, file: bytes = b"") -> int:
+    """Hands over the report, with this machine's clock offset added. Returns the start time."""
+    with connect(observer, port) as link, link.makefile("rwb") as stream:
+        readings = []
+        for _ in range(CLOCK_READINGS):
+            asked = time.time()
+            _say(stream, None)
+            theirs, now = json.loads(stream.readline()), time.time()
+            readings.append((1e3 * (now - asked), 1e3 * ((asked + now) / 2 - theirs)))
+        round_trip_ms, offset_ms = min(readings)
+        clock = {"round_trip_ms": round(round_trip_ms, 2), "clock_offset_ms": round(offset_ms, 2)}
+        _say(stream, {**report, **clock, "file_bytes": len(file)})
+        stream.write(file)
+        stream.flush()
+        return int(stream.readline())
+
+
+def connect(address: str, port: int) -> socket.socket:
+    """Keeps trying, as the other side may not be listening yet."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            link = socket.create_connection((address, port), timeout=PATIENCE_S)
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(1)
+        else:
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            return link
+
+
+def _say(stream: Any, value: object) -> None:
+    stream.write(json.dumps(value).encode() + b"\n")
+    stream.flush()

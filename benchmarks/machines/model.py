@@ -1,0 +1,59 @@
+"""Fits the CPU costs in docs/sizing.md to the runs on separate machines, and checks them against others.
+
+A server pays for each row and for each worker's step that reaches it. A client pays for each row and for
+each shard. Only runs in which every step was done, with no fault, are used.
+
+    model.py RESULTS HELD_OUT...    where each HELD_OUT is the name of a folder or a file in RESULTS
+"""
+
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+Run = dict[str, Any]
+
+
+def server(run: Run) -> tuple[list[float], float]:
+    """Cores of one server's process, against 1, its rows a second and the parts of steps a second."""
+    speed, cluster = run["speed"], run["cluster"]
+    rows = speed["rows_per_s"] / cluster["nodes"]
+    parts = rows / speed["rows_per_step"] * cluster["shards"]
+    return [1, rows, parts], rows * speed["per_row"]["server_cpu_ns"] / 1e9
+
+
+def server_machine(run: Run) -> tuple[list[float], float]:
+    """The same for the whole of the median server's machine."""
+    return server(run)[0], run["server_machines"]["busy_share"][1]
+
+
+def client(run: Run) -> tuple[list[float], float]:
+    """Seconds of CPU for a step, against its rows and its shards."""
+    rows = run["speed"]["rows_per_step"]
+    return [rows, run["cluster"]["shards"]], rows * run["speed"]["per_row"]["client_cpu_ns"] / 1e9
+
+
+def main() -> None:
+    results, held_out = Path(sys.argv[1]), set(sys.argv[2:])
+    runs = {}
+    for file in sorted(results.glob("*/*.json")):
+        run = json.loads(file.read_text())
+        job = run.get("job")
+        if job and job["period_ms"] and not job["soak"] and run["errors"] + run["skipped_steps"] == 0:
+            runs[f"{file.parent.name}/{file.stem}"] = run
+    fitted = [name for name in runs if not held_out & {name, name.split("/")[0]}]
+    for cost in server, server_machine, client:
+        terms, measured = map(np.array, zip(*(cost(runs[name]) for name in fitted), strict=True))
+        # Each run is divided by what it measured, so that relative errors are what is least.
+        weights = np.linalg.lstsq(terms / measured[:, None], np.ones(len(fitted)), rcond=None)[0]
+        print(cost.__name__, *(f"{weight:.3g}" for weight in weights))
+        for name, run in runs.items():
+            terms, real = cost(run)
+            guess, note = weights @ terms, "" if name in fitted else "not fitted"
+            print(f"  {name:24} measured {real:.3g}, model {guess:.3g} ({guess / real - 1:+.0%}) {note}")
+
+
+if __name__ == "__main__":
+    main()

@@ -17,7 +17,9 @@ def usage(out: Path, opens: float, closes: float) -> dict[str, float] | None:
     inside = [sample for sample in samples if opens <= sample[0] <= closes]
     if len(inside) < 2:
         return None
-    seconds, busy, ticks, _, received, sent, resent = (b - a for a, b in zip(inside[0], inside[-1], strict=True))
+    seconds, busy, ticks, _, received, sent, resent = (
+        b - a for a, b in zip(inside[0], inside[-1], strict=True)
+    )
     return {
         "busy_share": busy / ticks,
         "least_free_mib": min(sample[3] for sample in inside),

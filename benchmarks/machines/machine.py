@@ -21,6 +21,7 @@ import time
 from pathlib import Path
 
 import meeting
+
 import network
 
 SERVER_PORT = 7400

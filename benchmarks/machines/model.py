@@ -1,9 +1,9 @@
 """Fits the CPU costs in docs/sizing.md to the runs on separate machines, and checks them against others.
 
-A server pays for each row and for each worker's step that reaches it. A client pays for each row and for
-each shard. Only runs in which every step was done, with no fault, are used.
+A server pays for each row, and for each part: one shard's share of one step. So does a client. The fit uses
+the runs on a schedule in which every step was done and nothing failed.
 
-    model.py RESULTS HELD_OUT...    where each HELD_OUT is the name of a folder or a file in RESULTS
+    model.py RESULTS [HELD_OUT...]    where each HELD_OUT is a folder or a run in RESULTS to leave out too
 """
 
 import json
@@ -37,13 +37,15 @@ def client(run: Run) -> tuple[list[float], float]:
 
 def main() -> None:
     results, held_out = Path(sys.argv[1]), set(sys.argv[2:])
-    runs = {}
+    runs, fitted = {}, []
     for file in sorted(results.glob("*/*.json")):
         run = json.loads(file.read_text())
-        job = run.get("job")
-        if job and job["period_ms"] and not job["soak"] and run["errors"] + run["skipped_steps"] == 0:
-            runs[f"{file.parent.name}/{file.stem}"] = run
-    fitted = [name for name in runs if not held_out & {name, name.split("/")[0]}]
+        if job := run.get("job"):
+            name = f"{file.parent.name}/{file.stem}"
+            runs[name] = run
+            steady = job["period_ms"] and not job["soak"] and run["errors"] + run["skipped_steps"] == 0
+            if steady and not held_out & {name, file.parent.name}:
+                fitted.append(name)
     for cost in server, server_machine, client:
         terms, measured = map(np.array, zip(*(cost(runs[name]) for name in fitted), strict=True))
         # Each run is divided by what it measured, so that relative errors are what is least.

@@ -24,9 +24,6 @@ use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::{Meta, Origin};
 
-/// Keeps a copy going however slow its pieces are.
-const MAX_REST_TICKS: u32 = 4;
-
 #[derive(Default)]
 pub(super) struct Copy {
     /// From the first parcel on.
@@ -127,14 +124,13 @@ impl Replica {
         parcel: Option<Box<Parcel>>,
     ) {
         let Stage::Copying(copy) = &mut self.stage else { return };
-        let Some((_, sent)) = copy.request.take_if(|(ours, _)| *ours == nonce) else { return };
+        if copy.request.take_if(|(ours, _)| *ours == nonce).is_none() {
+            return;
+        }
         copy.next_request_at = cx.now;
         match parcel {
             Some(parcel) => {
                 copy.refusers.clear();
-                if parcel.piece.is_some() {
-                    rest_after_piece(cx, cx.now - sent);
-                }
                 if self.unpack(cx, *parcel).is_none() {
                     self.restart_copy(cx);
                 }
@@ -191,14 +187,6 @@ impl Replica {
     pub(super) fn restart_copy(&mut self, cx: &mut Context) {
         cx.cover("copy starts over");
         self.hollow_out(cx, self.meta.origin.position());
-    }
-}
-
-/// A piece that was slow to come shows a network or a source that is full, far below the rate that is allowed.
-/// Copying flat out there would stall the pulls that share them, so the node rests for twice as long.
-fn rest_after_piece(cx: &mut Context, took: Duration) {
-    if took > cx.limits.tick / 2 {
-        cx.next_piece_at = cx.next_piece_at.max(cx.now + (2 * took).min(MAX_REST_TICKS * cx.limits.tick));
     }
 }
 

@@ -108,7 +108,7 @@ class Machine:
 
     def judge(self, name: str, parts: list[tuple[meeting.Report, bytes]]) -> None:
         files = [self.data / f"{name}-{report['part']}.bench" for report, _ in parts]
-        for file, (_, record) in zip(files, parts):
+        for file, (_, record) in zip(files, parts, strict=True):
             file.write_bytes(record)
         merge = [self.embedps, "bench", "merge", "--json", *files]
         merged = subprocess.run(merge, stdout=subprocess.PIPE, check=False)

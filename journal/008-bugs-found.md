@@ -18,6 +18,8 @@ Bugs in code that had been committed, by the method that found them. Those that 
 | A late "I am stuck" got a sound voter removed, just as the third was damaged. | It must be said for an election timeout, and counts only with more than three voters. |
 | That fix kept a *learner* that had rebooted during its copy for ever, and the shard at two replicas. | A stuck learner is always replaced. |
 | A rolled-back replica counted a rolled-back *former* member towards a forgetful majority, and never recovered. | Only present voters count. |
+| A voter that copied in place stalled for ever at its node's memory limit, and one more restart took the majority. | Voters finish their copy, limit or not. |
+| A repair that was aimed at a node at its memory limit waited for it for ever, even if an empty node was added. | A shard that is short of a voter is aimed elsewhere. |
 | The catalog moved between two equally good nodes for ever. The planner called off a move that it did not yet know had ended. | It calls one off only for a better node. |
 | All `--join` nodes came back empty, and nobody ever spoke to them. | Nodes keep announcing themselves to their seeds. |
 | After `recover` moved the catalog, idle nodes kept announcing to the dead, and were declared dead. | The catalog calls on nodes that it has not heard. |

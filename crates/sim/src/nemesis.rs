@@ -100,10 +100,15 @@ impl<'a> Nemesis<'a> {
         }
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
+        let mut has_grown = false;
         nemesis.world.eventually(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
             limited.iter().for_each(|node| move_sole_copies(world, *node));
+            // Two full nodes can each keep the other from being restarted. The operator does as their error says.
+            if limited.len() > 1 && !std::mem::replace(&mut has_grown, true) {
+                (1..limited.len()).for_each(|_| _ = world.add_node());
+            }
             let complaint = format!("the cluster never heals enough for a restart: of {limited:?}");
             limited.is_empty().then_some(()).ok_or(complaint)
         });

@@ -17,6 +17,7 @@ use crate::Output;
 use crate::context::Context;
 use crate::disk::Record;
 use crate::replica::Replica;
+use crate::replica::Sender;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
@@ -171,7 +172,7 @@ impl Node {
 
     pub(super) fn handle_announce(
         &mut self,
-        node: &Address,
+        sender @ &Sender { node, .. }: &Sender,
         zone: String,
         process: u64,
         groups: Vec<(ShardId, Membership)>,
@@ -180,7 +181,7 @@ impl Node {
         if self.cx.map.is_some() {
             self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {
-                steward.hear(self.cx.now, node, zone, groups, loads);
+                steward.hear(self.cx.now, sender, zone, groups, loads);
             }
         } else if self.discovery.lobby.len() < MAX_LOBBY {
             let info = NodeInfo { zone, state: NodeState::Active, founder: Some(process) };

@@ -96,7 +96,7 @@ impl Node {
                 self.handle_invite(sender.node, shard, leader, members)
             }
             Note::Announce { zone, process, groups, loads } => {
-                self.handle_announce(sender.node, zone, process, groups, loads)
+                self.handle_announce(sender, zone, process, groups, loads)
             }
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),
@@ -195,7 +195,11 @@ impl Node {
                 break;
             }
             for (node, note) in own {
-                self.handle_note(&Sender { node: &node, out_of_memory: false }, self.cx.map_version(), note);
+                self.handle_note(
+                    &Sender { node: &node, out_of_memory: self.cx.out_of_memory },
+                    self.cx.map_version(),
+                    note,
+                );
             }
         }
         let horizon = if self.cx.stopping { now + Duration::MAX } else { now };

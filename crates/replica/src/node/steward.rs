@@ -12,6 +12,7 @@ use super::Node;
 use super::discovery::SILENT_ANNOUNCEMENTS;
 use crate::context::Context;
 use crate::placement::{self, Heat, Weights};
+use crate::replica::Sender;
 
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
@@ -22,6 +23,8 @@ pub(super) struct Steward {
     groups: BTreeMap<ShardId, Membership>,
     /// What each node that is up last announced.
     loads: BTreeMap<Address, Vec<(ShardId, u32)>>,
+    /// The nodes that last said that they are at their memory limit.
+    full: BTreeSet<Address>,
     heat: Heat,
     next_sample: Time,
     /// When the nodes that have not been heard are next called on.
@@ -34,13 +37,17 @@ impl Steward {
     pub(super) fn hear(
         &mut self,
         now: Time,
-        node: &Address,
+        &Sender { node, out_of_memory }: &Sender,
         zone: String,
         groups: Vec<(ShardId, Membership)>,
         loads: Vec<(ShardId, u32)>,
     ) {
         self.heard.insert(node.clone(), (zone, now));
         self.groups.extend(groups);
+        let is_news = if out_of_memory { self.full.insert(node.clone()) } else { self.full.remove(node) };
+        if is_news {
+            self.settled = Default::default();
+        }
         self.loads.insert(node.clone(), loads);
     }
 
@@ -105,7 +112,7 @@ impl Steward {
         if cx.now - self.since >= down_after && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
-            changes.extend(placement::plan(&next, &situation.1, &situation.2));
+            changes.extend(placement::plan(&next, &situation.1, &self.full, &situation.2));
             if changes.is_empty() {
                 self.settled = situation;
             }
@@ -134,6 +141,7 @@ impl Node {
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
             loads: BTreeMap::new(),
+            full: BTreeSet::new(),
             heat: Heat::default(),
             next_sample: cx.now,
             next_call: cx.now,

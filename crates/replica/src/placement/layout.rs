@@ -7,7 +7,7 @@ use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState};
 use super::{Weights, Zones};
 
 pub(super) struct Node<'a> {
-    address: &'a Address,
+    pub(super) address: &'a Address,
     pub(super) state: NodeState,
     pub(super) up: bool,
     /// Shards whose target names it, each by its weight. The catalog is too small to count, here and below.

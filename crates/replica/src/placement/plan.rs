@@ -15,8 +15,14 @@ use super::{Weights, catalog_replicas, leaders};
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
 
-/// The targets to change next, given the nodes that are `up`. Apply them before calling again.
-pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>, weights: &Weights) -> Vec<Change> {
+/// The targets to change next, given the nodes that are `up`, and those of them whose memory is `full`.
+/// Apply them before calling again.
+pub(crate) fn plan(
+    map: &ClusterMap,
+    up: &BTreeSet<Address>,
+    full: &BTreeSet<Address>,
+    weights: &Weights,
+) -> Vec<Change> {
     let mut layout = Layout::new(map, up, weights);
     let usable = layout.usable_nodes();
     let mut movable: Vec<usize> =
@@ -29,6 +35,11 @@ pub(crate) fn plan(map: &ClusterMap, up: &BTreeSet<Address>, weights: &Weights) 
     movable.iter().for_each(|group| call_off_needless_copies(&mut layout, *group));
     for state in [NodeState::Dead, NodeState::Draining] {
         movable.iter().for_each(|group| vacate(&mut layout, *group, state, &usable));
+    }
+    let roomy: Vec<usize> =
+        usable.iter().copied().filter(|node| !full.contains(layout.nodes[*node].address)).collect();
+    if roomy.len() < usable.len() {
+        movable.iter().for_each(|group| repair_where_there_is_room(&mut layout, *group, &roomy));
     }
     grow_catalog(&mut layout, catalog_replicas(usable.len(), map.settings.replicas), &usable);
     spread_over_zones(&mut layout, &movable, &usable);
@@ -77,6 +88,21 @@ fn vacate(layout: &mut Layout, group: usize, state: NodeState, usable: &[usize])
         if let Some(joining) = joining {
             layout.replace(group, Some(leaving), joining);
         }
+    }
+}
+
+/// A node at its memory limit takes no copy, so a shard that is short of a voter would wait for it for ever.
+fn repair_where_there_is_room(layout: &mut Layout, group: usize, roomy: &[usize]) {
+    let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
+    let is_short =
+        voters.iter().filter(|voter| layout.nodes[**voter].state != NodeState::Dead).count() < target.len();
+    let is_blocked =
+        |node: &usize| layout.nodes[*node].is_usable() && !roomy.contains(node) && !voters.contains(node);
+    if let Some(blocked) =
+        target.iter().copied().find(is_blocked).filter(|_| is_short && group != layout.catalog())
+        && let Some(joining) = successor(layout, group, Some(blocked), roomy)
+    {
+        layout.replace(group, Some(blocked), joining);
     }
 }
 

@@ -114,7 +114,7 @@ impl Cluster {
 
     /// Applies one plan, checks what must hold after any, and says whether it changed anything.
     fn plan(&mut self) -> bool {
-        let (changes, inbound) = (plan(&self.map, &self.up, &self.weights), self.inbound());
+        let (changes, inbound) = (plan(&self.map, &self.up, &BTreeSet::new(), &self.weights), self.inbound());
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
@@ -265,6 +265,22 @@ fn the_dead_are_replaced_before_the_draining() {
     cluster.settle();
     assert!(cluster.map.placements().all(|(_, placement)| !placement.target.contains(&address(1))));
     assert_eq!((cluster.leads(), cluster.copies), (vec![3, 3], 6));
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_node_whose_memory_is_full() {
+    let mut cluster = Cluster::new(&[""; 5], 1, 3);
+    let first = cluster.map.shards[0].target.clone();
+    let dead = (0..5).find(|node| address(*node) == first[2]).unwrap();
+    cluster.set(dead, NodeState::Dead, false);
+    cluster.plan();
+    let newcomer =
+        |map: &ClusterMap| map.shards[0].target.iter().find(|node| !first.contains(node)).cloned().unwrap();
+    let full = newcomer(&cluster.map);
+    let changes = plan(&cluster.map, &cluster.up, &[full.clone()].into(), &cluster.weights);
+    changes.iter().for_each(|change| cluster.map.edit(change));
+    assert_ne!(newcomer(&cluster.map), full);
+    assert_eq!(plan(&cluster.map, &cluster.up, &[full].into(), &cluster.weights), []);
 }
 
 #[test]
@@ -419,6 +435,6 @@ proptest! {
             *placement = Placement { members: membership(if at_rest { &target } else { &voters }), target };
         }
         up.into_iter().enumerate().for_each(|(node, up)| cluster.set(node, NodeState::Active, up));
-        plan(&cluster.map, &cluster.up, &cluster.weights);
+        plan(&cluster.map, &cluster.up, &BTreeSet::new(), &cluster.weights);
     }
 }

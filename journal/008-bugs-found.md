@@ -66,3 +66,13 @@ faults and many chosen ones. The random faults broke nothing. The chosen ones fo
   ratio to it.
 - The test of the hard case still saw a refusal when we forged the mark on purpose. Connected workers wait for their own
   pushes, which hid that the shard was serving. It now asks as a new client too.
+
+## The second independent check
+
+A fresh checker attacked old folders again, in 12 scripted and 86 random variants, and found no broken promise inside the
+fault model. It also followed the runbook, on five network namespaces, since no separate machines could be had.
+
+| what happened | the fix |
+|---|---|
+| After a mark that was left behind had split a shard, and the holder of the lost pushes had restarted, `status` said to wait for ever. | Not detected. `status` now points to a section of the runbook that says how to tell, and what to do. |
+| `status` says "healthy" for a moment between two batches of moves, which the runbook gave as the sign that growing is done. | The runbook gives another sign. Four smaller gaps in it were filled. |

@@ -102,7 +102,10 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {
-        format!("catching up on {}. {WAIT}", listed(&behind))
+        format!(
+            "catching up on {}. {WAIT}. If it makes no progress for minutes, see docs/operations.md",
+            listed(&behind)
+        )
     } else if !learners.is_empty() {
         format!("{voters} of {wanted} replicas; building another on {}. {WAIT}", listed(&learners))
     } else if voters > wanted {

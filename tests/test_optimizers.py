@@ -18,13 +18,14 @@ Floats = NDArray[np.float32]
 
 def train(table: embedps.Table) -> Iterator[tuple[NDArray[np.int64], Floats]]:
     """Pushes to a few rows at each step, so that rows count different steps, and yields what it pushed."""
-    random = np.random.default_rng(0)
+    random, acks = np.random.default_rng(0), []
     for _ in range(STEPS):
         ids = random.choice(IDS, 5, replace=False)
         gradients = random.standard_normal((5, DIM), dtype=np.float32)
-        ack = table.push(ids, gradients)
+        acks.append(table.push(ids, gradients))
         yield ids, gradients
-    ack.result()
+    for ack in acks:
+        ack.result()
 
 
 def create(client: embedps.Client, name: str, optimizer: embedps.Optimizer) -> embedps.Table:

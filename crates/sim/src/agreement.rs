@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{RaftKind, RaftMessage};
-use embedps_protocol::{Command, Position, ReplicaId, ShardId};
+use embedps_protocol::{Command, Membership, Position, ReplicaId, ShardId};
 
 #[derive(Default)]
 pub(crate) struct Agreement {
@@ -14,11 +14,22 @@ pub(crate) struct Agreement {
     committed: BTreeMap<(ShardId, u64), u64>,
     /// The replicas that have spoken in each group, and so have been its members.
     speakers: BTreeMap<ShardId, BTreeSet<ReplicaId>>,
+    /// The index of the newest committed membership that is known to name each replica.
+    named_at: BTreeMap<(ShardId, ReplicaId), u64>,
     /// For each proposed change of members, the earlier speakers that it leaves out.
     left_out: BTreeMap<(ShardId, Position), Vec<ReplicaId>>,
 }
 
 impl Agreement {
+    /// A sole voter commits changes without sending them, so one may first be seen after a later member has spoken.
+    /// That member was told of its place before it spoke, and is not taken for removed.
+    pub(crate) fn saw_members(&mut self, shard: ShardId, members: &Membership) {
+        for member in members.members() {
+            let index = self.named_at.entry((shard, member.id)).or_default();
+            *index = members.index.max(*index);
+        }
+    }
+
     pub(crate) fn saw_raft(
         &mut self,
         shard: ShardId,
@@ -37,7 +48,10 @@ impl Agreement {
         for entry in &message.entries {
             if let Command::Members { voters, learners } = &entry.command {
                 let is_out = |id: &ReplicaId| voters.iter().chain(learners).all(|member| member.id != *id);
-                let left_out = || speakers.iter().copied().filter(is_out).collect();
+                let is_earlier = |id: &ReplicaId| {
+                    self.named_at.get(&(shard, *id)).is_none_or(|index| *index <= entry.position.index)
+                };
+                let left_out = || speakers.iter().copied().filter(is_out).filter(is_earlier).collect();
                 self.left_out.entry((shard, entry.position)).or_insert_with(left_out);
             }
         }

@@ -100,14 +100,13 @@ impl<'a> Nemesis<'a> {
         }
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
-        let mut has_grown = false;
         nemesis.world.eventually(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
             limited.iter().for_each(|node| move_sole_copies(world, *node));
             // Two full nodes can each keep the other from being restarted. The operator does as their error says.
-            if limited.len() > 1 && !std::mem::replace(&mut has_grown, true) {
-                (1..limited.len()).for_each(|_| _ = world.add_node());
+            if limited.len() > 1 && limited.iter().all(|node| is_pinned(world, *node)) {
+                world.add_node();
             }
             let complaint = format!("the cluster never heals enough for a restart: of {limited:?}");
             limited.is_empty().then_some(()).ok_or(complaint)
@@ -365,6 +364,23 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
         world.start(node);
     }
     true
+}
+
+/// Whether a shard would lose its majority with this node, and has no node with room to rebuild a replica on.
+/// Any other obstacle to a restart is the cluster's to remove.
+fn is_pinned(world: &World, node: usize) -> bool {
+    let replicas = world.plan.settings.replicas as usize;
+    let has_room = |other: &usize| {
+        let machine = &world.machines[*other];
+        let is_full = world.report(*other).is_some_and(|report| report.out_of_memory);
+        !(machine.destroyed || machine.draining || is_full)
+    };
+    world.shards().into_iter().any(|shard| {
+        let (holders, others): (Vec<_>, Vec<_>) = (0..world.machines.len())
+            .partition(|other| world.replica(*other, shard).is_some_and(|it| it.members.is_voter(it.id)));
+        let is_bare = holders.len() < replicas && holders.len() <= replicas / 2 + 1;
+        is_bare && holders.contains(&node) && !others.iter().any(has_room)
+    })
 }
 
 /// A shard with one replica in memory survives no restart, so the operator must drain its node first.

@@ -121,6 +121,10 @@ impl Witness {
                     self.agreement.saw_raft(*shard, (*from, *to), message);
                     self.saw_raft(*shard, *from, message)
                 }
+                Body::Members(members) => {
+                    self.agreement.saw_members(*shard, members);
+                    None
+                }
                 Body::Probe { round } => {
                     self.require_new_round(*shard, *from, *round);
                     None

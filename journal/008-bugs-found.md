@@ -19,7 +19,7 @@ Bugs in code that had been committed, by the method that found them. Those that 
 | That fix kept a *learner* that had rebooted during its copy for ever, and the shard at two replicas. | A stuck learner is always replaced. |
 | A rolled-back replica counted a rolled-back *former* member towards a forgetful majority, and never recovered. | Only present voters count. |
 | A voter that copied in place stalled for ever at its node's memory limit, and one more restart took the majority. | Voters finish their copy, limit or not. |
-| A repair that was aimed at a node at its memory limit waited for it for ever, even if an empty node was added. | A shard that is short of a voter is aimed elsewhere. |
+| A repair that was aimed at a node at its memory limit waited for it. That it would go on waiting beside an empty node came from reading the planner; in the seed, balancing happened to free the node. | A shard that is short of a voter is aimed elsewhere. Only a unit test holds this. |
 | The catalog moved between two equally good nodes for ever. The planner called off a move that it did not yet know had ended. | It calls one off only for a better node. |
 | All `--join` nodes came back empty, and nobody ever spoke to them. | Nodes keep announcing themselves to their seeds. |
 | After `recover` moved the catalog, idle nodes kept announcing to the dead, and were declared dead. | The catalog calls on nodes that it has not heard. |
@@ -62,6 +62,10 @@ faults and many chosen ones. The random faults broke nothing. The chosen ones fo
 
 - The checker reported an invented value when a worker had never heard of a refusal. Its search was too narrow. It is still
   bounded, so a false alarm is possible, but no false pass.
+- An oracle took a member that was added later for one that had been removed, in a group grown from one voter.
+- The simulated operator expected full nodes in memory mode to be restarted where that could only lose data. It now drains
+  or adds a node there, and nowhere else.
+- An optimizer's test waited for its last push alone, and once read two rows on another shard just before their pushes.
 - The floor's update loop compiled to scalar code, 105 ns a row against 70 for the same loop in C. That flattered every
   ratio to it.
 - The test of the hard case still saw a refusal when we forged the mark on purpose. Connected workers wait for their own

@@ -48,7 +48,8 @@ def test_assignments_and_deletions_keep_their_place_among_pushes(client: embedps
     table.delete([1, 2, 99])
     table.assign([3, 3], np.array([[1, 1], [10, 20]], np.float32))
     table.assign([4], 10 * ONES[:1], state=3 * ONES[:1])
-    table.push([2, 3, 4], ONES[:3]).result()
+    table.push([2, 3, 4], ONES[:3])
+    client.flush()
     assert table.pull([1, 2, 3, 4]).tolist() == [
         initial[0].tolist(),
         (initial[1] - 1).tolist(),

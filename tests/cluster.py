@@ -242,6 +242,9 @@ class Cluster:
             eventually(lambda: self.status()["shards"][shard]["leader"], f"shard {shard}'s leader")
         )
 
+    def catalog_leader(self) -> Node:
+        return self.node(eventually(lambda: self.status()["catalog"]["leader"], "the catalog's leader"))
+
     def replicas(self, shard: int) -> list[Node]:
         return [self.node(address) for address in self.status()["shards"][shard]["replicas"]]
 

@@ -17,7 +17,7 @@ def test_a_dead_node_is_replaced_and_does_no_harm_when_it_returns(
     start_cluster: StartCluster, start_load: StartLoad
 ) -> None:
     cluster = start_cluster(4, init_arguments=SHORT_GRACE)
-    load, dead = start_load(cluster), cluster.node(cluster.status()["catalog"]["leader"])
+    load, dead = start_load(cluster), cluster.catalog_leader()
     dead.kill()
     cluster.wait_settled(away_from=[dead])
     cluster.verify()
@@ -86,7 +86,7 @@ def test_a_new_node_takes_its_share(start_cluster: StartCluster, start_load: Sta
 
 def test_a_drained_node_can_be_destroyed(start_cluster: StartCluster, start_load: StartLoad) -> None:
     cluster = start_cluster(4)
-    load, node = start_load(cluster), cluster.node(cluster.status()["catalog"]["leader"])
+    load, node = start_load(cluster), cluster.catalog_leader()
     cluster.run("drain", node.address)
     assert node.status()["replicas"] == 0
     node.wipe()

@@ -72,7 +72,7 @@ def test_an_export_under_pushes_and_failures_has_every_acknowledged_push_and_who
 ) -> None:
     """With a gradient of 1, Adagrad's state counts a row's pushes, and its weights follow from that count."""
     cluster, ids, stop = start_cluster(shards=2), np.arange(20_000), threading.Event()
-    ones = np.ones((len(ids), 64), np.float32)
+    ones, under_way = np.ones((len(ids), 64), np.float32), threading.Event()
     with cluster.connect() as client:
         table = client.table("t", 64, optimizer=embedps.Adagrad(lr=1.0))
         for _ in range(3):
@@ -81,10 +81,12 @@ def test_an_export_under_pushes_and_failures_has_every_acknowledged_push_and_who
         def push_on() -> None:
             while not stop.is_set():
                 table.push(ids[::7], ones[::7]).result(PATIENCE_S)
+                under_way.set()
 
         pusher, leader = threading.Thread(target=push_on), cluster.leader(0)
         pusher.start()
         try:
+            assert under_way.wait(PATIENCE_S)
             leader.pause()
             with subprocess.Popen([PROGRAM, "export", "t", tmp_path], env=cluster.environment) as export:
                 eventually(lambda: cluster.leader(0) is not leader, "an election")
@@ -97,7 +99,7 @@ def test_an_export_under_pushes_and_failures_has_every_acknowledged_push_and_who
             pusher.join()
     files = pq.read_table(tmp_path).sort_by("id")
     counts = matrix(files, "state").astype(int)
-    assert np.array_equal(files["id"], ids) and counts.min() == 3 and counts.max() > 3
+    assert np.array_equal(files["id"], ids) and counts.min() == 3 and counts[::7].min() > 3
     by_count = -np.cumsum(1 / np.sqrt(np.arange(1, counts.max() + 1)))
     np.testing.assert_allclose(matrix(files, "vector"), by_count[counts - 1], rtol=1e-4)
 

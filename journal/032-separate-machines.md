@@ -1,11 +1,17 @@
-# 032: Separate machines, but only six
+# 032: Separate machines, up to 16
 
 **Problem.** Find what breaks at 16, 64, 256 and 1,000 one-core machines.
 
-**What ran.** Six. Every request for 16 machines or more was refused for lack of capacity. So fan-out on a real network,
+**What ran.** Six, and later 16. Requests for more were refused for lack of capacity. So fan-out on a real network,
 3,000 workers on separate machines and the loss of 1% of a large cluster are all untested, and the scripts in
-`benchmarks/machines` have never run on more than six. [The results](../benchmarks/results/machines/README.md) have the
+`benchmarks/machines` have never run on more than 16. [The results](../benchmarks/results/machines/README.md) have the
 figures. No promise was broken.
+
+**What broke at 16.** The capacity: 36% of the network's limit, where the target is 70%. The limit is what a core moves when it
+does nothing else, and here the same core must also keep the rows and write the log. And the machines were unequal: for
+nearly the same rows, one server spent 14 s of CPU and another 8. Every step waits for the slowest, which was 85% busy at
+the first load that missed, when the median was 69%. Each server got about as far as on six machines, 68,000 rows a second
+against 60,000, at the same CPU for a row, so size was not the cause. The faults cost no step more than 77 ms.
 
 **What broke at six.**
 
@@ -17,13 +23,13 @@ figures. No promise was broken.
    nobody gains: with no pause between steps there were 22 elections in 15 s, waits of 7 s, and 92,000 rows a second for
    each server where a schedule had got 112,000. How much of that the handovers caused is not known. Not fixed here.
 3. *A rebuild stalls steps.* Losing a server cost at most 81 ms, but rebuilding its replicas made workers skip 15 steps.
-   A copy may take 400 MiB/s, four times this network. Not fixed; see below.
+   A copy may take 400 MiB/s, four times this network, and all three went to servers that were already busy. Not fixed; see below.
 4. *A pause cost 123 ms,* not when it began but from two seconds in, for about two seconds. The cause was not found.
 5. *Small messages.* With parts of 55 rows the machines were 81% busy at 36,000 rows a second, and fell behind at 73,000.
    Among 600 servers parts are smaller still. So on such machines, expect 1,000 to miss a target of 80% of the small
    cluster's load.
 
-**Tried for 3:** a copy rests for twice as long as a slow piece took (`4706089`). With no machines left, it was compared in network
+**Tried for 3:** a copy rests for twice as long as a slow piece took (`4706089`). With no machines at the time, it was compared in network
 namespaces on one busy machine: four servers, one of them killed, two runs each.
 
 | links | | rebuild, s | p50 wait, ms | p99 wait, ms |

@@ -58,7 +58,7 @@ impl Replica {
 
     fn write_meta(&mut self, cx: &mut Context) {
         if self.durable
-            && !matches!(self.stage, Stage::Invited { .. } | Stage::Founding)
+            && !matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_))
             && self.takeover.is_none()
         {
             self.journal.last_write = cx.write(Record::Meta(self.shard, self.meta.clone()));

@@ -62,6 +62,9 @@ impl Replica {
 
     /// Says who leads, and whether a pull would be worth sending here.
     pub(crate) fn handle_enquiry(&self, cx: &mut Context, asker: Asker) {
+        if self.durable && cx.disk_trouble() {
+            return self.respond(cx, asker, Err(self.why_not(cx, Decline::DiskTrouble)));
+        }
         let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !cx.strained;
         let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));
         self.respond(

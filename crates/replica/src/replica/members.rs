@@ -58,14 +58,31 @@ impl Replica {
     }
 
     pub(super) fn tell_members(&mut self, cx: &mut Context, to: ReplicaId) {
-        if self.is_meta_synced(cx) && !matches!(self.stage, Stage::Invited { .. }) {
+        let may_tell = if self.meta.members.contains(to) {
+            self.is_meta_synced(cx)
+        } else {
+            self.are_members_settled(cx)
+        };
+        if may_tell && !matches!(self.stage, Stage::Invited { .. }) {
             self.send(cx, to, Body::Members(self.meta.members.clone()));
         }
     }
 
+    /// Whether a majority of the voters know who the members are. Until then a removed replica must not hear of
+    /// it and delete itself: if this one were lost, the others would go by the old members and need its vote.
+    fn are_members_settled(&self, cx: &Context) -> bool {
+        let members = &self.meta.members;
+        let knows = |id| {
+            id == self.meta.id
+                || self.peers.get(id).is_some_and(|peer| peer.knows.max(peer.progress) >= members.index)
+        };
+        self.is_meta_synced(cx)
+            && members.voters.iter().filter(|voter| knows(voter.id)).count() >= members.majority()
+    }
+
     /// The members, if this replica leads and may tell the catalog.
     pub(crate) fn members_to_announce(&self, cx: &Context) -> Option<&Membership> {
-        (self.leader.is_some() && self.is_meta_synced(cx)).then_some(&self.meta.members)
+        (self.leader.is_some() && self.are_members_settled(cx)).then_some(&self.meta.members)
     }
 
     pub(super) fn target<'a>(&self, cx: &'a Context) -> &'a [Address] {
@@ -84,7 +101,7 @@ impl Replica {
     }
 
     fn may_change_members(&self, cx: &Context) -> bool {
-        self.is_in_office() && self.log().memberships.is_empty() && self.is_meta_synced(cx)
+        self.is_in_office() && self.log().memberships.is_empty() && self.are_members_settled(cx)
     }
 
     /// Whether the node should have a replica and has none.

@@ -59,6 +59,10 @@ impl World {
         self.network.mend_all();
         self.replace_stranded_workers();
         for node in 0..self.machines.len() {
+            // It holds nothing, and is started again with a line that names living nodes.
+            if self.is_stranded(node) {
+                self.crash(node);
+            }
             if self.machines[node].disk.health != DiskHealth::Sound {
                 self.set_disk(node, DiskHealth::Sound);
             }

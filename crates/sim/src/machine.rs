@@ -47,6 +47,8 @@ pub(crate) struct Machine {
 }
 
 pub(crate) struct Process {
+    /// Its `--join`.
+    seeds: Vec<Address>,
     pub(crate) node: Node,
     pub(crate) paused: bool,
     pub(crate) stopping: bool,
@@ -105,11 +107,13 @@ impl World {
         let found = machine.disk.open(&mut self.dice);
         tracing::info!(trust = ?found.trust, replicas = found.replicas.len(), "STARTS");
         let limits = Limits { row_bytes: machine.row_bytes, ..self.plan.limits.clone() };
+        let seeds = join.clone();
         let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
         let clock = Clock::new(self.now, &mut self.dice);
         machine.lives += 1;
         machine.process = Some(Box::new(Process {
             node: Node::new(config, found, self.dice.bits(), clock.read(self.now)),
+            seeds,
             paused: false,
             stopping: false,
             clock,
@@ -119,6 +123,14 @@ impl World {
             disk_is_busy: [false; 2],
         }));
         self.run_node(node);
+    }
+
+    /// Whether the node has never found the cluster, and every machine in its `--join` is destroyed.
+    pub(crate) fn is_stranded(&self, node: usize) -> bool {
+        self.machines[node].process.as_ref().is_some_and(|process| {
+            process.node.map().is_none()
+                && process.seeds.iter().all(|seed| self.machines[self.numbers[seed]].destroyed)
+        })
     }
 
     /// What the node would answer to `embedps status` now. `None` if it is down.

@@ -48,6 +48,33 @@ fn a_replica_whose_rows_lag_does_not_stand_under_old_members() {
     );
 }
 
+/// The leader commits a removal, can tell only the removed voter, and loses its disk. The two that stay still
+/// count four voters, so they need the vote of the one that was removed.
+#[test]
+fn a_removed_voter_stays_until_the_others_know_of_its_removal() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (7, 1),
+        |world| {
+            let [leader, followers @ ..] = cast(world);
+            let catalog = world.voters(ShardId::CATALOG);
+            let leaving = followers.into_iter().find(|node| !catalog.contains(node));
+            let leaving = leaving.expect("a follower can be drained without moving the catalog");
+            world.drain(leaving);
+            assert!(world.run_until(ms(10_000), |world| world.voters(SHARD).len() == 4));
+            world.await_moment(Moment::ChangingMembers, ms(1000)).expect("the removal is sent");
+
+            let deaf = (0..7).filter(|node| ![leader, leaving].contains(node));
+            let deaf: Vec<_> = deaf.map(Host::Node).collect();
+            world.cut(&[leader, leaving].map(Host::Node), &deaf, false, None);
+            world.run_for(ms(300));
+            let voters_at = |node| Some(world.replica(node, SHARD)?.members.voters.len());
+            assert_eq!(voters_at(leader), Some(3));
+            assert_eq!(world.voters(SHARD).into_iter().filter(|node| voters_at(*node) == Some(4)).count(), 2);
+            world.wipe(leader);
+        },
+    );
+}
+
 #[test]
 fn replicas_that_were_moved_away_stay_gone() {
     tell(

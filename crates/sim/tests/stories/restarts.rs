@@ -1,7 +1,7 @@
 //! A node comes back, with the disk it had or with a worse one.
 
-use embedps_protocol::{Durability, MAX_STALENESS, ReplicaReport};
-use embedps_sim::{Host, Image, Moment, World, ms};
+use embedps_protocol::{Durability, MAX_STALENESS, ReplicaReport, ShardId};
+use embedps_sim::{DiskHealth, Host, Image, Moment, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, short_log, tell};
 
@@ -150,6 +150,45 @@ fn a_damaged_checkpoint_is_replaced_from_the_others() {
         world.settle();
         assert!(world.report(leader).unwrap().counters.copies > 0);
     });
+}
+
+/// A node learns in one batch of inputs that its checkpoint is damaged, and that the group has new members.
+#[test]
+fn a_replica_that_is_given_up_leaves_nothing_in_the_log() {
+    tell(
+        |plan| {
+            short_log(plan);
+            (plan.nodes, plan.settings.shards) = (4, 1);
+        },
+        |world| {
+            // The catalog's checkpoint is one piece, so the first read finds the damage.
+            let group = ShardId::CATALOG;
+            world.run_for(ms(3000));
+            let node = world.voters(group).into_iter().find(|it| world.leader(group) != Some(*it)).unwrap();
+            world.damage_checkpoint(node, group);
+            world.drain(node);
+            world.run_for(ms(5000));
+            assert!(!world.voters(group).contains(&node));
+
+            // It hears that there is a newer map, and asks for it, while the read hangs.
+            world.set_disk(node, DiskHealth::Hung);
+            world.start(node);
+            world.pause(node);
+            world.run_for(ms(200));
+            let others: Vec<_> = (0..4).filter(|it| *it != node).map(Host::Node).collect();
+            world.cut(&others, &[Host::Node(node)], false, Some(world.now() + ms(50)));
+            world.resume(node);
+
+            // The damaged piece comes first, and the map behind it.
+            world.pause(node);
+            world.set_disk(node, DiskHealth::Sound);
+            world.run_for(ms(100));
+            world.resume(node);
+            world.run_for(ms(100));
+            assert!(world.replica(node, group).is_none());
+            assert!(world.coverage().contains_key("damaged replica given up"));
+        },
+    );
 }
 
 #[test]

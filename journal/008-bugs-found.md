@@ -20,6 +20,8 @@ Bugs in code that had been committed, by the method that found them. Those that 
 | A rolled-back replica counted a rolled-back *former* member towards a forgetful majority, and never recovered. | Only present voters count. |
 | A voter that copied in place stalled for ever at its node's memory limit, and one more restart took the majority. | Voters finish their copy, limit or not. |
 | A repair that was aimed at a node at its memory limit waited for it. That it would go on waiting beside an empty node came from reading the planner; in the seed, balancing happened to free the node. | A shard that is short of a voter is aimed elsewhere. Only a unit test holds this. |
+| A leader committed a voter's removal, told it so, and lost its disk. The voter deleted itself. The other two had not heard of the commit, and were two of four for ever. | A removed replica is told only once a majority of the new voters know. |
+| A map arrived between giving up a damaged replica and burying it, and its meta was written again. After a restart it could have come back without its log. | Nothing is written for a replica that has ended. |
 | The catalog moved between two equally good nodes for ever. The planner called off a move that it did not yet know had ended. | It calls one off only for a better node. |
 | All `--join` nodes came back empty, and nobody ever spoke to them. | Nodes keep announcing themselves to their seeds. |
 | After `recover` moved the catalog, idle nodes kept announcing to the dead, and were declared dead. | The catalog calls on nodes that it has not heard. |
@@ -32,6 +34,7 @@ Bugs in code that had been committed, by the method that found them. Those that 
 | `--log-limit 2MiB` left 79 MB on disk, because the log is freed in whole files. The simulator has no files. | Files are an eighth of the limit. |
 | `pull_available` waited 2 s for each shard of the same dead nodes in turn. | They share one wait. |
 | 3,000 clients kept a shard from ever serving: its freshness probes queued behind their sockets. | The control lane runs first. |
+| With the disks full, a worker's error once said only "catching up": the answer to a probe had replaced the one that named the disk. | That answer names it too. |
 | A pull addressed to the catalog got no final answer. A second `init` could not be told from other refusals. | Both are refused by name. |
 
 ## Fuzzers
@@ -65,6 +68,7 @@ faults and many chosen ones. The random faults broke nothing. The chosen ones fo
 - An oracle took a member that was added later for one that had been removed, in a group grown from one voter.
 - The simulated operator expected full nodes in memory mode to be restarted where that could only lose data. It now drains
   or adds a node there, and nowhere else.
+- The simulator expected a new node to join although every machine in its `--join` was destroyed. It is now restarted.
 - An optimizer's test waited for its last push alone, and once read two rows on another shard just before their pushes.
 - The floor's update loop compiled to scalar code, 105 ns a row against 70 for the same loop in C. That flattered every
   ratio to it.

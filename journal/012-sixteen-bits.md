@@ -38,7 +38,8 @@ and later). The replicas were identical after each run.
 | bfloat16 | 401 | 418 | 409 |
 | 8 bits | 222 | 238 | 229 |
 
-Both are kept, on these bytes and the AUC. What they gain in rows a second has not been timed on a quiet machine.
+Both are kept. With 3 replicas in memory and 12 unpaced workers, float32 moved 2.63 million rows a second, bfloat16 3.87
+and 8 bits 5.14, at 1,503, 1,021 and 777 server ns a row (80fa054, single runs of 6 s on a virtual AMD EPYC).
 
 ## The client's own cost
 
@@ -51,7 +52,8 @@ with four cores for the worker and float32 (`benchmarks/full_step.py`, three run
 | up to four threads, buffers reused (c9e5a84) | 19-21 | 12-15 | 21-26 | 8.8-9.5 | 200-205 |
 
 That still missed ten steps a second, since a step also computes for 50 ms. So fcda651 moved the work of `result()` into
-the background, where it overlaps the computing. That change has not been timed on a quiet machine.
+the background, where it overlaps the computing. At 80fa054 one run of 10 s then made 10.00 steps a second, on 1.79
+cores, with a median wait of 41 ms and a p99 of 52.
 
 - IDs are dealt to shards first and deduplicated there, so each index fits the cache and a thread can take a shard.
 - We guessed that changing the allocator would end the page faults. It gives back anything over 32 MiB at once, which

@@ -15,6 +15,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 
 ## Speed
 
+- [009: The baseline](009-baseline.md)
 - [010: Most of a row's cost is finding its page](010-where-the-time-goes.md)
 - [011: A backlog of pushes must wait where it costs nothing](011-pulls-before-pushes.md)
 - [012: Sixteen bits, and eight](012-sixteen-bits.md)
@@ -22,6 +23,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [014: Pulls go to any replica, not to the leader alone](014-pulls-from-any-replica.md)
 - [015: Different workers' gradients are not merged](015-merging-gradients.md)
 - [016: A hot shard counts as several](016-hot-shards.md)
+- [017: Checkpoints are paced, and give way to a busy disk](017-checkpoint-pace.md)
 
 ## Training and operating
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, NodeReport, Request, Response, ShardId};
+use embedps_protocol::{Address, ClusterMap, NodeReport, Request, Response, ShardId};
 use embedps_replica::disk::{DiskEvent, Ticket};
 use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
 
@@ -125,11 +125,18 @@ impl World {
         self.run_node(node);
     }
 
-    /// Whether the node has never found the cluster, and every machine in its `--join` is destroyed.
+    /// Whether the node has no map, no group wants it, and every machine in its `--join` is destroyed.
     pub(crate) fn is_stranded(&self, node: usize) -> bool {
-        self.machines[node].process.as_ref().is_some_and(|process| {
+        let Machine { address, process, .. } = &self.machines[node];
+        let is_wanted = |map: &ClusterMap| {
+            map.placements().any(|(_, it)| {
+                it.target.contains(address) || it.members.members().any(|m| m.node == *address)
+            })
+        };
+        process.as_ref().is_some_and(|process| {
             process.node.map().is_none()
                 && process.seeds.iter().all(|seed| self.machines[self.numbers[seed]].destroyed)
+                && !self.map().is_some_and(|map| is_wanted(&map))
         })
     }
 

@@ -37,3 +37,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 
 - [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
 - [031: One message for each replica set](031-fan-out.md)
+- [032: Separate machines, up to 16](032-separate-machines.md)

@@ -84,3 +84,13 @@ fault model. It also followed the runbook, on five network namespaces, since no 
 |---|---|
 | After a mark that was left behind had split a shard, and the holder of the lost pushes had restarted, `status` said to wait for ever. | Not detected. `status` now points to a section of the runbook that says how to tell, and what to do. |
 | `status` says "healthy" for a moment between two batches of moves, which the runbook gave as the sign that growing is done. | The runbook gives another sign. Four smaller gaps in it were filled. |
+
+## The long runs
+
+`embedps-sim --seeds 200000` simulates about 1,000 hours, and takes some ten minutes on 32 cores. No promise was broken in
+either run.
+
+| commit | seeds that failed |
+|---|---|
+| e313307 | Three did not converge. They led to the fixes for a removed voter and for a replica that had been given up, and to one change of the simulator. |
+| f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulator still does that. |

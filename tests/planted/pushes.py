@@ -58,7 +58,7 @@ BUGS = [
                 "let session = SessionId { index, key: *key };",
                 """let session = SessionId { index: 1, key: *key };
                 if self.state.sessions.next_sequence(session).is_some() {
-                    return Ok(Answer::Session(session));
+                    return Outcome::Other(Answer::Session(session));
                 }""",
             ),
         ],

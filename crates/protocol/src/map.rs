@@ -83,6 +83,11 @@ impl Membership {
     pub fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
     }
+
+    /// Whether the voters that pass the test are a majority.
+    pub fn is_majority(&self, test: impl Fn(ReplicaId) -> bool) -> bool {
+        self.voters.iter().filter(|voter| test(voter.id)).count() >= self.majority()
+    }
 }
 
 /// Where a group is, and where it should be.

@@ -38,6 +38,12 @@ struct Round {
     answers: Vec<(ReplicaId, u64)>,
 }
 
+impl Round {
+    fn answer_of(&self, replica: ReplicaId) -> Option<u64> {
+        self.answers.iter().find(|(id, _)| *id == replica).map(|(_, commit)| *commit)
+    }
+}
+
 impl Proofs {
     pub(super) fn new(first_round: u64) -> Self {
         Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None }
@@ -68,7 +74,7 @@ impl Proofs {
 
     fn record(&mut self, number: u64, from: ReplicaId, commit: u64) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.number == number)
-            && round.answers.iter().all(|(id, _)| *id != from)
+            && round.answer_of(from).is_none()
         {
             round.answers.push((from, commit));
         }
@@ -77,9 +83,7 @@ impl Proofs {
     /// Extends the lease by the newest round that is now proven. `members` are those as of `applied`.
     pub(super) fn conclude(&mut self, members: &Membership, applied: u64) {
         let proven = self.rounds.iter().rposition(|round| {
-            let reached =
-                round.answers.iter().filter(|(id, commit)| members.is_voter(*id) && *commit <= applied);
-            reached.count() >= members.majority()
+            members.is_majority(|id| round.answer_of(id).is_some_and(|commit| commit <= applied))
         });
         if let Some(at) = proven {
             self.lease_end = Some(self.rounds[at].asked_at + LEASE);
@@ -105,9 +109,7 @@ impl Replica {
     /// Whether a majority has answered, but it has not applied for so long what they know that it cannot serve.
     pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
         let members = &self.state.members;
-        let answered = |round: &Round| {
-            round.answers.iter().filter(|(id, _)| members.is_voter(*id)).count() >= members.majority()
-        };
+        let answered = |round: &Round| members.is_majority(|id| round.answer_of(id).is_some());
         let oldest = self.proofs.rounds.iter().find(|round| answered(round));
         members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
     }

@@ -20,7 +20,7 @@ impl Replica {
             proof_age: self.proofs.age(now),
             lag_entries: if next_piece.is_some() { 0 } else { committed.saturating_sub(self.applied) },
             pull_bytes: self.pulls.pending_bytes as u64,
-            push_bytes: self.leader.as_ref().map_or(0, |leader| leader.pending_bytes as u64),
+            push_bytes: self.leader.as_ref().map_or(0, |leader| leader.pending_bytes() as u64),
             apply_bytes: self.row_work.applying_bytes as u64,
             progress: next_piece.map(|next| self.share_before(next)),
         }

@@ -145,9 +145,7 @@ impl Replica {
     /// Whether many committed entries wait for the rows. A follower then holds back its confirmations,
     /// which slows its leader down before anything has to be dropped and sent again.
     fn has_backlog(&self, cx: &Context) -> bool {
-        let log = self.log();
-        let committed_bytes =
-            log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(self.meta.commit));
+        let committed_bytes = self.log().cached_bytes_between(self.applied, self.meta.commit);
         self.engine.raft().is_some() && committed_bytes > cx.limits.replication_bytes / 2
     }
 

@@ -18,6 +18,7 @@ use embedps_table::{TableSet, batch};
 use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
+use super::state::Outcome;
 use super::throttle::Throttle;
 use crate::context::{Asker, Context};
 
@@ -34,10 +35,10 @@ pub(super) struct Leader {
     first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: VecDeque<(Asker, Proposal)>,
+    inbox_bytes: usize,
+    /// These two are in the log, and the throttle counts their bytes.
     unapplied: VecDeque<Pending>,
-    unacknowledged: VecDeque<(Pending, Result<Answer, Decline>)>,
-    /// Of all three queues.
-    pub(super) pending_bytes: usize,
+    unacknowledged: VecDeque<(Pending, Outcome)>,
     /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
     next_sequences: BTreeMap<SessionId, u64>,
     tables: Option<TableSet>,
@@ -59,9 +60,9 @@ impl Leader {
             term,
             first_index,
             inbox: VecDeque::new(),
+            inbox_bytes: 0,
             unapplied: VecDeque::new(),
             unacknowledged: VecDeque::new(),
-            pending_bytes: 0,
             next_sequences: BTreeMap::new(),
             tables: None,
             throttle: Throttle::default(),
@@ -70,20 +71,29 @@ impl Leader {
         }
     }
 
-    /// The entry at `index` has been applied, with this result.
-    pub(super) fn applied(&mut self, index: u64, command: &Command, result: Result<Answer, Decline>) {
+    /// The entry at `index` has been applied, with this outcome.
+    pub(super) fn applied(&mut self, index: u64, command: &Command, outcome: Outcome) {
         if let Command::Push(tag) | Command::Refuse(tag, _) = command
             && self.next_sequences.get(&tag.session) == Some(&tag.sequence.wrapping_add(1))
         {
             self.next_sequences.remove(&tag.session);
         }
         if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
-            self.unacknowledged.push_back((pending, result));
+            self.unacknowledged.push_back((pending, outcome));
         }
     }
 
+    fn next_to_acknowledge(&self) -> Option<u64> {
+        self.unacknowledged.front().map(|(pending, _)| pending.index)
+    }
+
+    /// Of all that has been taken in and not yet answered.
+    pub(super) fn pending_bytes(&self) -> usize {
+        self.inbox_bytes + self.throttle.unanswered_bytes()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
-        self.pending_bytes == 0
+        self.pending_bytes() == 0
     }
 }
 
@@ -101,14 +111,14 @@ impl Replica {
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
             Some(leader)
-                if leader.pending_bytes >= cx.queue_bound(cx.limits.pending_push_bytes)
+                if leader.pending_bytes() >= cx.queue_bound(cx.limits.pending_push_bytes)
                     || (is_push && self.durable && cx.log_full) =>
             {
                 cx.cover("push declined as busy");
                 Decline::Busy
             }
             Some(leader) => {
-                leader.pending_bytes += proposal.cost_bytes();
+                leader.inbox_bytes += proposal.cost_bytes();
                 return leader.inbox.push_back((asker, proposal));
             }
         };
@@ -151,6 +161,7 @@ impl Replica {
             && let Some((asker, proposal)) = self.leader_mut().inbox.pop_front()
         {
             let cost_bytes = proposal.cost_bytes();
+            self.leader_mut().inbox_bytes -= cost_bytes;
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
                 Proposal::Push { tag, tables_version, batch } => {
@@ -164,7 +175,6 @@ impl Replica {
                     self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });
                 }
                 Err(decline) => {
-                    self.leader_mut().pending_bytes -= cost_bytes;
                     cx.counters.declined_pushes += 1;
                     self.respond(cx, asker, Err(decline));
                 }
@@ -243,34 +253,38 @@ impl Replica {
         if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
     }
 
-    /// Tells the followers what is committed, and answers for the entries of which a majority know it.
-    pub(super) fn acknowledge(&mut self, cx: &mut Context) {
-        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return };
-        let me = self.meta.id;
-        for member in self.state.members.members().filter(|member| member.id != me) {
-            let index =
-                raft.prs().get(member.id.0).map_or(0, |progress| progress.matched).min(self.meta.commit);
+    /// Tells each follower how much of what it holds is committed.
+    pub(super) fn tell_commit(&mut self, cx: &mut Context) {
+        if self.leader.is_none() {
+            return;
+        }
+        for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
+            let index = self.matched(member.id).min(self.meta.commit);
             if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told < index)
-                && let Some(position) = raft.store().position(index)
+                && let Some(position) = self.engine.log().position(index)
             {
                 peer.told = index;
                 self.send(cx, member.id, Body::Commit { position });
             }
         }
-        let sync_time = self.sync_time(cx);
-        while let Some(index) = self.leader_mut().unacknowledged.front().map(|(pending, _)| pending.index)
+    }
+
+    /// Answers for the entries that a majority know to be committed.
+    pub(super) fn acknowledge(&mut self, cx: &mut Context) {
+        let (sync_time, bound_bytes) = (self.sync_time(cx), cx.queue_bound(cx.limits.pending_push_bytes));
+        while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
             && self.majority_knows(index)
         {
             let leader = self.leader_mut();
-            let (pending, mut result) = leader.unacknowledged.pop_front().expect("just seen");
-            if let Ok(Answer::Saved { credit_bytes, .. }) = &mut result {
-                *credit_bytes = leader.throttle.credit_bytes(
-                    &cx.limits,
-                    sync_time,
-                    cx.queue_bound(cx.limits.pending_push_bytes),
-                );
-            }
-            leader.pending_bytes -= pending.cost_bytes;
+            let (pending, outcome) = leader.unacknowledged.pop_front().expect("just seen");
+            let result = match outcome {
+                Outcome::Saved => {
+                    let credit_bytes = leader.throttle.credit_bytes(&cx.limits, sync_time, bound_bytes);
+                    Ok(Answer::Saved { index, credit_bytes })
+                }
+                Outcome::OutOfOrder => Err(Decline::Gap),
+                Outcome::Other(answer) => Ok(answer),
+            };
             leader.throttle.answered(pending.cost_bytes);
             self.respond(cx, pending.asker, result);
         }
@@ -280,8 +294,7 @@ impl Replica {
         let knows = |id| {
             if id == self.meta.id { self.known_commit() } else { self.peers.get(id).map_or(0, |p| p.knows) }
         };
-        let members = &self.state.members;
-        members.voters.iter().filter(|voter| knows(voter.id) >= index).count() >= members.majority()
+        self.state.members.is_majority(|id| knows(id) >= index)
     }
 
     /// Sends every client that still waits to the next leader.

@@ -132,6 +132,11 @@ impl Log {
         next.map_or(0, |(start_bytes, _)| self.end_bytes.wrapping_sub(*start_bytes))
     }
 
+    /// Of the cached entries after `after`, up to and including `through`.
+    pub(super) fn cached_bytes_between(&self, after: u64, through: u64) -> usize {
+        self.cached_bytes_after(after).saturating_sub(self.cached_bytes_after(through))
+    }
+
     /// How many entries up to `index` are cached.
     fn cached_through(&self, index: u64) -> usize {
         (index.saturating_add(1).saturating_sub(self.cached_from()) as usize).min(self.cache.len())

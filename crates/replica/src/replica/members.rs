@@ -76,8 +76,7 @@ impl Replica {
             id == self.meta.id
                 || self.peers.get(id).is_some_and(|peer| peer.knows.max(peer.progress) >= members.index)
         };
-        self.is_meta_synced(cx)
-            && members.voters.iter().filter(|voter| knows(voter.id)).count() >= members.majority()
+        self.is_meta_synced(cx) && members.is_majority(knows)
     }
 
     /// The members, if this replica leads and may tell the catalog.
@@ -177,8 +176,7 @@ impl Replica {
             // The voters never fall more than one short, so their majority stays a majority of the full count.
             let spare = members.voters.len() + usize::from(lost(voter)) > target.len();
             let rest = without(voter);
-            let present = rest.voters.iter().filter(|voter| self.is_present(cx, voter.id)).count();
-            if spare && present >= rest.majority() {
+            if spare && rest.is_majority(|id| self.is_present(cx, id)) {
                 return Some((rest, "voter removed"));
             }
         }
@@ -246,7 +244,7 @@ impl Replica {
     }
 
     /// How far the leader knows the replica's log to be its own.
-    fn matched(&self, id: ReplicaId) -> u64 {
+    pub(super) fn matched(&self, id: ReplicaId) -> u64 {
         self.engine.raft().and_then(|raft| raft.prs().get(id.0)).map_or(0, |progress| progress.matched)
     }
 

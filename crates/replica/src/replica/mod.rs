@@ -231,6 +231,7 @@ impl Replica {
                 self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
+                self.tell_commit(cx);
                 self.acknowledge(cx);
                 if !self.has_admissible(cx) {
                     break;

@@ -118,8 +118,7 @@ impl Replica {
     /// Behind a backlog of entries, a pull is better off at another replica.
     fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
         let log = self.log();
-        let backlog_bytes =
-            log.cached_bytes_after(self.applied).saturating_sub(log.cached_bytes_after(pull.min_index));
+        let backlog_bytes = log.cached_bytes_between(self.applied, pull.min_index);
         let is_close = pull.min_index <= log.last().index
             && (backlog_bytes <= 2 * cx.limits.apply_bytes || pull.min_index <= self.applied + 2);
         is_close && cx.now - pull.arrived < cx.limits.pull_wait

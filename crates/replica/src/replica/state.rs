@@ -45,6 +45,14 @@ impl State {
     }
 }
 
+/// What came of an entry. The leader makes of it the response to the client that asked for the entry.
+pub(super) enum Outcome {
+    Saved,
+    /// The push was not the next of its session.
+    OutOfOrder,
+    Other(Answer),
+}
+
 /// What the replica has handed to its rows, and last heard from them.
 #[derive(Default)]
 pub(super) struct RowWork {
@@ -73,17 +81,17 @@ impl Replica {
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;
-            let result = self.apply(cx, &entry);
+            let outcome = self.apply(cx, &entry);
             if let Some(leader) = &mut self.leader {
-                leader.applied(self.applied, &entry.command, result);
+                leader.applied(self.applied, &entry.command, outcome);
             }
         }
     }
 
-    fn apply(&mut self, cx: &mut Context, entry: &Entry) -> Result<Answer, Decline> {
+    fn apply(&mut self, cx: &mut Context, entry: &Entry) -> Outcome {
         let index = entry.position.index;
         match &entry.command {
-            Command::Noop => return Ok(Answer::Saved { index, credit_bytes: 0 }),
+            Command::Noop => return Outcome::Saved,
             Command::Sweep(sweep) => {
                 self.state.age_s = sweep.age_s;
                 let ticket = self.begin_applying(cx, entry);
@@ -97,7 +105,7 @@ impl Replica {
                 if self.state.sessions.open(session, *max_sessions as usize) {
                     cx.cover("session evicted");
                 }
-                return Ok(Answer::Session(session));
+                return Outcome::Other(Answer::Session(session));
             }
             Command::CloseSession(session) => self.state.sessions.close(*session),
             Command::Tables(tables) => {
@@ -108,11 +116,11 @@ impl Replica {
             Command::Members { .. } => self.apply_members(cx),
             Command::Digest(from) => {
                 self.take_digest(cx, *from);
-                return Ok(Answer::Saved { index, credit_bytes: 0 });
+                return Outcome::Saved;
             }
-            Command::Catalog(changes) => return Ok(self.apply_catalog(cx, changes)),
+            Command::Catalog(changes) => return Outcome::Other(self.apply_catalog(cx, changes)),
         }
-        Ok(Answer::Done)
+        Outcome::Other(Answer::Done)
     }
 
     fn apply_push(
@@ -121,7 +129,7 @@ impl Replica {
         entry: &Entry,
         tag: &PushTag,
         intent: Intent,
-    ) -> Result<Answer, Decline> {
+    ) -> Outcome {
         let index = entry.position.index;
         match self.state.sessions.judge(index, tag, intent) {
             Verdict::Apply => {
@@ -134,17 +142,17 @@ impl Replica {
                 self.client_rows += if self.leader.is_some() { rows } else { 0 };
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
-                Ok(Answer::Saved { index, credit_bytes: 0 })
+                Outcome::Saved
             }
             Verdict::AppliedBefore => {
                 cx.cover("retry of an applied push");
-                Ok(Answer::Saved { index, credit_bytes: 0 })
+                Outcome::Saved
             }
-            Verdict::Refused(refusal) => Ok(Answer::Refused(refusal)),
-            Verdict::OutOfOrder => Err(Decline::Gap),
+            Verdict::Refused(refusal) => Outcome::Other(Answer::Refused(refusal)),
+            Verdict::OutOfOrder => Outcome::OutOfOrder,
             Verdict::SessionEnded => {
                 cx.cover("push after its session ended");
-                Ok(Answer::SessionEnded)
+                Outcome::Other(Answer::SessionEnded)
             }
         }
     }

@@ -34,6 +34,10 @@ impl Throttle {
         limits.working_push_bytes.max(2 * self.newest_bytes).saturating_add(syncing_bytes as usize)
     }
 
+    pub(super) fn unanswered_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub(super) fn has_room(&self, limits: &Limits, sync_time: Duration) -> bool {
         self.bytes < self.window_bytes(limits, sync_time)
     }

@@ -3,7 +3,7 @@
 from planted.bug import REPLICA, Bug, Edit, PythonTest, Seeds
 
 WINDOW = "crates/client/src/core/window.rs"
-LEADER = f"{REPLICA}/leader.rs"
+VETTING = f"{REPLICA}/vetting.rs"
 SESSIONS = f"{REPLICA}/sessions.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 
@@ -24,7 +24,7 @@ BUGS = [
         "ended-session-accepts",
         "A shard applies whatever comes under a session that it no longer remembers.",
         [
-            Edit(LEADER, "self.state.sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
+            Edit(VETTING, "self.state.sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
             Edit(SESSIONS, "return Verdict::SessionEnded;", "return Verdict::Apply;"),
         ],
         Seeds("AppliedTwice"),
@@ -39,7 +39,7 @@ BUGS = [
         "high-water-mark",
         "A push that overtakes another is applied, and the other then passes for a repeat.",
         [
-            Edit(LEADER, "Some(next) if tag.sequence == next", "Some(next) if tag.sequence >= next"),
+            Edit(VETTING, "Some(next) if tag.sequence == next", "Some(next) if tag.sequence >= next"),
             Edit(
                 SESSIONS,
                 "if tag.sequence != session.next",

@@ -9,8 +9,8 @@
 //!
 //! It goes from `Whole` to `Joined` only once its disk is trusted ([`recovery`]), and only when `Joined`
 //! does it vote, confirm entries or serve. Each file here is one sub-protocol. The path of a push is
-//! [`leader`], [`consensus`], [`journal`], [`state`] and back to [`leader`]; that of a pull is [`pulls`],
-//! on the strength of [`freshness`].
+//! [`leader`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to [`leader`]; that of a pull is
+//! [`pulls`], on the strength of [`freshness`].
 
 mod aging;
 mod amnesia;
@@ -32,10 +32,12 @@ mod pulls;
 mod recovery;
 mod report;
 mod rest;
+mod row_work;
 mod sessions;
 mod source;
 mod state;
 mod throttle;
+mod vetting;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -60,8 +62,9 @@ use self::peers::Peers;
 use self::pulls::Pulls;
 pub(crate) use self::pulls::{Pull, Wanted};
 use self::recovery::Recovery;
+use self::row_work::RowWork;
 use self::source::Source;
-use self::state::{RowWork, State};
+use self::state::State;
 use crate::RowResult;
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};

@@ -1,0 +1,106 @@
+//! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer.
+//!
+//! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
+//! way at once. Whether an entry takes effect is still decided when it is applied ([`super::sessions`]).
+
+use bytes::Bytes;
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId};
+use embedps_table::{TableSet, batch};
+
+use super::Replica;
+use crate::context::Context;
+
+impl Replica {
+    /// A push is checked against the tables, so a change to them enters the log first.
+    pub(super) fn propose_tables(&mut self, cx: &mut Context) {
+        let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
+        if map.tables.version > self.tables_at_end().version {
+            self.leader_mut().tables = Some(map.tables.clone());
+            self.propose(cx, Command::Tables(map.tables.clone()), Bytes::new());
+        }
+    }
+
+    fn tables_at_end(&self) -> &TableSet {
+        self.leader.as_ref().and_then(|leader| leader.tables.as_ref()).unwrap_or(&self.state.tables)
+    }
+
+    /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
+    /// that a deposed leader cannot give one.
+    pub(super) fn vet_push(
+        &mut self,
+        cx: &mut Context,
+        tag: PushTag,
+        tables_version: u64,
+        batch: Bytes,
+    ) -> Result<(Command, Bytes), Decline> {
+        let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
+        match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
+            Some(next) if tag.sequence == next => {}
+            Some(next) if tag.sequence > next => {
+                cx.cover("push declined for a gap");
+                return Err(Decline::Gap);
+            }
+            _ => {
+                cx.counters.repeated_pushes += 1;
+                return Ok((Command::Repeat(tag), Bytes::new()));
+            }
+        }
+        if tables_version > self.tables_at_end().version {
+            return Err(Decline::Behind);
+        }
+        self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
+        self.leader_mut().throttle.count_pusher(tag.session);
+        match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx, &batch)) {
+            Ok(()) => Ok((Command::Push(tag), batch)),
+            Err(refusal) => {
+                cx.cover("push refused");
+                cx.counters.refused_pushes += 1;
+                Ok((Command::Refuse(tag, refusal), Bytes::new()))
+            }
+        }
+    }
+
+    /// Deletions are the way out of a lack of memory, so they are let through.
+    fn check_memory(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
+        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        let full =
+            voters.any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.peer_patience, cx.now));
+        let may_grow =
+            || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
+        if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
+    }
+}
+
+/// The server trusts no client: a batch enters the log only if applying it is harmless.
+fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
+    let invalid = |why: String| Err(Refusal::Invalid(why));
+    if gradients.len() > MAX_PAYLOAD_BYTES {
+        return invalid(format!(
+            "{} bytes are too many for one push to one shard; split it",
+            gradients.len()
+        ));
+    }
+    for section in batch::sections(gradients) {
+        let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        if !section.fits(&table.spec) {
+            return invalid(format!(
+                "table {:?} has {} columns, not {}",
+                table.name,
+                table.spec.wire_words(),
+                section.dim
+            ));
+        }
+        if !section.is_finite(&table.spec) {
+            return invalid(format!("a value for table {:?} is NaN or infinite", table.name));
+        }
+        if !section.has_sound_state(&table.spec) {
+            return invalid(format!(
+                "optimizer state for table {:?} has a negative sum of squares or count",
+                table.name
+            ));
+        }
+    }
+    Ok(())
+}

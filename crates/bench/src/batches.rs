@@ -43,6 +43,8 @@ pub(crate) struct Batches {
     /// Every row of the hot shard, and how many of a step's IDs are drawn evenly from them.
     hot_ids: Vec<u64>,
     hot_draws: usize,
+    /// How many are drawn from all 64 bits, and so are new.
+    new_draws: usize,
     gradients: Vec<f32>,
 }
 
@@ -55,6 +57,7 @@ impl Batches {
             hot_shard: None,
             hot_ids: vec![],
             hot_draws: 0,
+            new_draws: ids_per_step * job.new_ids_percent as usize / 100,
             gradients: random_gradients(
                 ids_per_step + GRADIENT_OFFSETS,
                 &mut Random::seed_from_u64(job.seed),
@@ -80,6 +83,7 @@ impl Batches {
         ids.clear();
         ids.extend((self.hot_draws..self.ids_per_step).map(|_| id_of(self.zipf.rank(random.next_u64()))));
         ids.extend((0..self.hot_draws).map(|_| self.hot_ids[random.random_range(0..self.hot_ids.len())]));
+        ids[..self.new_draws].fill_with(|| random.next_u64());
     }
 
     /// One for each ID of a step.

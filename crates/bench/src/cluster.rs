@@ -16,7 +16,7 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::options::{self, ClusterOptions, Workload};
+use crate::options::{self, ClusterOptions, FaultKind, Workload};
 use crate::record::Comparison;
 
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -73,6 +73,7 @@ impl Cluster {
         this: &[OsString],
         options: &ClusterOptions,
         workload: Workload,
+        fault: Option<FaultKind>,
     ) -> Result<(Cluster, Processes)> {
         let (nodes, shards) = if workload == Workload::HotShard { (12, 96) } else { (4, 8) };
         let (nodes, threads) = (options.nodes.unwrap_or(nodes), options.threads.unwrap_or(1) as usize);
@@ -93,6 +94,7 @@ impl Cluster {
         launch.data = Some(folder.path().to_owned());
         launch.threads = Some(threads);
         launch.log_to_files = true;
+        launch.own_groups = fault.is_some_and(FaultKind::cuts);
         if !options.no_pin {
             launch.cpus = reserve_cores(nodes as usize, threads)?;
         }
@@ -146,6 +148,14 @@ impl Cluster {
 }
 
 impl Processes {
+    /// Has the kernel count each node's peak memory from now on, so that filling the table is not in it.
+    pub(crate) fn forget_peak_memory(&self) {
+        for pid in (0..self.nodes.addresses().len()).filter_map(|node| self.nodes.pid(node)) {
+            // Where that is not allowed, the peak can only come out too high.
+            let _ = std::fs::write(format!("/proc/{pid}/clear_refs"), "5");
+        }
+    }
+
     /// A node that ended by itself has a bug, even if the others hid it from the workers.
     pub(crate) fn check_alive(&mut self) -> Result<()> {
         let Some((node, status)) = self.nodes.exited().pop() else { return Ok(()) };

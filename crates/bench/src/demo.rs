@@ -33,6 +33,8 @@ pub(crate) fn job() -> Job {
         soak: false,
         seed: embedps_net::random(),
         start_at: None,
+        new_ids_percent: 0,
+        surge: None,
     }
 }
 
@@ -44,7 +46,7 @@ pub fn demo(this: &[OsString]) -> Result<bool> {
         job.workers, job.ids_per_step
     );
     let options = ClusterOptions { no_pin: true, ..ClusterOptions::default() };
-    let (cluster, processes) = Cluster::start(this, &options, job.workload)?;
+    let (cluster, processes) = Cluster::start(this, &options, job.workload, Some(FAULT.kind))?;
     preload(&cluster, job.rows, job.wire, Part::WHOLE)?;
     let mut rig = Rig { cluster, processes: Some(processes), part: Part::WHOLE, clock_error: Duration::ZERO };
     let report = Report::new(vec![rig.run(&job, Some(FAULT))?]);

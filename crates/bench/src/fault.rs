@@ -8,12 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
 use crate::cluster::Cluster;
+use crate::cut::Cut;
 use crate::job::Job;
 use crate::options::{FaultKind, RunOptions};
 
 /// A slowed node runs for the first and is frozen for the second, in turn.
 const SLOW_RUNS: Duration = Duration::from_millis(1);
 const SLOW_RESTS: Duration = Duration::from_millis(9);
+
+/// Of every fault but a pause, and of a surge.
+pub(crate) const USUAL_LENGTH: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Fault {
@@ -38,7 +42,7 @@ pub(crate) struct FaultTimes {
 impl Fault {
     pub(crate) fn new(options: &RunOptions) -> Option<Fault> {
         let kind = options.fault?;
-        let usual = Duration::from_secs(if kind == FaultKind::Pause { 3 } else { 10 });
+        let usual = if kind == FaultKind::Pause { Duration::from_secs(3) } else { USUAL_LENGTH };
         Some(Fault { kind, after: options.fault_after, lasts: options.fault_for.unwrap_or(usual) })
     }
 
@@ -57,12 +61,17 @@ impl Fault {
             FaultKind::Pause => ("pausing", "resuming"),
             FaultKind::Kill => ("killing", "restarting"),
             FaultKind::Slow => ("slowing", "no longer slowing"),
+            FaultKind::Cut | FaultKind::CutPeers => ("cutting off", "reconnecting"),
         };
         eprintln!("{doing} {node}, which leads {shards_led} shards");
         let began = clock.now();
+        let mut cut = None;
         match self.kind {
             FaultKind::Pause => nodes.pause(victim)?,
             FaultKind::Kill => nodes.kill(victim)?,
+            FaultKind::Cut | FaultKind::CutPeers => {
+                cut = Some(Cut::begin(nodes, victim, self.kind == FaultKind::Cut)?)
+            }
             FaultKind::Slow => {
                 while clock.now() < began + self.lasts {
                     nodes.pause(victim)?;
@@ -79,6 +88,7 @@ impl Fault {
             FaultKind::Pause => nodes.resume(victim)?,
             FaultKind::Kill => nodes.restart(victim)?,
             FaultKind::Slow => {}
+            FaultKind::Cut | FaultKind::CutPeers => drop(cut),
         }
         let healed = cluster.await_health(job.patience()).ok().map(|()| clock.now());
         if let Some(healed) = healed {

@@ -106,9 +106,13 @@ impl FaultFigures {
 /// The steps whose acknowledgement fell inside the window, and their distinct IDs. Counting by due time would
 /// credit an overloaded cluster with work that it finished later.
 pub(crate) fn completed(steps: &[Step], job: &Job) -> (u64, u64) {
+    completed_in(steps, &(job.opens()..job.closes()))
+}
+
+pub(crate) fn completed_in(steps: &[Step], window: &Range<Duration>) -> (u64, u64) {
     let in_window = |step: &&Step| {
         let done = step.done_us.map(|micros| step.due() + Duration::from_micros(micros.into()));
-        done.is_some_and(|done| (job.opens()..job.closes()).contains(&done))
+        done.is_some_and(|done| window.contains(&done))
     };
     steps
         .iter()

@@ -1,12 +1,15 @@
 //! What the workers of one run do, with every default filled in. All parts of a run have the same job.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use embedps_table::{Init, Optimizer, TableSpec, Wire};
 use serde::{Deserialize, Serialize};
 
+use crate::fault::USUAL_LENGTH;
 use crate::options::{RunOptions, Workload};
+use crate::surge::Surge;
 
 /// Floats in a row of the table under load.
 pub(crate) const DIM: usize = 64;
@@ -42,6 +45,8 @@ pub(crate) struct Job {
     pub(crate) seed: u64,
     /// In seconds since 1970. Only runs from many machines have one.
     pub(crate) start_at: Option<u64>,
+    pub(crate) new_ids_percent: u32,
+    pub(crate) surge: Option<Surge>,
 }
 
 impl Job {
@@ -53,9 +58,15 @@ impl Job {
             (false, true) => 1,
             (false, false) => 4,
         };
+        let steady_workers = options.workers.unwrap_or(default_workers);
+        let workers = options.surge.unwrap_or(steady_workers);
+        ensure!(workers >= steady_workers, "--surge counts all workers, so it cannot be below --workers");
+        let (after_s, lasts_s) =
+            (options.fault_after.as_secs_f64(), options.fault_for.unwrap_or(USUAL_LENGTH).as_secs_f64());
+        let surge = options.surge.map(|_| Surge { steady_workers, after_s, lasts_s });
         Ok(Job {
             workload: options.workload,
-            workers: options.workers.unwrap_or(default_workers),
+            workers,
             rows: options.rows,
             wire: options.wire,
             ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
@@ -63,11 +74,13 @@ impl Job {
             period_ms: if options.no_pause { 0.0 } else { options.period.as_secs_f64() * 1e3 },
             warmup_s: options.warmup.as_secs_f64(),
             seconds: options.seconds,
-            drop_overdue: options.drop_overdue,
+            drop_overdue: options.drop_overdue || surge.is_some(),
             soak: options.soak,
             // 53 bits, so that every reader of the JSON gets it back exactly.
             seed: options.seed.unwrap_or_else(|| embedps_net::random() >> 11),
             start_at: options.start_at,
+            new_ids_percent: options.new_ids,
+            surge,
         })
     }
 
@@ -86,8 +99,18 @@ impl Job {
 
     /// When a worker's step is due, unless it is due as soon as the last is done.
     pub(crate) fn due(&self, worker: u32, step: u32) -> Option<Duration> {
-        let stagger = if self.workload == Workload::Lockstep { 0 } else { worker };
-        (self.period_ms > 0.0).then(|| self.period() * step + self.period() * stagger / self.workers)
+        let steady = self.surge.map_or(self.workers, |surge| surge.steady_workers);
+        let (nth, of) =
+            if worker < steady { (worker, steady) } else { (worker - steady, self.workers - steady) };
+        let stagger = if self.workload == Workload::Lockstep { 0 } else { nth };
+        let first = self.shift(worker).start + self.period() * stagger / of;
+        (self.period_ms > 0.0).then(|| first + self.period() * step)
+    }
+
+    /// The time in which a worker's steps are due.
+    pub(crate) fn shift(&self, worker: u32) -> Range<Duration> {
+        let surge = self.surge.filter(|surge| worker >= surge.steady_workers);
+        surge.map_or(Duration::ZERO..self.closes(), |surge| surge.span(self))
     }
 
     /// Of each pull and push.

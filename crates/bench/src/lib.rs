@@ -9,6 +9,7 @@ mod capacity;
 mod check;
 mod clock;
 mod cluster;
+mod cut;
 mod demo;
 mod fault;
 mod figures;
@@ -21,6 +22,7 @@ mod preload;
 mod record;
 mod report;
 mod run;
+mod surge;
 mod table;
 mod worker;
 mod zipf;
@@ -40,10 +42,11 @@ pub use demo::demo;
 pub use options::Options;
 
 use crate::cluster::Cluster;
+use crate::cut::Cut;
 use crate::fault::Fault;
 use crate::floor::Floor;
 use crate::job::Job;
-use crate::options::{Action, Part, RunOptions};
+use crate::options::{Action, FaultKind, Part, RunOptions};
 use crate::preload::preload;
 use crate::report::Report;
 use crate::run::Rig;
@@ -70,6 +73,13 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
         fault.is_none_or(fits),
         "the fault would outlast the run; raise --seconds, or lower --fault-after or --fault-for"
     );
+    ensure!(
+        job.surge.is_none_or(|surge| surge.span(&job).end < job.closes()),
+        "the surge would outlast the run; raise --seconds, or lower --fault-after or --fault-for"
+    );
+    if options.fault.is_some_and(FaultKind::cuts) {
+        Cut::check()?;
+    }
     // Made first, so that a wrong path cannot cost a whole run.
     let create =
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
@@ -111,7 +121,7 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
 
 fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
     let (cluster, processes) = match &options.cluster.address[..] {
-        [] => Cluster::start(this, &options.cluster, job.workload)
+        [] => Cluster::start(this, &options.cluster, job.workload, options.fault)
             .map(|(cluster, local)| (cluster, Some(local)))?,
         addresses => (Cluster::given(addresses)?, None),
     };

@@ -34,9 +34,13 @@ pub(crate) struct ServerUse {
     pub(crate) copies: u64,
     /// The most that any reading found.
     pub(crate) peak_log_bytes: u64,
+    /// At each reading, of the nodes that answered.
+    pub(crate) resident_mb_readings: Vec<u64>,
     /// This and the rest are as of the end.
     pub(crate) log_bytes: u64,
     pub(crate) resident_bytes: u64,
+    /// Since the run began; on a given cluster, since each node did.
+    pub(crate) peak_resident_bytes: u64,
     pub(crate) row_bytes: u64,
     /// Counted once for each replica.
     pub(crate) stored_rows: u64,
@@ -81,6 +85,8 @@ impl Meter {
     fn read(&mut self, reports: BTreeMap<Address, NodeReport>) {
         let total = &mut self.total;
         total.peak_log_bytes = total.peak_log_bytes.max(reports.values().map(|node| node.log_bytes).sum());
+        let resident_bytes: u64 = reports.values().map(|node| node.counters.resident_bytes).sum();
+        total.resident_mb_readings.push(resident_bytes / 1_000_000);
         for (address, now) in reports {
             let fresh = || Node { last: now.clone(), cpu_ns: 0, rows: 0, checkpoints: BTreeMap::new() };
             let node = self.nodes.entry(address).or_insert_with(fresh);
@@ -114,6 +120,7 @@ impl Meter {
             total.rows.push(rows);
             total.log_bytes += last.log_bytes;
             total.resident_bytes += last.counters.resident_bytes;
+            total.peak_resident_bytes += last.counters.peak_resident_bytes;
             total.row_bytes += last.row_bytes;
             for replica in last.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG) {
                 total.stored_rows += replica.rows.iter().map(|(_, rows)| rows).sum::<u64>();

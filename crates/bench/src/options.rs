@@ -100,6 +100,9 @@ pub(crate) struct RunOptions {
     /// On hot-shard: how many times its share that shard gets; 1 gives the run to compare with
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) hot_factor: u32,
+    /// This share of a step's IDs has never been seen before, so that the table grows
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = value_parser!(u32).range(..=100), help_heading = "The job")]
+    pub(crate) new_ids: u32,
     /// Decides the IDs and gradients [default: new each run]
     #[arg(long, help_heading = "The job")]
     pub(crate) seed: Option<u64>,
@@ -111,13 +114,16 @@ pub(crate) struct RunOptions {
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(1..), help_heading = "What to measure")]
     pub(crate) probe_seconds: u32,
     /// Do this to the node that leads the most shards; with --capacity, in a further run at 70% of it
-    #[arg(long, value_enum, conflicts_with = "address", help_heading = "What to measure")]
+    #[arg(long, value_enum, group = "harm", conflicts_with = "address", help_heading = "What to measure")]
     pub(crate) fault: Option<FaultKind>,
+    /// In place of a fault, raise the workers to this many for a while; implies --drop-overdue
+    #[arg(long, value_name = "WORKERS", group = "harm", conflicts_with_all = ["capacity", "no_pause"], help_heading = "What to measure")]
+    pub(crate) surge: Option<u32>,
     /// When the fault begins, within the timed window
     #[arg(long, default_value = "5s", value_parser = parse_duration, help_heading = "What to measure")]
     pub(crate) fault_after: Duration,
     /// How long it lasts [default: 3s for a pause, else 10s]
-    #[arg(long, requires = "fault", value_parser = parse_duration, help_heading = "What to measure")]
+    #[arg(long, requires = "harm", value_parser = parse_duration, help_heading = "What to measure")]
     pub(crate) fault_for: Option<Duration>,
     /// Afterwards, kill a node and time its restart; --capacity does so anyway
     #[arg(long, conflicts_with = "address", help_heading = "What to measure")]
@@ -196,7 +202,7 @@ pub(crate) enum Workload {
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub(crate) enum FaultKind {
     /// Freeze the process, then let it go on
     Pause,
@@ -204,6 +210,16 @@ pub(crate) enum FaultKind {
     Kill,
     /// Let the process run for 1 ms in every 10
     Slow,
+    /// Drop all its packets; needs root and nftables
+    Cut,
+    /// The same, but workers still reach it
+    CutPeers,
+}
+
+impl FaultKind {
+    pub(crate) fn cuts(self) -> bool {
+        matches!(self, Self::Cut | Self::CutPeers)
+    }
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug)]

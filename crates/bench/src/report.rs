@@ -12,10 +12,11 @@ use crate::floor::{Floor, Limit};
 use crate::job::Job;
 use crate::meter::ServerUse;
 use crate::record::{Comparison, Record, Trace};
+use crate::surge::SurgeFigures;
 
 /// The targets, for the 99th percentile.
-const MAX_STEP_WAIT_MS: f64 = 50.0;
-const MAX_ACK_MS: f64 = 200.0;
+pub(crate) const MAX_STEP_WAIT_MS: f64 = 50.0;
+pub(crate) const MAX_ACK_MS: f64 = 200.0;
 
 #[derive(Serialize)]
 pub(crate) struct Report {
@@ -66,6 +67,7 @@ pub(crate) struct Speed {
     pub(crate) busiest_node_cpu: f64,
     pub(crate) busiest_node_rows: f64,
     pub(crate) fault: Option<FaultFigures>,
+    pub(crate) surge: Option<SurgeFigures>,
     pub(crate) worst_wait_ms_per_100_ms: Vec<f64>,
 }
 
@@ -80,6 +82,7 @@ pub(crate) struct PerRow {
     pub(crate) disk_bytes: f64,
     pub(crate) table_memory_bytes: f64,
     pub(crate) resident_memory_bytes: f64,
+    pub(crate) peak_memory_bytes: f64,
 }
 
 impl Report {
@@ -171,12 +174,14 @@ impl Speed {
                 disk_bytes: per_row(servers.disk_written_bytes),
                 table_memory_bytes: per_stored_row(servers.row_bytes),
                 resident_memory_bytes: per_stored_row(servers.resident_bytes),
+                peak_memory_bytes: per_stored_row(servers.peak_resident_bytes),
             },
             hedged_share: *hedges as f64 / *pulls as f64,
             push_resends: *push_resends,
             busiest_node_cpu: busiest(&servers.cpu_ns),
             busiest_node_rows: busiest(&servers.rows),
             fault: fault.as_ref().map(|fault| FaultFigures::of(steps, fault, job)),
+            surge: job.surge.map(|surge| SurgeFigures::of(steps, &surge, job)),
             worst_wait_ms_per_100_ms: figures::timeline(steps, job),
         }
     }

@@ -60,6 +60,7 @@ impl Rig {
         let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };
         let clock = &shared.clock;
 
+        processes.iter().for_each(Processes::forget_peak_memory);
         eprintln!("running {} workers for {} s", numbers.len(), job.seconds);
         let mut record = thread::scope(|scope| {
             let work = |(number, client)| scope.spawn(move || Worker::new(shared, number, client).run());

@@ -146,6 +146,10 @@ impl Report {
         if let Some(fault) = &speed.fault {
             write!(f, "{fault}")?;
         }
+        if let Some(surge) = &speed.surge {
+            write!(f, "{surge}")?;
+            row!(f, "  resident MB", "{:?}, through the window", self.servers.resident_mb_readings)?;
+        }
         match &speed.missed_targets[..] {
             _ if self.job.period_ms == 0.0 => Ok(()),
             [] => row!(f, "targets", "met{apart}"),
@@ -181,6 +185,13 @@ impl Report {
             f,
             "memory a row",
             "{table:.0} bytes in each replica, {resident:.0} counting all that is resident"
+        )?;
+        let peak = cost.peak_memory_bytes;
+        row!(
+            f,
+            "peak memory",
+            "{peak:.0} bytes a row, {:.0}% above the rows' own",
+            (peak / table - 1.0) * 100.0
         )?;
         let (cpu, rows) = (speed.busiest_node_cpu, speed.busiest_node_rows);
         row!(f, "busiest node", "{cpu:.2} times the mean in CPU, {rows:.2} in rows")?;

@@ -91,7 +91,7 @@ impl<'a> Worker<'a> {
         clock.sleep_until(Duration::ZERO);
         for step in 0.. {
             let due = job.due(self.number, step).unwrap_or_else(|| clock.now());
-            if due >= job.closes() {
+            if due >= job.shift(self.number).end {
                 break;
             }
             self.trace.steps.push(Step::due_at(due));

@@ -27,6 +27,8 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 const START_POLL: Duration = Duration::from_millis(5);
 /// Every node is told of this many.
 const JOIN_NODES: usize = 3;
+/// Far above the groups that systems hand out.
+const FIRST_GROUP: u32 = 2_000_000_000;
 
 /// How to start a local cluster.
 #[derive(Clone, Debug)]
@@ -49,6 +51,8 @@ pub struct Launch {
     pub serve_args: Vec<OsString>,
     /// Whether each node logs to a file beside its folder, instead of to our standard error.
     pub log_to_files: bool,
+    /// Whether each node runs in its own [`LocalCluster::group`], by which a firewall can tell it. Needs root.
+    pub own_groups: bool,
 }
 
 impl Launch {
@@ -64,6 +68,7 @@ impl Launch {
             http: None,
             serve_args: Vec::new(),
             log_to_files: false,
+            own_groups: false,
         }
     }
 }
@@ -107,6 +112,17 @@ impl LocalCluster {
     /// The number of the node with this address.
     pub fn index_of(&self, address: &Address) -> Option<usize> {
         self.addresses.iter().position(|known| known == address)
+    }
+
+    /// The port on which the node listens.
+    pub fn port(&self, node: usize) -> u16 {
+        let port = self.addresses[node].as_str().rsplit(':').next();
+        port.and_then(|port| port.parse().ok()).expect("the address was made from a port")
+    }
+
+    /// The node's group ID, with [`Launch::own_groups`].
+    pub fn group(&self, node: usize) -> u32 {
+        FIRST_GROUP + u32::from(self.port(node))
     }
 
     /// `None` if the node has been ended.
@@ -204,6 +220,9 @@ impl LocalCluster {
         }
         // In a group of its own, Ctrl-C reaches only us, and the nodes end when we say so.
         command.args(&launch.serve_args).stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0);
+        if launch.own_groups {
+            command.gid(self.group(node));
+        }
         if launch.log_to_files {
             command.stderr(File::options().create(true).append(true).open(self.log_file(node))?);
         }

@@ -5,6 +5,8 @@ import math
 import operator
 import os
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
 from types import TracebackType
 from typing import Any
 
@@ -12,7 +14,7 @@ from numpy.typing import ArrayLike
 
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
 from embedps._connection import Connection, warn
-from embedps._definitions import SGD, Initializer, Lifetime, Optimizer, Wire, Zeros, to_native
+from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Wire
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
 from embedps._table import Pull, Table, push
@@ -81,46 +83,26 @@ class Client:
             TableConflict: The table has another definition.
         """
         native, timeout = self._connection.native, as_seconds(timeout)
-        _check_definition(name, dim, optimizer, init, seed)
-        if not isinstance(lifetime, Lifetime | None):
-            raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
+        _check_definition(name, dim, optimizer, init, seed, lifetime)
+        arguments = {
+            "dim": dim,
+            "optimizer": optimizer,
+            "init": init,
+            "seed": seed,
+            "lifetime": lifetime,
+            "wire": wire,
+        }
+        given: dict[str, Any] = {key: value for key, value in arguments.items() if value is not None}
 
-        def create(
-            dim: int,
-            or_optimizer: Optimizer,
-            or_init: Initializer,
-            or_seed: int,
-            or_life: Lifetime,
-            or_wire: Wire,
-        ) -> Table:
-            choices = to_native(optimizer or or_optimizer), to_native(init or or_init)
-            life = lifetime or or_life
-            rules = life.admit_after, life.candidates, life.expire_after
-            definition = (
-                dim,
-                *choices,
-                or_seed if seed is None else seed,
-                rules,
-                or_wire if wire is None else wire,
-            )
-            return Table(self._connection, native.create_table(name, definition, timeout))
+        def create_or_compare(defaults: Definition) -> Table:
+            return Table(self._connection, native.create_table(name, replace(defaults, **given), timeout))
 
         if dim is not None:
-            try:
-                return create(dim, SGD(lr=1.0), Zeros(), _seed_of(name), Lifetime(), "float32")
-            except TableConflict:
-                pass  # The difference may be in what was left out.
+            # The difference may be in what was left out.
+            with suppress(TableConflict):
+                return create_or_compare(Definition(dim, _seed_of(name)))
         existing = Table(self._connection, native.open_table(name, timeout))
-        if (dim, optimizer, init, seed, lifetime, wire) == (None,) * 6:
-            return existing
-        return create(
-            dim or existing.dim,
-            existing.optimizer,
-            existing.init,
-            existing.seed,
-            existing.lifetime,
-            existing.wire,
-        )
+        return create_or_compare(existing._definition()) if given else existing
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""
@@ -214,7 +196,7 @@ class Client:
 
 
 def _check_definition(
-    name: object, dim: int | None, optimizer: object, init: object, seed: int | None
+    name: object, dim: int | None, optimizer: object, init: object, seed: int | None, lifetime: object
 ) -> None:
     if not isinstance(name, str):
         raise TypeError(f"a table's name must be a string, not {name!r}")
@@ -226,6 +208,8 @@ def _check_definition(
         raise TypeError(f"init must be embedps.Zeros(), .Uniform(...) or .Normal(...), not {init!r}")
     if seed is not None and not 0 <= operator.index(seed) < 2**64:
         raise ValueError(f"seed must be from 0 to 2**64 - 1, not {seed}")
+    if not isinstance(lifetime, Lifetime | None):
+        raise TypeError(f"lifetime must be embedps.Lifetime(...), not {lifetime!r}")
 
 
 def _seed_of(name: str) -> int:

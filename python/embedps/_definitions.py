@@ -3,7 +3,7 @@
 import math
 import operator
 from collections.abc import Callable
-from dataclasses import astuple, dataclass, field
+from dataclasses import dataclass, field
 from typing import Literal
 
 Wire = Literal["float32", "bfloat16", "int8"]
@@ -115,11 +115,20 @@ class Normal:
 
 Initializer = Zeros | Uniform | Normal
 
+
+@dataclass(frozen=True)
+class Definition:
+    """All that a table is created with. The native module reads it, and its parts, by their fields' names."""
+
+    dim: int
+    seed: int
+    optimizer: Optimizer = field(default=SGD(lr=1.0))
+    init: Initializer = field(default=Zeros())
+    lifetime: Lifetime = field(default=Lifetime())
+    wire: Wire = "float32"
+
+
 OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {
     kind.__name__: kind for kind in (SGD, RowwiseAdagrad, Adagrad, Adam, FTRL)
 }
 INITIALIZERS: dict[str, type[Initializer]] = {"Zeros": Zeros, "Uniform": Uniform, "Normal": Normal}
-
-
-def to_native(choice: Optimizer | Initializer) -> tuple[str, list[float]]:
-    return type(choice).__name__, list(astuple(choice))

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
 from embedps._connection import Connection
-from embedps._definitions import INITIALIZERS, OPTIMIZERS, Initializer, Lifetime, Optimizer, Wire
+from embedps._definitions import INITIALIZERS, OPTIMIZERS, Definition, Initializer, Lifetime, Optimizer, Wire
 from embedps._handles import Handle
 
 # What `load` sends in one call.
@@ -39,8 +39,8 @@ class Table:
     @property
     def optimizer(self) -> Optimizer:
         """As the table was created."""
-        kind, (weight_decay, max_gradient, *fields) = self._native.optimizer
-        return OPTIMIZERS[kind](*fields, weight_decay=weight_decay, max_gradient=max_gradient)
+        kind, fields = self._native.optimizer
+        return OPTIMIZERS[kind](**fields)
 
     @property
     def lr(self) -> float:
@@ -57,7 +57,7 @@ class Table:
     @property
     def init(self) -> Initializer:
         kind, fields = self._native.init
-        return INITIALIZERS[kind](*fields)
+        return INITIALIZERS[kind](**fields)
 
     @property
     def seed(self) -> int:
@@ -66,6 +66,9 @@ class Table:
     @property
     def wire(self) -> Wire:
         return self._native.wire
+
+    def _definition(self) -> Definition:
+        return Definition(self.dim, self.seed, self.optimizer, self.init, self.lifetime, self.wire)
 
     def __repr__(self) -> str:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer}, init={self.init})"

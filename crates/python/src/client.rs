@@ -10,7 +10,7 @@ use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::process::{Local, block_on, runtime, seconds};
 use crate::pulling::Pulling;
-use crate::table::{self, Definition, Table};
+use crate::table::{Definition, Table};
 use crate::waits::Wait;
 
 #[pyclass(frozen, module = "embedps._native")]
@@ -54,7 +54,7 @@ impl Client {
     }
 
     fn create_table(&self, py: Python, name: &str, definition: Definition, timeout: f64) -> PyResult<Table> {
-        let spec = table::spec(definition)?;
+        let spec = definition.spec()?;
         block_on(py, self.client.get()?.create_table(name, spec, seconds(timeout)))?
             .map(Table)
             .map_err(exception)

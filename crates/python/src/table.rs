@@ -1,16 +1,31 @@
 //! A table's identity and definition. It is plain data, so it stays good after a fork.
 
+use std::collections::BTreeMap;
+
 use embedps_table::{Admission, Init, Optimizer, TableSpec};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-/// An optimizer or an initializer: the name of its Python class, and its fields in order. An optimizer's start
-/// with `weight_decay` and `max_gradient`.
-pub(crate) type Choice = (String, Vec<f64>);
-/// `admit_after`, `candidates` and `expire_after`.
-pub(crate) type Lifetime = (u8, u32, Option<u32>);
-/// `dim`, `optimizer`, `init`, `seed`, `lifetime` and `wire`.
-pub(crate) type Definition = (u32, Choice, Choice, u64, Lifetime, String);
+/// An optimizer or an initializer: the name of its Python class, and its fields.
+type Choice = (&'static str, BTreeMap<&'static str, f64>);
+
+/// As `embedps._definitions` has it.
+#[derive(FromPyObject)]
+pub(crate) struct Definition<'py> {
+    dim: u32,
+    seed: u64,
+    optimizer: Bound<'py, PyAny>,
+    init: Bound<'py, PyAny>,
+    lifetime: Lifetime,
+    wire: String,
+}
+
+#[derive(FromPyObject)]
+struct Lifetime {
+    admit_after: u8,
+    candidates: u32,
+    expire_after: Option<u32>,
+}
 
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Table(pub embedps_table::Table);
@@ -47,9 +62,9 @@ impl Table {
         self.0.spec.whole_row_floats() - self.0.spec.dim
     }
 
-    /// There are no candidates without admission.
+    /// `admit_after`, `candidates` and `expire_after`. There are no candidates without admission.
     #[getter]
-    fn lifetime(&self) -> Lifetime {
+    fn lifetime(&self) -> (u8, u32, Option<u32>) {
         let (pushes, candidates) =
             self.0.spec.admission.map_or((1, 0), |rule| (rule.pushes, rule.candidates));
         (pushes, candidates, self.0.spec.expire_after_s)
@@ -58,52 +73,80 @@ impl Table {
     #[getter]
     fn optimizer(&self) -> Choice {
         let TableSpec { optimizer, weight_decay, max_gradient, .. } = self.0.spec;
-        let (name, own) = match optimizer {
-            Optimizer::Sgd { lr } => ("SGD", vec![lr]),
-            Optimizer::RowwiseAdagrad { lr, eps } => ("RowwiseAdagrad", vec![lr, eps]),
-            Optimizer::Adagrad { lr, eps, decay } => ("Adagrad", vec![lr, eps, decay]),
-            Optimizer::Adam { lr, beta1, beta2, eps } => ("Adam", vec![lr, beta1, beta2, eps]),
-            Optimizer::Ftrl { lr, beta, l1, l2 } => ("FTRL", vec![lr, beta, l1, l2]),
+        let (name, mut fields) = match optimizer {
+            Optimizer::Sgd { .. } => ("SGD", vec![]),
+            Optimizer::RowwiseAdagrad { eps, .. } => ("RowwiseAdagrad", vec![("eps", eps)]),
+            Optimizer::Adagrad { eps, decay, .. } => ("Adagrad", vec![("eps", eps), ("decay", decay)]),
+            Optimizer::Adam { beta1, beta2, eps, .. } => {
+                ("Adam", vec![("beta1", beta1), ("beta2", beta2), ("eps", eps)])
+            }
+            Optimizer::Ftrl { beta, l1, l2, .. } => ("FTRL", vec![("beta", beta), ("l1", l1), ("l2", l2)]),
         };
-        choice(name, &[vec![weight_decay, max_gradient.unwrap_or(f32::INFINITY)], own].concat())
+        let max_gradient = max_gradient.unwrap_or(f32::INFINITY);
+        fields.extend([
+            ("lr", optimizer.lr()),
+            ("weight_decay", weight_decay),
+            ("max_gradient", max_gradient),
+        ]);
+        choice(name, &fields)
     }
 
     #[getter]
     fn init(&self) -> Choice {
         match self.0.spec.init {
             Init::Zeros => choice("Zeros", &[]),
-            Init::Uniform { low, high } => choice("Uniform", &[low, high]),
-            Init::Normal { mean, std } => choice("Normal", &[mean, std]),
+            Init::Uniform { low, high } => choice("Uniform", &[("low", low), ("high", high)]),
+            Init::Normal { mean, std } => choice("Normal", &[("mean", mean), ("std", std)]),
         }
     }
 }
 
-pub(crate) fn spec((dim, optimizer, init, seed, lifetime, wire): Definition) -> PyResult<TableSpec> {
-    let fields: Vec<_> = optimizer.1.iter().map(|field| *field as f32).collect();
-    let (&[weight_decay, max_gradient], own) = fields.split_first_chunk().unwrap_or((&[0.0; 2], &[]));
-    let optimizer = match (optimizer.0.as_str(), own) {
-        ("SGD", &[lr]) => Optimizer::Sgd { lr },
-        ("RowwiseAdagrad", &[lr, eps]) => Optimizer::RowwiseAdagrad { lr, eps },
-        ("Adagrad", &[lr, eps, decay]) => Optimizer::Adagrad { lr, eps, decay },
-        ("Adam", &[lr, beta1, beta2, eps]) => Optimizer::Adam { lr, beta1, beta2, eps },
-        ("FTRL", &[lr, beta, l1, l2]) => Optimizer::Ftrl { lr, beta, l1, l2 },
-        (name, _) => return Err(PyValueError::new_err(format!("the servers have no optimizer {name}"))),
-    };
-    let init = match (init.0.as_str(), &init.1[..]) {
-        ("Zeros", []) => Init::Zeros,
-        ("Uniform", &[low, high]) => Init::Uniform { low: low as f32, high: high as f32 },
-        ("Normal", &[mean, std]) => Init::Normal { mean: mean as f32, std: std as f32 },
-        (name, _) => return Err(PyValueError::new_err(format!("the servers have no initializer {name}"))),
-    };
-    let (pushes, candidates, expire_after_s) = lifetime;
-    let admission = (pushes != 1).then_some(Admission { pushes, candidates });
-    let max_gradient = Some(max_gradient).filter(|max| *max != f32::INFINITY);
-    let wire = wire.parse().map_err(PyValueError::new_err)?;
-    Ok(TableSpec { dim, optimizer, init, seed, max_gradient, weight_decay, admission, expire_after_s, wire })
+impl Definition<'_> {
+    pub(crate) fn spec(&self) -> PyResult<TableSpec> {
+        let Lifetime { admit_after, candidates, expire_after } = self.lifetime;
+        Ok(TableSpec {
+            dim: self.dim,
+            optimizer: optimizer(&self.optimizer)?,
+            init: init(&self.init)?,
+            seed: self.seed,
+            max_gradient: Some(float(&self.optimizer, "max_gradient")?).filter(|max| *max != f32::INFINITY),
+            weight_decay: float(&self.optimizer, "weight_decay")?,
+            admission: (admit_after != 1).then_some(Admission { pushes: admit_after, candidates }),
+            expire_after_s: expire_after,
+            wire: self.wire.parse().map_err(PyValueError::new_err)?,
+        })
+    }
 }
 
-fn choice(name: &str, fields: &[f32]) -> Choice {
-    (name.into(), fields.iter().map(widen).collect())
+fn optimizer(object: &Bound<PyAny>) -> PyResult<Optimizer> {
+    let field = |name| float(object, name);
+    let lr = field("lr")?;
+    Ok(match object.get_type().name()?.to_str()? {
+        "SGD" => Optimizer::Sgd { lr },
+        "RowwiseAdagrad" => Optimizer::RowwiseAdagrad { lr, eps: field("eps")? },
+        "Adagrad" => Optimizer::Adagrad { lr, eps: field("eps")?, decay: field("decay")? },
+        "Adam" => Optimizer::Adam { lr, beta1: field("beta1")?, beta2: field("beta2")?, eps: field("eps")? },
+        "FTRL" => Optimizer::Ftrl { lr, beta: field("beta")?, l1: field("l1")?, l2: field("l2")? },
+        name => return Err(PyValueError::new_err(format!("the servers have no optimizer {name}"))),
+    })
+}
+
+fn init(object: &Bound<PyAny>) -> PyResult<Init> {
+    let field = |name| float(object, name);
+    Ok(match object.get_type().name()?.to_str()? {
+        "Zeros" => Init::Zeros,
+        "Uniform" => Init::Uniform { low: field("low")?, high: field("high")? },
+        "Normal" => Init::Normal { mean: field("mean")?, std: field("std")? },
+        name => return Err(PyValueError::new_err(format!("the servers have no initializer {name}"))),
+    })
+}
+
+fn float(object: &Bound<PyAny>, field: &str) -> PyResult<f32> {
+    object.getattr(field)?.extract()
+}
+
+fn choice(name: &'static str, fields: &[(&'static str, f32)]) -> Choice {
+    (name, fields.iter().map(|(field, value)| (*field, widen(value))).collect())
 }
 
 /// By way of the shortest decimal, so that a rate of 0.05 comes back as 0.05.

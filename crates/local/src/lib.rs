@@ -109,11 +109,6 @@ impl LocalCluster {
         &self.addresses
     }
 
-    /// The number of the node with this address.
-    pub fn index_of(&self, address: &Address) -> Option<usize> {
-        self.addresses.iter().position(|known| known == address)
-    }
-
     /// The port on which the node listens.
     pub fn port(&self, node: usize) -> u16 {
         let port = self.addresses[node].as_str().rsplit(':').next();

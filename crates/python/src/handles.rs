@@ -10,16 +10,19 @@ use crate::pulling::Pulling;
 use crate::waits::Wait;
 
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct Pull(Local<Pulling>, Wait);
+pub(crate) struct Pull {
+    pulling: Local<Pulling>,
+    waited: Wait,
+}
 
 impl Pull {
-    pub(crate) fn new(pulling: Pulling, wait: Wait) -> Self {
-        Self(Local::new(pulling), wait)
+    pub(crate) fn new(pulling: Pulling, waited: Wait) -> Self {
+        Self { pulling: Local::new(pulling), waited }
     }
 
     fn outcome(&self, py: Python) -> PyResult<&Rows> {
-        self.1
-            .time(|| block_on(py, self.0.get()?.result()))?
+        self.waited
+            .time(|| block_on(py, self.pulling.get()?.result()))?
             .as_ref()
             .map_err(|error| exception(error.clone()))
     }
@@ -29,7 +32,7 @@ impl Pull {
 impl Pull {
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
-        self.1.time(|| ends_within(py, timeout, self.0.get()?.result()))
+        self.waited.time(|| ends_within(py, timeout, self.pulling.get()?.result()))
     }
 
     /// Waits, and raises if it has failed.
@@ -39,7 +42,7 @@ impl Pull {
 
     /// Flat. NumPy would ask the kernel for fresh pages every time, which costs more than filling them.
     fn rows<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<f32>>> {
-        let (pulling, rows) = (self.0.get()?, self.outcome(py)?);
+        let (pulling, rows) = (self.pulling.get()?, self.outcome(py)?);
         Ok(PyArray1::from_vec(py, py.detach(|| pulling.take(rows, nth))))
     }
 
@@ -49,11 +52,14 @@ impl Pull {
 }
 
 #[pyclass(frozen, module = "embedps._native")]
-pub(crate) struct Ack(Local<embedps_client::Ack>, Wait);
+pub(crate) struct Ack {
+    ack: Local<embedps_client::Ack>,
+    waited: Wait,
+}
 
 impl Ack {
-    pub(crate) fn new(ack: embedps_client::Ack, wait: Wait) -> Self {
-        Self(Local::new(ack), wait)
+    pub(crate) fn new(ack: embedps_client::Ack, waited: Wait) -> Self {
+        Self { ack: Local::new(ack), waited }
     }
 }
 
@@ -61,12 +67,12 @@ impl Ack {
 impl Ack {
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
-        self.1.time(|| ends_within(py, timeout, self.0.get()?.wait()))
+        self.waited.time(|| ends_within(py, timeout, self.ack.get()?.wait()))
     }
 
     /// Waits, and raises if it has failed.
     fn check(&self, py: Python) -> PyResult<()> {
-        let report = self.1.time(|| block_on(py, self.0.get()?.wait()))?;
+        let report = self.waited.time(|| block_on(py, self.ack.get()?.wait()))?;
         if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
     }
 }

@@ -107,6 +107,14 @@ def test_a_table_is_opened_if_what_is_given_matches(
         assert repr(other.tables()[name]) == repr(table)
 
 
+def test_a_conflict_names_what_differs_and_nothing_else(client: embedps.Client, name: str) -> None:
+    client.table(name, dim=6, optimizer=embedps.Adam(0.05), wire="int8")
+    with pytest.raises(
+        embedps.TableConflict, match="but its dim is 6, not 7, and its wire is int8, not float32;"
+    ):
+        client.table(name, dim=7, wire="float32")
+
+
 def test_workers_may_create_the_same_table_at_once(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:

@@ -31,7 +31,7 @@ pub enum Error {
     NoSuchTable(String),
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
     TableDropped(String),
-    #[error("table {name:?} exists as {existing:?}, not as {asked:?}; open it by its name alone, or drop it")]
+    #[error("table {name:?} exists, but {}; open it by its name alone, or drop it", differences(.existing, .asked))]
     TableConflict { name: String, existing: Box<TableSpec>, asked: Box<TableSpec> },
     #[error("cannot connect to the cluster: {0}")]
     Connect(String),
@@ -104,6 +104,29 @@ impl fmt::Display for Outage {
             shard => write!(f, "shard {shard} is unavailable ({})", self.reason),
         }
     }
+}
+
+/// Under the names that Python gives the settings.
+fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
+    let settings = |spec: &TableSpec| {
+        let or_unset = |value: Option<String>| value.unwrap_or_else(|| "unset".into());
+        [
+            ("dim", spec.dim.to_string()),
+            ("optimizer", format!("{:?}", spec.optimizer)),
+            ("weight_decay", spec.weight_decay.to_string()),
+            ("max_gradient", or_unset(spec.max_gradient.map(|max| max.to_string()))),
+            ("init", format!("{:?}", spec.init)),
+            ("seed", spec.seed.to_string()),
+            ("admit_after", spec.admission.map_or(1, |rule| rule.pushes).to_string()),
+            ("candidates", or_unset(spec.admission.map(|rule| rule.candidates.to_string()))),
+            ("expire_after", or_unset(spec.expire_after_s.map(|seconds| seconds.to_string()))),
+            ("wire", spec.wire.to_string()),
+        ]
+    };
+    let unlike = std::iter::zip(settings(existing), settings(asked)).filter(|(is, wanted)| is != wanted);
+    let told: Vec<_> =
+        unlike.map(|((name, is), (_, wanted))| format!("its {name} is {is}, not {wanted}")).collect();
+    told.join(", and ")
 }
 
 fn abridge(items: &[impl fmt::Display]) -> String {

@@ -1,5 +1,7 @@
 """The modules give what their namesakes in PyTorch and TorchRec give, and leave the same rows behind."""
 
+import subprocess
+import sys
 from collections.abc import Callable
 from typing import Any
 
@@ -38,6 +40,11 @@ def step_both(ours: Tensor, theirs: Tensor, plain: nn.Module) -> None:
     ours.backward(upstream)
     theirs.backward(upstream)
     torch.optim.SGD(plain.parameters(), LR).step()
+
+
+def test_the_modules_load_on_first_use() -> None:
+    script = "import sys, embedps; assert 'torch' not in sys.modules; embedps.torch.EmbeddingBag"
+    subprocess.run([sys.executable, "-c", script], check=True)
 
 
 @pytest.mark.parametrize("padding", [None, 0])

@@ -7,6 +7,9 @@
 [[-1.0, -1.0], [0.0, 0.0]]
 """
 
+import importlib
+from typing import TYPE_CHECKING
+
 from embedps._client import Client, connect
 from embedps._definitions import (
     FTRL,
@@ -50,3 +53,12 @@ __all__ = [
     "__version__",
     "connect",
 ]
+
+# A type checker that saw this would accept any misspelt name.
+if not TYPE_CHECKING:
+
+    def __getattr__(name):
+        """The extras load on first use, so `import embedps` is enough and still needs only NumPy."""
+        if name in ("ray", "torch"):
+            return importlib.import_module(f"{__name__}.{name}")
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import Cluster, eventually, let_clients_idle
+from cluster import Cluster, eventually
 
 pytest.importorskip("torch")
 
@@ -78,16 +78,26 @@ def test_a_failed_backward_pushes_nothing(client: embedps.Client, counter: Embed
 
 
 def test_a_push_that_fails_later_stops_the_loop(
-    cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, ids: Tensor
+    cluster: Cluster, client: embedps.Client, name: str, ids: Tensor
 ) -> None:
-    other, loss = Embedding(client.table(f"{name}-other", 1)), counter(ids)
-    # A client that has heard of the drop fails at once, and not in the background.
-    let_clients_idle()
-    with cluster.connect() as dropper:
-        dropper.drop_table(name)
-        # A push by the client that dropped the table tells when the shard has heard of it.
-        dropper.table(other.table.name).push([7], np.zeros((1, 1), np.float32)).result()
-    loss.backward()
+    other = Embedding(client.table(f"{name}-other", 1))
+
+    def pushes_to_a_dropped_table() -> bool:
+        loss = Embedding(client.table(name, 1))(ids)
+        # With the latest map, the client has no reason to ask for another.
+        client.tables()
+        with cluster.connect() as dropper:
+            dropper.drop_table(name)
+            # A push by the client that dropped the table tells when the shard has heard of it.
+            dropper.table(other.table.name).push([7], np.zeros((1, 1), np.float32)).result()
+        try:
+            loss.backward()
+        except embedps.TableNotFound:
+            # A client that has heard of the drop fails at once, and not in the background.
+            return False
+        return True
+
+    eventually(pushes_to_a_dropped_table, "a push by a client that has not heard of the drop")
     eventually(lambda: client.stats()["window_bytes"] == 0, "the push to end")
 
     def stops() -> bool:

@@ -13,6 +13,9 @@ pub(crate) const SLOW: Duration = Duration::from_secs(5);
 /// With those in use, this stays under the usual limit of 1,024 descriptors.
 const MAX_IDLE_CONNECTIONS: usize = 256;
 
+/// The node's answer, why it gave none, or why it was not heard.
+type Reply = Result<Result<Answer, Decline>, Error>;
+
 pub(crate) struct Links {
     credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
@@ -30,7 +33,7 @@ impl Links {
         cluster: Option<ClusterId>,
         op: Op,
         timeout: Duration,
-    ) -> Result<Response, Error> {
+    ) -> Reply {
         let request = Request { cluster, id: embedps_net::random(), op };
         let asking = async {
             // A kept connection may lead to a process that has since been restarted.
@@ -42,7 +45,8 @@ impl Links {
             let connection = embedps_net::connect(node, Purpose::Client, &self.credentials).await?;
             self.exchange(node, connection, request).await
         };
-        tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))
+        let response = tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))?;
+        Ok(response.result)
     }
 
     async fn exchange(
@@ -73,14 +77,9 @@ impl Links {
     }
 }
 
-/// The result alone, for those who need no hint.
-pub(crate) fn result(response: Result<Response, Error>) -> Result<Result<Answer, Decline>, Error> {
-    response.map(|response| response.result)
-}
-
-/// Says why a result is not the answer that was hoped for.
-pub(crate) fn excuse(node: &Address, result: Result<Result<Answer, Decline>, Error>) -> String {
-    match result {
+/// Says why a reply is not the answer that was hoped for.
+pub(crate) fn excuse(node: &Address, reply: Reply) -> String {
+    match reply {
         Ok(Ok(Answer::Refused(refusal))) => format!("{node}: {refusal}"),
         Ok(Ok(_)) => format!("{node}: its answer does not fit the question"),
         Ok(Err(decline)) => format!("{node}: {decline}"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse, result};
+use crate::ask::{SLOW, excuse};
 use crate::text::listed;
 use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
 
@@ -105,7 +105,7 @@ impl Admin {
             map = survey.map;
             let status = Status::assemble(&map, &survey.reports);
             let why = match &status.catalog.leader {
-                Some(node) => match result(self.links.ask(node, Some(map.cluster), op.clone(), SLOW).await) {
+                Some(node) => match self.links.ask(node, Some(map.cluster), op.clone(), SLOW).await {
                     Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                     Ok(Ok(answer)) => return Ok(answer),
                     other => excuse(node, other),

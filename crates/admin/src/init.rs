@@ -8,7 +8,7 @@ use std::time::Duration;
 use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, MapUpdate, Op, Settings};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse, result};
+use crate::ask::{SLOW, excuse};
 use crate::text::listed;
 use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
 
@@ -21,7 +21,7 @@ impl Admin {
         timeout: Duration,
         progress: impl FnMut(&str),
     ) -> Result<Status, Error> {
-        Self::check_settings(nodes, &settings)?;
+        settings.check(nodes).map_err(Error::Invalid)?;
         let mut progress = without_repeats(progress);
         let deadline = Instant::now() + timeout;
         let map = self.found(nodes, settings, deadline, &mut progress).await?;
@@ -50,21 +50,6 @@ impl Admin {
         }
     }
 
-    /// Whether a cluster can be formed like this. [`Admin::init`] checks it too.
-    pub fn check_settings(nodes: u32, settings: &Settings) -> Result<(), Error> {
-        let Settings { shards, replicas, .. } = *settings;
-        let why = if !(1..=Settings::MAX_SHARDS).contains(&shards) {
-            format!("--shards must be from 1 to {}, not {shards}", Settings::MAX_SHARDS)
-        } else if ![1, 3, 5].contains(&replicas) {
-            format!("--replicas must be 1, 3 or 5, not {replicas}")
-        } else if nodes < replicas {
-            format!("--replicas {replicas} needs as many nodes, but --nodes is {nodes}")
-        } else {
-            return Ok(());
-        };
-        Err(Error::Invalid(why))
-    }
-
     async fn found(
         &self,
         nodes: u32,
@@ -76,9 +61,7 @@ impl Admin {
         let mut seeds = self.seeds.iter().cycle().cloned();
         let mut node = seeds.next().ok_or_else(|| Error::Invalid("no address was given".into()))?;
         loop {
-            let why = match result(
-                self.links.ask(&node, None, Op::Init { cluster, nodes, settings }, SLOW).await,
-            ) {
+            let why = match self.links.ask(&node, None, Op::Init { cluster, nodes, settings }, SLOW).await {
                 Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) if map.cluster == cluster => return Ok(map),
                 Ok(Ok(Answer::Map(_)) | Err(Decline::WrongCluster(_))) => {
                     return Err(Error::AlreadyInitialized(node));

@@ -7,7 +7,7 @@ use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ReplicaId, ShardId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse, result};
+use crate::ask::{SLOW, excuse};
 use crate::text::group_names;
 use crate::{Admin, Error, RETRY_PAUSE, RecoveryPlan, Restart, Status, Survey, without_repeats};
 
@@ -100,7 +100,7 @@ impl Admin {
     ) -> Result<(), Error> {
         let op = restart.op(ReplicaId(embedps_net::random().max(1)), map.clone());
         loop {
-            let why = match result(self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await) {
+            let why = match self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await {
                 Ok(Ok(Answer::Done)) => return Ok(()),
                 Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                 other => format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, other)),

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterMap, Op, ShardId};
 use embedps_table::{Cursor, TableId};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{QUICK, SLOW, excuse, result};
+use crate::ask::{SLOW, excuse};
 use crate::{Admin, Error, RETRY_PAUSE};
 
 /// A scan under way.
@@ -61,7 +61,7 @@ impl Scan<'_> {
             let (voters, mut excuses) = (self.voters(), Vec::new());
             for _ in &voters {
                 let node = &voters[self.turn % voters.len()];
-                match result(links.ask(node, Some(self.map.cluster), op.clone(), SLOW).await) {
+                match links.ask(node, Some(self.map.cluster), op.clone(), SLOW).await {
                     Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                     Ok(Ok(answer)) => match wanted(answer) {
                         Some(value) => return Ok(value),
@@ -92,8 +92,7 @@ impl Scan<'_> {
         let Some(node) = self.map.nodes.keys().chain(&self.admin.seeds).cycle().nth(self.map_turn) else {
             return;
         };
-        let asking = self.admin.links.ask(node, Some(self.map.cluster), Op::Map { have: 0 }, QUICK);
-        if let Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) = result(asking.await)
+        if let Ok(map) = self.admin.map_of(node, Some(self.map.cluster)).await
             && map.version > self.map.version
         {
             self.map = map;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
 use futures_util::stream::{self, StreamExt};
 
-use crate::ask::{QUICK, excuse, result};
+use crate::ask::{QUICK, excuse};
 use crate::{Admin, Error, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
@@ -76,8 +76,12 @@ impl Admin {
         Err(telling.unwrap_or_else(|| Error::Unreachable(excuses.join("; "))))
     }
 
-    async fn map_of(&self, node: &Address, cluster: Option<ClusterId>) -> Result<Arc<ClusterMap>, Error> {
-        match result(self.links.ask(node, cluster, Op::Map { have: 0 }, QUICK).await) {
+    pub(crate) async fn map_of(
+        &self,
+        node: &Address,
+        cluster: Option<ClusterId>,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        match self.links.ask(node, cluster, Op::Map { have: 0 }, QUICK).await {
             Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
             Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
             Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
@@ -86,7 +90,7 @@ impl Admin {
     }
 
     async fn inspect(&self, node: Address, cluster: ClusterId) -> Option<(Address, NodeReport)> {
-        match result(self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await) {
+        match self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await {
             Ok(Ok(Answer::Report(report))) if report.address == node => Some((node, *report)),
             _ => None,
         }

@@ -14,7 +14,7 @@ use futures_util::future::try_join_all;
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse, result};
+use crate::ask::{SLOW, excuse};
 use crate::group::{Group, groups};
 use crate::text::{group_names, listed};
 use crate::{Admin, Error, RETRY_PAUSE, Survey};
@@ -93,7 +93,7 @@ impl Admin {
         }
         while walk.next != Cursor::END {
             let op = Op::StartDigest { shard, from: walk.next };
-            let index = match result(self.links.ask(leader, Some(cluster), op, SLOW).await) {
+            let index = match self.links.ask(leader, Some(cluster), op, SLOW).await {
                 Ok(Ok(Answer::Saved { index, .. })) => index,
                 other => return Err(excuse(leader, other)),
             };
@@ -117,7 +117,7 @@ impl Admin {
     ) -> Result<(Digest, u64), String> {
         let mut pause = FOLLOWER_PAUSE;
         loop {
-            match result(self.links.ask(node, Some(cluster), Op::ReadDigest { shard, index }, SLOW).await) {
+            match self.links.ask(node, Some(cluster), Op::ReadDigest { shard, index }, SLOW).await {
                 Ok(Ok(Answer::Digest { rows, state })) => return Ok((rows, state)),
                 Ok(Err(Decline::Behind | Decline::Busy)) if pause < SLOW / 2 => sleep(pause).await,
                 other => return Err(excuse(node, other)),

@@ -18,7 +18,7 @@ const WATCH_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let settings = args.shape.settings(args.nodes);
-    Admin::check_settings(args.nodes, &settings)?;
+    settings.check(args.nodes)?;
     // The nodes inherit the environment, so what they would refuse is best found here.
     let credentials = Credentials::for_node(Sources::from_env())?;
     let nodes = args.nodes as usize;

@@ -40,6 +40,20 @@ impl Settings {
     pub const MAX_SHARDS: u32 = 16_384;
     /// The default of [`Settings::grace`]: time enough for a reboot.
     pub const DEFAULT_GRACE: Duration = Duration::from_secs(60);
+
+    /// Says why no cluster of that many nodes can be formed like this, if none can.
+    pub fn check(&self, nodes: u32) -> Result<(), String> {
+        let Self { shards, replicas, .. } = *self;
+        if !(1..=Self::MAX_SHARDS).contains(&shards) {
+            Err(format!("--shards must be from 1 to {}, not {shards}", Self::MAX_SHARDS))
+        } else if ![1, 3, 5].contains(&replicas) {
+            Err(format!("--replicas must be 1, 3 or 5, not {replicas}"))
+        } else if nodes < replicas {
+            Err(format!("--replicas {replicas} needs as many nodes, but --nodes is {nodes}"))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// A replica and the node that holds it.

@@ -25,17 +25,13 @@ impl Node {
         nodes: u32,
         settings: Settings,
     ) -> Result<Answer, Decline> {
-        let refuse = |why: String| Ok(Answer::Refused(Refusal::Invalid(why)));
         match &self.cx.map {
             Some(map) if map.cluster == cluster => return Ok(Answer::Map(MapUpdate::Whole(map.clone()))),
             Some(map) => return Err(Decline::WrongCluster(map.cluster)),
             None => {}
         }
-        if ![1, 3, 5].contains(&settings.replicas) || nodes < settings.replicas {
-            return refuse("--replicas must be 1, 3 or 5, and no more than --nodes".into());
-        }
-        if !(1..=Settings::MAX_SHARDS).contains(&settings.shards) {
-            return refuse(format!("--shards must be from 1 to {}", Settings::MAX_SHARDS));
+        if let Err(why) = settings.check(nodes) {
+            return Ok(Answer::Refused(Refusal::Invalid(why)));
         }
         let (cx, Discovery { lobby, seeds, .. }) = (&mut self.cx, &mut self.discovery);
         let silence = cx.announce_period(lobby.len()) * SILENT_ANNOUNCEMENTS;

@@ -59,7 +59,7 @@ BUGS = [
     Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
-        [Edit(MEMBERS, "cx.disk_trouble()", "false")],
+        [Edit(f"{REPLICA}/handover.rs", "cx.disk_trouble()", "false")],
         story("failover", "a_leader_whose_disk_hangs_or_fills_gives_way", "gives the workers no service"),
     ),
     Bug(

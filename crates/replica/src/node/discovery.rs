@@ -1,26 +1,15 @@
-//! How a node finds its cluster, and keeps its copy of the map current.
-//!
-//! Every frame carries its sender's version of the map, and whoever sees a newer one asks for it. So the
-//! map reaches a node from any peer, also while the catalog is down.
+//! How a node finds its cluster, keeps out of any other, and tells the catalog that it is alive.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{
-    Address, Change, ClusterId, ClusterMap, MapDelta, MapUpdate, Membership, NodeInfo, NodeState, Placement,
-    ShardId, Time,
-};
+use embedps_protocol::{Address, ClusterId, Membership, NodeInfo, NodeState, ShardId, Time};
 
 use super::Node;
 use crate::Output;
 use crate::context::Context;
-use crate::disk::Record;
-use crate::replica::Replica;
 use crate::replica::Sender;
 
-/// Whoever is more versions behind than this gets the whole map.
-const MAX_DELTAS: usize = 256;
 /// After this many announcements without a word, a node counts as down.
 pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
 /// For this many announcements after its start, a node checks that its seeds are of its own cluster.
@@ -38,13 +27,11 @@ pub(super) struct Discovery {
     pub(super) process: u64,
     last_announcement: Option<Time>,
     announcements: u64,
-    next_map_request: Time,
     catalog_leader: Option<(Address, Time)>,
     /// For each seed that has answered, whether it is of this node's cluster.
     seed_agrees: BTreeMap<Address, bool>,
     /// Before `init`: the nodes heard from, and when.
     pub(super) lobby: BTreeMap<Address, (NodeInfo, Time)>,
-    deltas: VecDeque<MapDelta>,
 }
 
 impl Discovery {
@@ -54,12 +41,16 @@ impl Discovery {
             process: cx.nonce(),
             last_announcement: None,
             announcements: 0,
-            next_map_request: cx.now,
             catalog_leader: None,
             seed_agrees: BTreeMap::new(),
             lobby: BTreeMap::new(),
-            deltas: VecDeque::new(),
         }
+    }
+
+    /// The node has its first map, so the catalog should hear of it at once.
+    pub(super) fn joined(&mut self) {
+        self.lobby.clear();
+        self.last_announcement = None;
     }
 
     pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
@@ -75,7 +66,7 @@ impl Discovery {
 }
 
 impl Node {
-    /// Whether the frame is of this node's cluster. Asks for the sender's map if that is newer.
+    /// Whether the frame is of this node's cluster.
     pub(super) fn screen(&mut self, frame: &Frame) -> bool {
         if let Some((ours, theirs)) = self.cx.map.as_ref().map(|map| map.cluster).zip(frame.cluster)
             && ours != theirs
@@ -86,16 +77,6 @@ impl Node {
                 self.cx.send(&frame.from, Note::WrongCluster);
             }
             return false;
-        }
-        let brings_map = frame.notes.iter().any(|note| matches!(note, Note::Map(_)));
-        if frame.map_version > self.cx.map_version()
-            && self.cx.now >= self.discovery.next_map_request
-            && !brings_map
-        {
-            // A whole map is large, and after `init` every node wants one from the same few.
-            let patience = if self.cx.map.is_some() { self.cx.limits.tick } else { self.cx.limits.announce };
-            self.discovery.next_map_request = self.cx.now + patience;
-            self.cx.send(&frame.from, Note::WantMap);
         }
         true
     }
@@ -187,117 +168,5 @@ impl Node {
             let info = NodeInfo { zone, state: NodeState::Active, founder: Some(process) };
             self.discovery.lobby.insert(node.clone(), (info, self.cx.now));
         }
-    }
-
-    /// What one who has version `have` lacks.
-    pub(super) fn map_update(&self, map: &Arc<ClusterMap>, have: u64) -> MapUpdate {
-        let deltas = &self.discovery.deltas;
-        match deltas.iter().position(|delta| delta.from == have) {
-            _ if have >= map.version => MapUpdate::Deltas(Vec::new()),
-            Some(first) => MapUpdate::Deltas(deltas.range(first..).cloned().collect()),
-            None => MapUpdate::Whole(map.clone()),
-        }
-    }
-
-    pub(super) fn send_map(&mut self, to: &Address, have: u64) {
-        if let Some(update) = self.cx.map.as_ref().map(|map| self.map_update(map, have)) {
-            self.cx.send(to, Note::Map(update));
-        }
-    }
-
-    pub(super) fn handle_map(&mut self, from: &Address, update: MapUpdate) {
-        match update {
-            MapUpdate::Deltas(deltas) => self.apply_deltas(deltas),
-            // A node with no cluster joins the one that it was sent to, or one that it has been part of.
-            MapUpdate::Whole(map) => {
-                if self.cx.map.is_some()
-                    || self.discovery.seeds.contains(from)
-                    || map.nodes.contains_key(&self.cx.address)
-                {
-                    self.adopt_map(map);
-                }
-            }
-        }
-    }
-
-    /// Takes over what this node's replica of the catalog has applied.
-    pub(super) fn follow_catalog(&mut self) {
-        let tables_version = self.cx.map.as_ref().map(|map| map.tables.version);
-        let deltas = std::mem::take(&mut self.cx.deltas);
-        let Some(newest) = self.replicas.get(&ShardId::CATALOG).and_then(Replica::map).cloned() else {
-            return;
-        };
-        // A client waits for a new table, and a repair for its group to hear of its target. So those concerned
-        // are told now, and not at their next announcement.
-        let mut concerned = BTreeSet::new();
-        if self.steward.is_some() {
-            for change in deltas.iter().flat_map(|delta| &delta.changes) {
-                if let Change::Target(shard, _) = change {
-                    let members = newest.placement(*shard).into_iter().flat_map(|it| it.members.members());
-                    concerned.extend(members.map(|member| &member.node));
-                }
-            }
-            if tables_version < Some(newest.tables.version) {
-                concerned.extend(newest.nodes.keys());
-            }
-        }
-        self.apply_deltas(deltas);
-        self.adopt_map(newest.clone());
-        concerned.into_iter().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
-    }
-
-    fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
-        let before = self.cx.map_version();
-        for delta in deltas {
-            if let Some(map) = self.cx.map.as_mut().filter(|map| map.version == delta.from)
-                && Arc::make_mut(map).apply(&delta)
-            {
-                self.discovery.deltas.push_back(delta);
-            }
-        }
-        let excess = self.discovery.deltas.len().saturating_sub(MAX_DELTAS);
-        self.discovery.deltas.drain(..excess);
-        if self.cx.map_version() > before {
-            self.map_changed();
-        }
-    }
-
-    pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
-        let is_first = self.cx.map.is_none();
-        let same_cluster =
-            self.cx.map.as_ref().is_none_or(|ours| (ours.cluster, ours.seed) == (map.cluster, map.seed));
-        if map.version <= self.cx.map_version() || !same_cluster || map.shards.is_empty() {
-            return;
-        }
-        self.cx.map = Some(map.clone());
-        self.discovery.deltas.clear();
-        self.map_changed();
-        if is_first {
-            tracing::info!(cluster = %map.cluster, "joined the cluster");
-            self.discovery.lobby.clear();
-            self.discovery.last_announcement = None;
-            self.create_first_replicas(&map);
-        }
-    }
-
-    fn map_changed(&mut self) {
-        let Some(map) = self.cx.map.clone() else { return };
-        self.cx.write(Record::Map(map.clone()));
-        for (shard, replica) in &mut self.replicas {
-            if let Some(placement) = map.placement(*shard) {
-                replica.hear_members(&mut self.cx, placement.members.clone());
-                self.touched.insert(*shard);
-            }
-        }
-        let moved_away = |shard: &ShardId, index| {
-            map.placement(*shard).is_some_and(|Placement { members, target }| {
-                let mut nodes = members.members().map(|member| &member.node).chain(target);
-                members.index > index && nodes.all(|node| *node != self.cx.address)
-            })
-        };
-        let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
-        let useless: Vec<_> =
-            relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
-        useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
     }
 }

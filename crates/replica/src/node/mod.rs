@@ -2,6 +2,7 @@
 
 mod discovery;
 mod init;
+mod maps;
 mod pacing;
 mod relay;
 mod requests;
@@ -17,6 +18,7 @@ use embedps_protocol::peer::{Body, Frame, Lane, Note};
 use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
 
 use self::discovery::Discovery;
+use self::maps::Maps;
 use self::pacing::Pacing;
 use self::steward::Steward;
 use crate::context::Context;
@@ -46,6 +48,7 @@ pub struct Node {
     /// The finished checkpoints on the disk, whether or not a replica still goes with them.
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     discovery: Discovery,
+    maps: Maps,
     pacing: Pacing,
     /// While this node leads the catalog.
     steward: Option<Steward>,
@@ -73,6 +76,7 @@ impl Node {
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
+            maps: Maps::default(),
             pacing: Pacing::default(),
             steward: None,
         }
@@ -82,6 +86,7 @@ impl Node {
     pub fn handle_frame(&mut self, now: Time, frame: Frame) {
         self.set_time(now);
         if self.screen(&frame) {
+            self.ask_for_newer_map(&frame);
             let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory };
             for note in frame.notes {
                 self.handle_note(&sender, frame.map_version, note);

@@ -7,7 +7,6 @@
 use bytes::Bytes;
 use embedps_protocol::peer::{Body, Note};
 use embedps_protocol::{Address, Command, Member, Membership, Position, ReplicaId, ShardId};
-use raft::eraftpb::{Message, MessageType};
 
 use super::peers::Standing;
 use super::{Fate, Replica, Stage, engine};
@@ -118,17 +117,7 @@ impl Replica {
         if self.leader.is_none() {
             return;
         }
-        if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
-            tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
-            cx.cover("leader gives way to its disk");
-            return self.give_way(cx);
-        }
-        if cx.strained
-            && self.shard != ShardId::CATALOG
-            && self.fit_voters(cx).count() + 1 >= self.state.members.voters.len().max(2)
-        {
-            tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
-            cx.cover("leader gives way under strain");
+        if self.must_give_way(cx) {
             return self.give_way(cx);
         }
         if !self.may_change_members(cx) {
@@ -138,19 +127,16 @@ impl Replica {
             return self.propose_members(cx, members, why);
         }
         if cx.ticks.is_multiple_of(INVITE_TICKS) {
-            for node in
-                self.target(cx).iter().filter(|node| self.lacks(cx, node)).cloned().collect::<Vec<_>>()
-            {
-                let members = self.state.members.clone();
-                cx.send(&node, Note::Invite { shard: self.shard, leader: self.meta.id, members });
-            }
+            self.invite_lacking(cx);
         }
-        if let Some(heir) = self.heir(cx) {
-            cx.cover("leadership handed over");
-            self.leader_mut().last_handover = cx.now;
-            let message =
-                Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
-            self.step(cx, message, Vec::new());
+        self.hand_over_if_wanted(cx);
+    }
+
+    fn invite_lacking(&self, cx: &mut Context) {
+        let lacking: Vec<_> = self.target(cx).iter().filter(|node| self.lacks(cx, node)).cloned().collect();
+        for node in lacking {
+            let members = self.state.members.clone();
+            cx.send(&node, Note::Invite { shard: self.shard, leader: self.meta.id, members });
         }
     }
 
@@ -196,46 +182,6 @@ impl Replica {
         );
     }
 
-    /// The voter that should lead instead, if one should and can.
-    fn heir(&self, cx: &Context) -> Option<ReplicaId> {
-        let target = self.target(cx);
-        let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
-        let best = self.fit_voters(cx).min_by_key(|voter| rank(&voter.node))?;
-        if cx.stopping {
-            return Some(best.id);
-        }
-        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
-        let patience = cx.limits.peer_patience / 2;
-        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
-            && cx.now - self.peers.get(best.id)?.fit_since? >= patience;
-        let better =
-            rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
-        (steady && better && rank(&cx.address) > 0).then_some(best.id)
-    }
-
-    fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
-        self.state
-            .members
-            .voters
-            .iter()
-            .filter(|voter| voter.id != self.meta.id && self.is_level(cx, voter.id))
-    }
-
-    /// Whether a stopping node should stay up for this replica.
-    pub(crate) fn is_needed(&self, cx: &Context) -> bool {
-        self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
-    }
-
-    /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
-    fn give_way(&mut self, cx: &mut Context) {
-        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
-        let Some(raft) = self.engine.raft_mut() else { return };
-        heir.inspect(|heir| raft.send_timeout_now(heir.0));
-        let term = raft.term;
-        raft.become_follower(term, raft::INVALID_ID);
-        self.absorb(cx, Vec::new());
-    }
-
     pub(super) fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
         let present = |peer: &super::peers::Peer| {
             peer.standing == Standing::InGroup && peer.heard_within(cx.election_timeout(), cx.now)
@@ -249,7 +195,7 @@ impl Replica {
     }
 
     /// Whether the replica is in the group, fresh, and has the leader's entries up to the last change of members.
-    fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
+    pub(super) fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
         self.is_present(cx, id)
             && self.matched(id) >= self.state.members.index
             && self.peers.get(id).is_some_and(|peer| peer.fit_since.is_some())

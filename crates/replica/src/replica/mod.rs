@@ -21,6 +21,7 @@ mod engine;
 mod founding;
 mod freshness;
 mod gauges;
+mod handover;
 mod journal;
 mod leader;
 mod load;

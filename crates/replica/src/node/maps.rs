@@ -1,0 +1,147 @@
+//! Keeps the node's copy of the map current.
+//!
+//! Every frame carries its sender's version of the map, and whoever sees a newer one asks for it. So the
+//! map reaches a node from any peer, also while the catalog is down.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use embedps_protocol::peer::{Frame, Note};
+use embedps_protocol::{Address, Change, ClusterMap, MapDelta, MapUpdate, Placement, ShardId, Time};
+
+use super::Node;
+use crate::disk::Record;
+use crate::replica::Replica;
+
+/// Whoever is more versions behind than this gets the whole map.
+const MAX_DELTAS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Maps {
+    next_request: Time,
+    /// Those that led to the present map, oldest first.
+    deltas: VecDeque<MapDelta>,
+}
+
+impl Node {
+    pub(super) fn ask_for_newer_map(&mut self, frame: &Frame) {
+        let brings_map = frame.notes.iter().any(|note| matches!(note, Note::Map(_)));
+        if frame.map_version > self.cx.map_version() && self.cx.now >= self.maps.next_request && !brings_map {
+            // A whole map is large, and after `init` every node wants one from the same few.
+            let patience = if self.cx.map.is_some() { self.cx.limits.tick } else { self.cx.limits.announce };
+            self.maps.next_request = self.cx.now + patience;
+            self.cx.send(&frame.from, Note::WantMap);
+        }
+    }
+
+    /// What one who has version `have` lacks.
+    pub(super) fn map_update(&self, map: &Arc<ClusterMap>, have: u64) -> MapUpdate {
+        let deltas = &self.maps.deltas;
+        match deltas.iter().position(|delta| delta.from == have) {
+            _ if have >= map.version => MapUpdate::Deltas(Vec::new()),
+            Some(first) => MapUpdate::Deltas(deltas.range(first..).cloned().collect()),
+            None => MapUpdate::Whole(map.clone()),
+        }
+    }
+
+    pub(super) fn send_map(&mut self, to: &Address, have: u64) {
+        if let Some(update) = self.cx.map.as_ref().map(|map| self.map_update(map, have)) {
+            self.cx.send(to, Note::Map(update));
+        }
+    }
+
+    pub(super) fn handle_map(&mut self, from: &Address, update: MapUpdate) {
+        match update {
+            MapUpdate::Deltas(deltas) => self.apply_deltas(deltas),
+            // A node with no cluster joins the one that it was sent to, or one that it has been part of.
+            MapUpdate::Whole(map) => {
+                if self.cx.map.is_some()
+                    || self.discovery.seeds.contains(from)
+                    || map.nodes.contains_key(&self.cx.address)
+                {
+                    self.adopt_map(map);
+                }
+            }
+        }
+    }
+
+    /// Takes over what this node's replica of the catalog has applied.
+    pub(super) fn follow_catalog(&mut self) {
+        let tables_version = self.cx.map.as_ref().map(|map| map.tables.version);
+        let deltas = std::mem::take(&mut self.cx.deltas);
+        let Some(newest) = self.replicas.get(&ShardId::CATALOG).and_then(Replica::map).cloned() else {
+            return;
+        };
+        // A client waits for a new table, and a repair for its group to hear of its target. So those concerned
+        // are told now, and not at their next announcement.
+        let mut concerned = BTreeSet::new();
+        if self.steward.is_some() {
+            for change in deltas.iter().flat_map(|delta| &delta.changes) {
+                if let Change::Target(shard, _) = change {
+                    let members = newest.placement(*shard).into_iter().flat_map(|it| it.members.members());
+                    concerned.extend(members.map(|member| &member.node));
+                }
+            }
+            if tables_version < Some(newest.tables.version) {
+                concerned.extend(newest.nodes.keys());
+            }
+        }
+        self.apply_deltas(deltas);
+        self.adopt_map(newest.clone());
+        concerned.into_iter().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
+    }
+
+    fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
+        let before = self.cx.map_version();
+        for delta in deltas {
+            if let Some(map) = self.cx.map.as_mut().filter(|map| map.version == delta.from)
+                && Arc::make_mut(map).apply(&delta)
+            {
+                self.maps.deltas.push_back(delta);
+            }
+        }
+        let excess = self.maps.deltas.len().saturating_sub(MAX_DELTAS);
+        self.maps.deltas.drain(..excess);
+        if self.cx.map_version() > before {
+            self.map_changed();
+        }
+    }
+
+    pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
+        let is_first = self.cx.map.is_none();
+        let same_cluster =
+            self.cx.map.as_ref().is_none_or(|ours| (ours.cluster, ours.seed) == (map.cluster, map.seed));
+        if map.version <= self.cx.map_version() || !same_cluster || map.shards.is_empty() {
+            return;
+        }
+        self.cx.map = Some(map.clone());
+        self.maps.deltas.clear();
+        self.map_changed();
+        if is_first {
+            tracing::info!(cluster = %map.cluster, "joined the cluster");
+            self.discovery.joined();
+            self.create_first_replicas(&map);
+        }
+    }
+
+    fn map_changed(&mut self) {
+        let Some(map) = self.cx.map.clone() else { return };
+        self.cx.write(Record::Map(map.clone()));
+        for (shard, replica) in &mut self.replicas {
+            if let Some(placement) = map.placement(*shard) {
+                replica.hear_members(&mut self.cx, placement.members.clone());
+                self.touched.insert(*shard);
+            }
+        }
+        let moved_away = |shard: &ShardId, index| {
+            map.placement(*shard).is_some_and(|Placement { members, target }| {
+                let mut nodes = members.members().map(|member| &member.node).chain(target);
+                members.index > index && nodes.all(|node| *node != self.cx.address)
+            })
+        };
+        let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
+        let useless: Vec<_> =
+            relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
+        useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
+    }
+}

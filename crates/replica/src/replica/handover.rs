@@ -1,0 +1,80 @@
+//! When a leader lets another voter lead.
+//!
+//! It *hands over* to the voter that the catalog prefers, or when its node stops. It *gives way* when its own
+//! disk or node holds the group up. Either ends in an election, so neither bears on safety.
+
+use embedps_protocol::{Address, Member, ReplicaId, ShardId};
+use raft::eraftpb::{Message, MessageType};
+
+use super::Replica;
+use crate::context::Context;
+
+impl Replica {
+    /// If so, it logs why.
+    pub(super) fn must_give_way(&self, cx: &mut Context) -> bool {
+        if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
+            tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
+            cx.cover("leader gives way to its disk");
+            return true;
+        }
+        if cx.strained
+            && self.shard != ShardId::CATALOG
+            && self.fit_voters(cx).count() + 1 >= self.state.members.voters.len().max(2)
+        {
+            tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
+            cx.cover("leader gives way under strain");
+            return true;
+        }
+        false
+    }
+
+    pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
+        if let Some(heir) = self.heir(cx) {
+            cx.cover("leadership handed over");
+            self.leader_mut().last_handover = cx.now;
+            let message =
+                Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
+            self.step(cx, message, Vec::new());
+        }
+    }
+
+    /// The voter that should lead instead, if one should and can.
+    fn heir(&self, cx: &Context) -> Option<ReplicaId> {
+        let target = self.target(cx);
+        let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
+        let best = self.fit_voters(cx).min_by_key(|voter| rank(&voter.node))?;
+        if cx.stopping {
+            return Some(best.id);
+        }
+        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
+        let patience = cx.limits.peer_patience / 2;
+        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
+            && cx.now - self.peers.get(best.id)?.fit_since? >= patience;
+        let better =
+            rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
+        (steady && better && rank(&cx.address) > 0).then_some(best.id)
+    }
+
+    fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
+        self.state
+            .members
+            .voters
+            .iter()
+            .filter(|voter| voter.id != self.meta.id && self.is_level(cx, voter.id))
+    }
+
+    /// Whether a stopping node should stay up for this replica.
+    pub(crate) fn is_needed(&self, cx: &Context) -> bool {
+        self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
+    }
+
+    /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
+    pub(super) fn give_way(&mut self, cx: &mut Context) {
+        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
+        let Some(raft) = self.engine.raft_mut() else { return };
+        heir.inspect(|heir| raft.send_timeout_now(heir.0));
+        let term = raft.term;
+        raft.become_follower(term, raft::INVALID_ID);
+        self.absorb(cx, Vec::new());
+    }
+}

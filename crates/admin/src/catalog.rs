@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::text::listed;
-use crate::{Admin, Error, RETRY_PAUSE, Status, without_repeats};
+use crate::{Admin, Error, RETRY_PAUSE, without_repeats};
 
 /// Time enough for several elections.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
@@ -38,8 +38,8 @@ impl Admin {
         let mut confirmed = false;
         loop {
             let survey = self.survey_from(map).await;
+            let status = survey.status();
             map = survey.map;
-            let status = Status::assemble(&map, &survey.reports);
             let held =
                 status.groups().filter(|group| group.members.iter().any(|member| member.node == *node));
             let held = held.count().max(survey.reports.get(node).map_or(0, |report| report.replicas.len()));
@@ -102,8 +102,8 @@ impl Admin {
     ) -> Result<Answer, Error> {
         loop {
             let survey = self.survey_from(map).await;
+            let status = survey.status();
             map = survey.map;
-            let status = Status::assemble(&map, &survey.reports);
             let why = match &status.catalog.leader {
                 Some(node) => match self.links.ask(node, Some(map.cluster), op.clone(), SLOW).await {
                     Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),

@@ -37,7 +37,7 @@ impl Admin {
     async fn healthy_by(&self, mut map: Arc<ClusterMap>, deadline: Instant) -> Result<Status, Error> {
         loop {
             let survey = self.survey_from(map).await;
-            let status = Status::assemble(&survey.map, &survey.reports);
+            let status = survey.status();
             if status.healthy {
                 return Ok(status);
             }

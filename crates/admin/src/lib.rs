@@ -31,7 +31,7 @@ pub use plan::{RecoveryPlan, Restart, Source};
 pub use scan::Scan;
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 pub use survey::Survey;
-pub use text::{Size, tables_text};
+pub use text::tables_text;
 pub use verify::{Verdict, Verification};
 
 /// What each node that answered said about itself, at about one moment.

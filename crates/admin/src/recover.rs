@@ -20,7 +20,7 @@ impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
     pub async fn plan_recovery(&self) -> Result<RecoveryPlan, Error> {
         let mut survey = self.survey().await?;
-        if !Status::assemble(&survey.map, &survey.reports).healthy {
+        if !survey.status().healthy {
             // A group that has only just lost its majority still has a leader, and still answers.
             sleep(2 * WATCH_PAUSE).await;
             survey = self.survey_from(survey.map).await;
@@ -77,7 +77,7 @@ impl Admin {
 
         loop {
             let survey = self.survey_from(map).await;
-            let status = Status::assemble(&survey.map, &survey.reports);
+            let status = survey.status();
             let idle = status.groups().filter(|group| !group.serving || group.leader.is_none());
             let idle: Vec<_> = idle.map(|group| group.id).filter(|id| ids.contains(id)).collect();
             if idle.is_empty() {

@@ -20,11 +20,17 @@ pub struct Survey {
     pub reports: Reports,
 }
 
+impl Survey {
+    /// Judges what the nodes said.
+    pub fn status(&self) -> Status {
+        Status::assemble(&self.map, &self.reports)
+    }
+}
+
 impl Admin {
     /// Asks every node, and judges what they say.
     pub async fn status(&self) -> Result<Status, Error> {
-        let survey = self.survey().await?;
-        Ok(Status::assemble(&survey.map, &survey.reports))
+        Ok(self.survey().await?.status())
     }
 
     /// Asks every node. It fails only if none of the given addresses yields a map.

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 
+use bytesize::ByteSize;
 use embedps_protocol::{Durability, NodeState, Phase, ShardId};
 
 use crate::lately::keep_newest;
@@ -13,22 +14,6 @@ const MAX_NAMED: usize = 8;
 const MAX_LINES: usize = 24;
 const MAX_EVENTS: usize = 8;
 const MAX_HOT_IDS: usize = 5;
-
-/// A number of bytes, displayed in the unit that suits it.
-#[derive(Clone, Copy, Debug)]
-pub struct Size(pub u64);
-
-impl Display for Size {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0.max(1).ilog2() / 10 {
-            0 => write!(f, "{} B", self.0),
-            power => {
-                let unit = ["KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][power as usize - 1];
-                write!(f, "{:.1} {unit}", self.0 as f64 / (1u64 << (10 * power)) as f64)
-            }
-        }
-    }
-}
 
 /// A rate or a count, displayed in three or four digits.
 pub(crate) struct Count(pub(crate) f64);
@@ -129,7 +114,7 @@ pub fn tables_text(tables: &[TableStatus]) -> String {
             table.name.clone(),
             table.spec.dim.to_string(),
             table.rows.to_string(),
-            Size(table.weight_bytes).to_string(),
+            ByteSize(table.weight_bytes).to_string(),
             optimizer,
         ]
     });
@@ -146,7 +131,7 @@ fn node_line(node: &NodeStatus) -> [String; 11] {
         (false, _) => "down",
     };
     let ms = |time: Option<f64>| time.map_or("-".into(), |ms| format!("{ms:.1} ms"));
-    let size = |bytes| if node.up { Size(bytes).to_string() } else { "-".into() };
+    let size = |bytes| if node.up { ByteSize(bytes).to_string() } else { "-".into() };
     [
         node.address.to_string(),
         state.into(),

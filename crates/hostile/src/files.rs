@@ -119,7 +119,7 @@ fn open(root: &Path) -> (Store, Found, impl Fn() -> DiskEvent + use<>) {
     fs::create_dir_all(&options.mark_folder).unwrap();
     let (sender, events) = mpsc::channel();
     let opened =
-        Store::open_with(&root.join("data"), &"a:1".into(), &options, move |event| drop(sender.send(event)));
+        Store::open(&root.join("data"), &"a:1".into(), &options, move |event| drop(sender.send(event)));
     let (store, found) = opened.expect("damage does not keep a node from starting");
     (store, found, move || match events.recv().expect("the store is running") {
         StoreEvent::Disk(event) => event,

@@ -146,7 +146,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         store_options.log_file_bytes = limits::log_file_bytes(bytes, store_options.log_file_bytes);
     }
     let post = move |event| disk_events.post(Urgent::Store(event));
-    let (store, found) = Store::open_with(&options.data, &address, &store_options, post)?;
+    let (store, found) = Store::open(&options.data, &address, &store_options, post)?;
     let log_bytes = match options.log_limit_bytes {
         Some(bytes) => bytes,
         None => {

@@ -25,7 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (sender, events) = mpsc::channel();
     let open = || {
         let sender = sender.clone();
-        Store::open(folder.path(), &address, move |event| drop(sender.send(event)))
+        Store::open(folder.path(), &address, &Default::default(), move |event| drop(sender.send(event)))
     };
     let next = || match events.recv().expect("the sender is still here") {
         StoreEvent::Disk(event) => event,

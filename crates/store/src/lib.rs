@@ -84,15 +84,6 @@ impl Store {
     pub fn open(
         folder: &Path,
         address: &Address,
-        events: impl Fn(StoreEvent) + Send + Sync + 'static,
-    ) -> Result<(Self, Found), OpenError> {
-        Self::open_with(folder, address, &Options::default(), events)
-    }
-
-    /// Like [`Store::open`], with other options than the default ones.
-    pub fn open_with(
-        folder: &Path,
-        address: &Address,
         options: &Options,
         events: impl Fn(StoreEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Found), OpenError> {

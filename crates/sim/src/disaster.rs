@@ -1,7 +1,7 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{Durability, NodeState, ReplicaId, ShardId};
+use embedps_protocol::{Durability, ReplicaId, ShardId};
 use tracing::info;
 
 use crate::dice::ms;
@@ -110,6 +110,6 @@ impl World {
             self.insist("recover", |_| Some(node), &op);
             self.count("disaster: group recovered");
         }
-        plan.dead.into_iter().for_each(|node| self.set_node_state(node, NodeState::Dead));
+        plan.dead.into_iter().for_each(|node| self.give_up(node));
     }
 }

@@ -113,8 +113,14 @@ impl World {
         self.question.1.take().map(|response| response.result)
     }
 
-    /// Repeats a request until it is answered.
+    /// Repeats a request until it is answered, and takes no refusal.
     pub(crate) fn insist(&mut self, what: &str, whom: impl Fn(&Self) -> Option<usize>, op: &Op) -> Answer {
+        let answer = self.repeat(what, whom, op);
+        assert!(!matches!(answer, Answer::Refused(_)), "{what} is refused: {answer:?}");
+        answer
+    }
+
+    fn repeat(&mut self, what: &str, whom: impl Fn(&Self) -> Option<usize>, op: &Op) -> Answer {
         let (deadline, mut last) = (self.now + PATIENCE, None);
         while self.now < deadline {
             let node = match &last {
@@ -123,7 +129,6 @@ impl World {
             };
             last = node.and_then(|node| self.ask(node, op.clone()));
             if let Some(Ok(answer)) = last {
-                assert!(!matches!(answer, Answer::Refused(_)), "{what} is refused: {answer:?}");
                 return answer;
             }
             self.run_for(RETRY_PAUSE);
@@ -140,6 +145,18 @@ impl World {
     pub(crate) fn set_node_state(&mut self, node: Address, state: NodeState) {
         let op = Op::SetNodeState { node, state };
         self.insist("a change of a node's state", |world| world.leader(ShardId::CATALOG), &op);
+    }
+
+    /// As `embedps recover`. The catalog may refuse only because it has given the node up, and forgotten it.
+    pub(crate) fn give_up(&mut self, node: Address) {
+        let op = Op::SetNodeState { node: node.clone(), state: NodeState::Dead };
+        let answer = self.repeat("giving up a node", |world| world.leader(ShardId::CATALOG), &op);
+        let state = self.map().expect("a node has answered").nodes.get(&node).map(|info| info.state);
+        let is_refused = matches!(answer, Answer::Refused(_));
+        assert!(
+            state.is_none_or(|state| state == NodeState::Dead && !is_refused),
+            "a node is not given up: {node} is {state:?} after {answer:?}"
+        );
     }
 
     /// Pulls all the shard's oracle rows from this very node, for the checker. Says whether it got them.

@@ -23,4 +23,4 @@ its floor from an uncommitted entry of A, and A come back on an old disk and tak
 reach it. The floor now lives in memory only, and sinks with its witness.
 
 I also took "ask every other voter" to cover every old disk. It does not cover one from a time when the replica was the
-only voter. That is now a documented edge.
+only voter. That was a documented edge until 025.

@@ -6,7 +6,7 @@ Bugs in code that had been committed, by the method that found them. Those that 
 
 | what happened | the fix |
 |---|---|
-| **Wrong answer.** A catalog had grown from one voter to three. One was rebooted on a disk from when it was alone, and elected itself. | It knows of nobody to ask, so this is a documented edge. A sole voter now listens for an election timeout first, and peers correct a stale membership. |
+| **Wrong answer.** A catalog had grown from one voter to three. One was rebooted on a disk from when it was alone, and elected itself. | It knows of nobody to ask, so this is a documented edge. A sole voter now listens for an election timeout first, and peers correct a stale membership. With more than one replica a shard, it now waits (025). |
 | A checkpoint was finished before the record that restarted the log was synced. After a crash the log had a gap. | Finish waits for that record, and loading checks for the gap. |
 | With a small log cache a copy started over for ever: its source dropped entries between two requests. | The newest entries are always kept for a replica that answers. |
 | A voter dropped its rows to copy from entry 7, and the leader died. The third had entry 7, but did not know it was committed, and could not be elected without the copier. | The request for a copy says what is committed. |
@@ -53,7 +53,7 @@ faults and many chosen ones. The random faults broke nothing. The chosen ones fo
 | what happened | the fix |
 |---|---|
 | **Wrong answer.** A node was moved to a copy of its folder, and later started on the former one. The mark was named after the folder's path, so each copy had its own, and the old one passed for current. It helped to elect a leader that lacked 10 acknowledged pushes. The simulator has no paths. | The mark is named after the address and the disk's ID. |
-| **Wrong answer.** The same with `EMBEDPS_MARK_DIR` changed and changed back. The node that held the lost pushes then stayed "catching up", and logged nothing. | This stays, as a documented edge. Removing the mark at a graceful stop misses a crash, and peers cannot tell of a later life that they were down for. But a replica that hears of forgotten entries, or of two leaders in one term, now stops and says so (`amnesia.rs`). |
+| **Wrong answer.** The same with `EMBEDPS_MARK_DIR` changed and changed back. The node that held the lost pushes then stayed "catching up", and logged nothing. | This stays, as a documented edge. Removing the mark at a graceful stop misses a crash, and peers cannot tell of a later life that they were down for. But a replica that hears of forgotten entries, or of two leaders in one term, now stops and says so (`amnesia.rs`). Closed since (025). |
 | **Wrong answer.** The only replica's log lost its synced end, and the machine rebooted. It served 46 of 100 pushes. | A documented edge: those are the bytes of an old disk, and there is nobody to ask. |
 | With a majority of the disks rolled back, `status` said "it mends itself" for ever, and `recover` blamed the sound disk. | Replicas report that they have lost writes. |
 | In the first moments of such an outage `recover` found nothing to do, as the old leader still answered. The new tests found that. | In an unhealthy cluster it first waits 1.5 s. |
@@ -93,4 +93,4 @@ either run.
 | commit | seeds that failed |
 |---|---|
 | e313307 | Three did not converge. They led to the fixes for a removed voter and for a replica that had been given up, and to one change of the simulator. |
-| f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulator still does that. |
+| f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulated one now does too, if the node is indeed gone (025). |

@@ -12,6 +12,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [006: Copies run outside Raft](006-copies-outside-raft.md)
 - [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
 - [008: Every bug found, and what found it](008-bugs-found.md)
+- [025: A stale mark is found out by the lives that every note carries](025-lives.md)
 
 ## Speed
 

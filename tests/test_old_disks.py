@@ -1,9 +1,13 @@
 """Old disks at and beyond the edge of the fault model: what is noticed, and what the operator is told."""
 
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import pytest
 
+import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 
@@ -43,19 +47,85 @@ def move_to_another_machine(node: Node) -> tuple[Path, Path]:
     return left
 
 
+def save_with_memory(node: Node) -> tuple[Path, Path]:
+    """Returns the disk and the marks, as a snapshot of the whole machine holds them."""
+    saved = node.save_disk(), shutil.copytree(node.marks, node.marks.with_name("saved-marks"))
+    node.start()
+    node.cluster.wait_healthy()
+    return saved
+
+
 def move_back(node: Node, left: tuple[Path, Path]) -> None:
     disk, node.marks = left
     node.restore_disk(disk)
     node.start()
 
 
-def test_a_leader_exposes_an_old_disk_that_a_stale_mark_vouches_for(
+def test_b_and_c_refuse_when_b_returns_to_a_stale_mark(
     start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    cluster = start_cluster()
+    load, (a, b, c) = start_load(cluster, through_outages=True), cluster.nodes
+    left = move_to_another_machine(b)
+    c.kill()
+    load.advance()
+
+    a.pause()
+    move_back(b, left)
+    c.start()
+    load.assert_refused()
+    assert "the mark is a stale one" in b.log.read_text()
+    a.resume()
+    load.finish()
+
+
+def test_a_disk_from_just_after_recover_does_not_serve_by_itself(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=1)
+    a, *others = cluster.nodes
+    add(cluster, 10)
+    cluster.verify()
+    for node in others:
+        node.wipe()
+    cluster.run("recover", "--yes")
+
+    def reboot_alone() -> None:
+        a.power_off()
+        a.start()
+        wait_for_problem(cluster, f"the only replica, on {a}", "embedps recover")
+        with pytest.raises((embedps.ShardUnavailable, TimeoutError)):
+            table.pull(IDS, timeout=3)
+
+    with cluster.connect() as client:
+        table = client.table("counts", timeout=PATIENCE_S)
+        reboot_alone()
+    assert "otherwise nothing" in cluster.run("recover", "--yes").stdout
+    assert counts(cluster) == {10}
+
+    # The same to the node, but now its group has gone on.
+    old = a.save_disk()
+    cluster.start()
+    cluster.wait_settled()
+    add(cluster, 10)
+    with cluster.connect() as client:
+        table = client.table("counts", timeout=PATIENCE_S)
+        for node in others:
+            node.kill()
+        a.restore_disk(old)
+        reboot_alone()
+    for node in others:
+        node.start()
+    cluster.wait_healthy()
+    assert counts(cluster) == {20}
+
+
+@pytest.mark.parametrize("leave", [move_to_another_machine, save_with_memory])
+def test_a_leader_exposes_an_old_disk_that_a_stale_mark_vouches_for(
+    start_cluster: StartCluster, start_load: StartLoad, leave: Callable[[Node], tuple[Path, Path]]
 ) -> None:
     cluster = start_cluster(shards=1)
     load, leader = start_load(cluster), cluster.leader(0)
     node = next(node for node in cluster.nodes if node is not leader)
-    left = move_to_another_machine(node)
+    left = leave(node)
     load.advance()
     cluster.verify()
     move_back(node, left)
@@ -66,7 +136,7 @@ def test_a_leader_exposes_an_old_disk_that_a_stale_mark_vouches_for(
 def test_two_histories_are_reported_and_the_operator_chooses(start_cluster: StartCluster) -> None:
     cluster = start_cluster(shards=1)
     a, b, c = cluster.nodes
-    left = move_to_another_machine(b)
+    left = save_with_memory(b)
     add(cluster, 10)
     cluster.verify()
     c.kill()

@@ -1,8 +1,9 @@
 """Bugs that let a replica answer with rows that are too old."""
 
-from planted.bug import REPLICA, Bug, Edit, Seeds, story
+from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
 
 FRESHNESS = f"{REPLICA}/freshness.rs"
+LIVES = f"{REPLICA}/lives.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
 FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
@@ -67,6 +68,36 @@ BUGS = [
         "A rebooted node trusts its disk, and votes without asking the others.",
         [Edit(f"{REPLICA}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
         story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", FORGOTTEN),
+    ),
+    Bug(
+        "stale-mark-votes",
+        "A replica that hears of a later life of its own goes on trusting its mark.",
+        [Edit(LIVES, "self.distrust_disk(cx, None);", "")],
+        story("old_disks", "two_that_lack_a_push_refuse_after_a_stale_mark", FORGOTTEN),
+    ),
+    Bug(
+        "lives-not-passed-on",
+        "A replica tells no third one of another's life, so a new member may not know of it.",
+        [Edit(LIVES, "*id == to || self.is_member(*id)", "*id == to || *id == self.meta.id")],
+        story(
+            "old_disks", "a_stale_mark_is_found_out_by_a_new_member_that_never_met_the_later_life", FORGOTTEN
+        ),
+    ),
+    Bug(
+        "earlier-life-counts",
+        "A vote counts though its sender is known to have had a later life.",
+        [Edit(f"{REPLICA}/notes.rs", "&& takes_part(&body)", "@ && false")],
+        RustTest("crates/hostile/src/stories.rs", "a_vote_from_an_earlier_life_elects_nobody", "vote counts"),
+    ),
+    Bug(
+        "lone-disk-stands",
+        "A rebooted sole voter elects itself, though its group should have grown.",
+        [Edit(f"{REPLICA}/recovery.rs", "map.settings.replicas == 1", "map.settings.replicas >= 1")],
+        story(
+            "old_disks",
+            "a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group",
+            f"{FORGOTTEN}|an old disk elects itself",
+        ),
     ),
     Bug(
         "votes-below-floor",

@@ -18,6 +18,8 @@ pub(crate) struct Group<'a> {
     pub(crate) target: &'a [Address],
     /// How many voters it should have.
     pub(crate) wanted: usize,
+    /// Whether a sole voter goes on by itself after a reboot.
+    may_be_alone: bool,
     /// Every replica of it that was reported, whether or not it is still a member.
     pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
@@ -32,7 +34,11 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
     for (id, placement) in map.placements() {
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
-        groups.insert(id, Group { id, members, target, wanted, replicas: Vec::new(), relics: Vec::new() });
+        let may_be_alone = replicas == 1;
+        groups.insert(
+            id,
+            Group { id, members, target, wanted, may_be_alone, replicas: Vec::new(), relics: Vec::new() },
+        );
     }
     for (node, report) in reports {
         for replica in &report.replicas {
@@ -88,6 +94,12 @@ impl<'a> Group<'a> {
         }));
         nodes.dedup();
         nodes
+    }
+
+    /// The node of its only voter, if that waits to hear whether its disk is from before the group grew.
+    pub(crate) fn unproven_alone(&self) -> Option<&'a Address> {
+        let is_alone = self.members.voters.len() == 1 && !self.may_be_alone;
+        self.in_phase(Phase::Recovering).pop().filter(|_| is_alone)
     }
 
     /// A deposed leader may not know it yet, so the highest term decides.

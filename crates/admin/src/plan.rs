@@ -41,6 +41,8 @@ pub struct Restart {
     pub forgetful: Vec<Address>,
     /// Whether its replicas have found that they have different histories.
     pub forked: bool,
+    /// Whether its only voter has rebooted, and cannot tell whether the group has grown.
+    pub alone: bool,
 }
 
 /// The best that is left of a group.
@@ -95,6 +97,10 @@ impl Restart {
             Source::Replica(_) if self.forgetful.contains(node) && self.missing.is_empty() => format!(
                 "start anew from the replica on {node}.\n    \
                  MAY LOSE: acknowledged pushes that its disk has forgotten."
+            ),
+            Source::Replica(_) if self.alone => format!(
+                "start anew from the replica on {node}.\n    \
+                 MAY LOSE: if that disk was restored from an older copy, every push since; otherwise nothing."
             ),
             Source::Replica(_) if self.missing.is_empty() => format!(
                 "start anew from the replica on {node}.\n    \
@@ -168,6 +174,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         missing: group.missing().into_iter().cloned().collect(),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         forked: !group.contradicting().is_empty(),
+        alone: group.unproven_alone().is_some(),
     })
 }
 

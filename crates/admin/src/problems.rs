@@ -69,6 +69,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             "writes were lost by a majority of the disks, on {forgetful}. Only `embedps recover` helps"
         );
     }
+    if let Some(node) = group.unproven_alone() {
+        return format!(
+            "the only replica, on {node}, cannot tell whether its disk is from before others were added. Bring \
+             back any node that is down; if that changes nothing, only `embedps recover` helps"
+        );
+    }
     if !group.has_majority() {
         let needed = group.members.majority() - group.voters().count();
         return format!("no majority: {}", absence(&missing, needed, nodes));

@@ -233,12 +233,12 @@ impl<'a> Attack<'a> {
                 (to, frame) = (dice.below(self.cluster.machines.len()), forge(dice).unwrap_or(frame));
                 Some(note)
             }
-            (3..=6, Note::Replica { shard, from, to, .. }) => {
-                forge(dice).map(|body| Note::Replica { shard, from, to, body })
+            (3..=6, Note::Replica { shard, from, to, lives, .. }) => {
+                forge(dice).map(|body| Note::Replica { shard, from, to, lives, body })
             }
-            (7..=10, Note::Replica { shard, from, to, body: Body::Raft(real) }) => {
+            (7..=10, Note::Replica { shard, from, to, lives, body: Body::Raft(real) }) => {
                 let body = forge(dice).map(|forged| Body::Raft(blend(dice, real, forged)));
-                body.map(|body| Note::Replica { shard, from, to, body })
+                body.map(|body| Note::Replica { shard, from, to, lives, body })
             }
             (_, note) => mutate(dice, note),
         };

@@ -1,15 +1,16 @@
 //! What the fuzzers have found, written out. Unlike their inputs, these mean the same after the protocol changes.
+//! Also what takes a changed note to bring about.
 
 use embedps_protocol::peer::{Body, Note, RaftKind};
-use embedps_protocol::{Command, Entry, Position};
+use embedps_protocol::{Command, Entry, Phase, Position, Time};
 use embedps_replica::disk::Trust;
 
 use crate::node::Attack;
 
 /// Runs three nodes through a restart of all, and lets `tamper` change each note. It must find some to change.
-fn restart_with(mut tamper: impl FnMut(&mut Note) -> bool) -> Attack<'static> {
+fn restart_with(trust: Trust, mut tamper: impl FnMut(&mut Note) -> bool) -> Attack<'static> {
     let mut attack = Attack::begin(&[]);
-    (0..3).for_each(|node| attack.cluster.restart(node, Some(Trust::Current)));
+    (0..3).for_each(|node| attack.cluster.restart(node, Some(trust)));
     let mut changed = false;
     for _ in 0..200 {
         let notes = attack.cluster.in_flight.iter_mut().flat_map(|(_, frame)| &mut frame.notes);
@@ -24,12 +25,27 @@ fn restart_with(mut tamper: impl FnMut(&mut Note) -> bool) -> Attack<'static> {
 fn entries_in_a_vote_do_not_reach_the_log() {
     let stowaway =
         Entry { position: Position { term: 1, index: 1 << 40 }, command: Command::Noop, payload: "".into() };
-    let mut attack = restart_with(|note| match note {
+    let mut attack = restart_with(Trust::Current, |note| match note {
         Note::Replica { body: Body::Raft(message), .. } if message.kind == RaftKind::VoteResponse => {
             message.entries.push(stowaway.clone());
             true
         }
         _ => false,
     });
+    attack.expect_service();
+}
+
+#[test]
+fn a_vote_from_an_earlier_life_elects_nobody() {
+    let mut attack = restart_with(Trust::Unproven, |note| match note {
+        Note::Replica { lives, body: Body::Raft(message), .. } if message.kind == RaftKind::VoteResponse => {
+            lives.0.clear();
+            true
+        }
+        _ => false,
+    });
+    let machines = attack.cluster.machines.iter();
+    let mut replicas = machines.flat_map(|machine| machine.node.report(Time::default()).replicas);
+    assert!(replicas.all(|replica| replica.phase != Phase::Leading), "an earlier life's vote counts");
     attack.expect_service();
 }

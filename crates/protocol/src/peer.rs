@@ -44,6 +44,7 @@ pub enum Note {
         shard: ShardId,
         from: ReplicaId,
         to: ReplicaId,
+        lives: Lives,
         body: Body,
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive. `process` is drawn at each start.
@@ -92,6 +93,17 @@ pub struct RelayedPush {
     pub tables_version: u64,
     #[serde(skip)]
     pub batch: Bytes,
+}
+
+/// The number of each replica's latest known life. A replica begins a new one whenever it cannot prove its disk current.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lives(pub Vec<(ReplicaId, u64)>);
+
+impl Lives {
+    /// 0 for a replica that is not listed.
+    pub fn of(&self, id: ReplicaId) -> u64 {
+        self.0.iter().find(|(other, _)| *other == id).map_or(0, |(_, life)| *life)
+    }
 }
 
 /// What one replica says to another.
@@ -200,6 +212,8 @@ pub struct Testimony {
     pub memberships: Vec<Membership>,
     /// Whether its own disk is known to have been rolled back.
     pub rolled_back: bool,
+    /// The asker's latest life that the voter has synced.
+    pub life: u64,
 }
 
 /// The next part of a copy.

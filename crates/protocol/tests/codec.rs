@@ -37,7 +37,13 @@ fn frame() -> Frame {
     let piece = Piece { from: Cursor::START, to: Cursor::END, stamp: 9, table: None, rows: "rows".into() };
     let start = Some((position, "state".into()));
     let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
-    let note = |body| Note::Replica { shard: ShardId::CATALOG, from: ReplicaId(1), to: ReplicaId(2), body };
+    let note = |body| Note::Replica {
+        shard: ShardId::CATALOG,
+        from: ReplicaId(1),
+        to: ReplicaId(2),
+        lives: Default::default(),
+        body,
+    };
     let notes = vec![
         note(Body::Raft(append)),
         Note::WantMap,

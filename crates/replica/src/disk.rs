@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::Message;
+use embedps_protocol::peer::Lives;
 use embedps_protocol::{ClusterMap, Entry, Membership, Position, ReplicaId, ShardId};
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ pub struct Meta {
     pub trust: Trust,
     /// The newest membership that it knows to be committed.
     pub members: Membership,
+    /// Its own, and those of the others that it has heard of.
+    pub lives: Lives,
     /// What it starts from after a restart.
     pub origin: Origin,
 }

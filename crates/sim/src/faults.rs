@@ -16,6 +16,12 @@ use crate::{Cut, DiskHealth, Host, Image, Moment, World, trace};
 /// How long a stopping node may take to hand over.
 const STOP_PATIENCE: Duration = ms(3000);
 
+/// What stays on a machine that a node has left, and that does not reboot.
+pub struct LeftBehind {
+    pub(crate) image: Image,
+    mark: Option<u64>,
+}
+
 impl World {
     fn announce(&mut self, node: usize, fault: &'static str) {
         trace::enter(self.now, Host::Node(node));
@@ -110,6 +116,22 @@ impl World {
         self.crash(node);
         self.announce(node, "fault: old disk");
         self.machines[node].disk.image = image;
+    }
+
+    /// Kills the process, and takes its address and a copy of its disk to a machine that has no mark.
+    pub fn move_away(&mut self, node: usize) -> LeftBehind {
+        self.crash(node);
+        self.announce(node, "fault: move to another machine");
+        LeftBehind { image: self.snapshot(node), mark: self.machines[node].disk.mark.take() }
+    }
+
+    /// Starts the node on the machine that it left, where the mark vouches for the disk as it was then.
+    pub fn move_back(&mut self, node: usize, left: &LeftBehind) {
+        self.crash(node);
+        self.announce(node, "fault: stale mark");
+        let disk = &mut self.machines[node].disk;
+        (disk.image, disk.mark) = (left.image.clone(), left.mark);
+        self.start(node);
     }
 
     /// Freezes the process. Its inputs pile up, and its clock runs on.

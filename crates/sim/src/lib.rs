@@ -45,6 +45,7 @@ mod world;
 
 pub use dice::ms;
 pub use disk::{DiskHealth, Image};
+pub use faults::LeftBehind;
 pub use ledger::Service;
 pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};

@@ -11,7 +11,7 @@ use crate::fault_model::{FaultModel, Harm};
 use crate::ledger::MAX_WORKERS;
 use crate::time::Agenda;
 use crate::worker::WorkerEvent;
-use crate::{Cut, DiskHealth, Host, Image, Moment, World};
+use crate::{Cut, DiskHealth, Host, Image, LeftBehind, Moment, World};
 
 /// The nemesis adds no node beyond this many machines, and destroys none that it could not replace.
 const MAX_MACHINES: usize = 14;
@@ -34,6 +34,8 @@ pub enum Fault {
     Rollback,
     /// The node cannot tell it from a power loss.
     RollbackAndReboot,
+    /// The node runs on another machine for a while, and returns to the disk and the mark that it left.
+    StaleMark,
     Destroy,
     AddNode,
     Drain,
@@ -54,12 +56,12 @@ pub enum Fault {
 
 impl Fault {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 27] = {
+    pub(crate) const ALL: [Self; 28] = {
         use Fault::*;
         [
             Crash, CrashMany, PowerLoss, PowerLossMany, FailedSync, Wipe, DamageLog, DamageEntry, DamageCheckpoint,
-            Rollback, RollbackAndReboot, Destroy, AddNode, Drain, Stop, RollingRestart, Pause, Isolate, Split,
-            CutLink, CutWorker, HangDisk, FillDisk, LimitMemory, CatalogDown, DropTable, ReplaceWorker,
+            Rollback, RollbackAndReboot, StaleMark, Destroy, AddNode, Drain, Stop, RollingRestart, Pause, Isolate,
+            Split, CutLink, CutWorker, HangDisk, FillDisk, LimitMemory, CatalogDown, DropTable, ReplaceWorker,
         ]
     };
 }
@@ -67,6 +69,7 @@ impl Fault {
 /// The second half of a fault.
 enum Sequel {
     Start(usize),
+    MoveBack(usize, Box<LeftBehind>),
     Resume(usize),
     Mend(Cut),
     MendDisk(usize),
@@ -136,7 +139,7 @@ impl<'a> Nemesis<'a> {
     fn take_snapshot(&mut self) {
         let node = self.world.dice.below(self.world.machines.len());
         let image = self.world.snapshot(node);
-        if !image.logs.keys().chain(image.checkpoints.keys()).any(|shard| image.is_damaged(*shard)) {
+        if image.is_sound() {
             self.snapshots.insert(node, image);
         }
     }
@@ -219,6 +222,7 @@ impl<'a> Nemesis<'a> {
             Fault::Rollback | Fault::RollbackAndReboot => {
                 self.roll_back(node, fault == Fault::RollbackAndReboot)
             }
+            Fault::StaleMark => self.move_away(node),
             Fault::Destroy => self.destroy(node),
             Fault::AddNode if self.world.machines.len() < MAX_MACHINES => _ = self.world.add_node(),
             Fault::Drain => self.drain(node),
@@ -292,6 +296,20 @@ impl<'a> Nemesis<'a> {
         });
     }
 
+    fn move_away(&mut self, node: usize) {
+        if self.strike(&[node], &[Harm::Reboot], World::crash) {
+            let left = self.world.move_away(node);
+            let due = self.world.now + self.outage() + self.outage();
+            self.sequels.add(due, Sequel::MoveBack(node, Box::new(left)));
+        }
+    }
+
+    fn move_back(&mut self, node: usize, left: &LeftBehind) {
+        if left.image.is_sound() && !self.world.machines[node].destroyed {
+            self.strike(&[node], &[Harm::Rollback(&left.image)], |world, node| world.move_back(node, left));
+        }
+    }
+
     /// Whether the cluster could do without this node, or could be given another.
     fn can_spare(&self, node: usize) -> bool {
         self.world.machines.len() < MAX_MACHINES || self.world.machines[node].draining
@@ -335,6 +353,7 @@ impl<'a> Nemesis<'a> {
                 self.sequels.add(self.world.now + ms(50), sequel);
             }
             Sequel::Start(node) => self.world.start(node),
+            Sequel::MoveBack(node, left) => self.move_back(node, &left),
             Sequel::Resume(node) => self.world.resume(node),
             Sequel::Mend(cut) => self.world.mend(cut),
             Sequel::MendDisk(node) => self.world.set_disk(node, DiskHealth::Sound),

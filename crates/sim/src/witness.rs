@@ -114,7 +114,7 @@ impl Witness {
 
     pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
         for note in &frame.notes {
-            let Note::Replica { shard, from, to, body } = note else { continue };
+            let Note::Replica { shard, from, to, body, .. } = note else { continue };
             let moment = match body {
                 Body::Raft(message) => {
                     self.require_synced(sender, *shard, *from, message);

@@ -46,6 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         commit: 0,
         trust,
         members,
+        lives: Default::default(),
         origin: embedps_replica::disk::Origin::Copy(floor),
     };
     store.log(LogOp::Write { ticket: Ticket(0), records: vec![Record::Meta(SHARD, meta)] });

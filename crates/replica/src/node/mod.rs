@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::codec::Message;
-use embedps_protocol::peer::{Body, Frame, Lane, Note};
+use embedps_protocol::peer::{Body, Frame, Lane, Lives, Note};
 use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
 
 use self::discovery::Discovery;
@@ -96,7 +96,9 @@ impl Node {
 
     fn handle_note(&mut self, sender: &Sender, map_version: u64, note: Note) {
         match note {
-            Note::Replica { shard, from, to, body } => self.deliver(sender, shard, from, to, body),
+            Note::Replica { shard, from, to, lives, body } => {
+                self.deliver(sender, shard, (from, to), &lives, body)
+            }
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
@@ -114,11 +116,19 @@ impl Node {
         }
     }
 
-    fn deliver(&mut self, sender: &Sender, shard: ShardId, from: ReplicaId, to: ReplicaId, body: Body) {
+    fn deliver(
+        &mut self,
+        sender: &Sender,
+        shard: ShardId,
+        (from, to): (ReplicaId, ReplicaId),
+        lives: &Lives,
+        body: Body,
+    ) {
         if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
-            replica.handle_note(cx, sender, from, body);
+            replica.handle_note(cx, sender, from, lives, body);
         } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
-            self.cx.send(sender.node, Note::Replica { shard, from: to, to: from, body: Body::Absent });
+            let (lives, body) = (Lives::default(), Body::Absent);
+            self.cx.send(sender.node, Note::Replica { shard, from: to, to: from, lives, body });
         }
     }
 

@@ -1,7 +1,8 @@
 //! A replica that trusted its disk learns from a peer that it has forgotten something.
 //!
-//! Inside the fault model that cannot happen. It does when a mark that was left behind vouches for an old disk, so
-//! this is a second line of defence: it limits the harm and makes it known, but comes too late to keep a promise.
+//! Inside the fault model that cannot happen. It does when a machine is restored with its memory, or a disk claims a
+//! sync that it has not done. So this is a second line of defence: it limits the harm and makes it known, but comes
+//! too late to keep a promise.
 
 use embedps_protocol::peer::{RaftKind, RaftMessage};
 use embedps_protocol::{Address, Position, ReplicaId};
@@ -72,9 +73,13 @@ impl Replica {
         }
     }
 
-    fn distrust_disk(&mut self, cx: &mut Context, contradicted_by: Option<Address>) {
+    pub(super) fn distrust_disk(&mut self, cx: &mut Context, contradicted_by: Option<Address>) {
         self.leave_group(cx);
-        self.stage = Stage::Whole;
+        // They would go out under a later life's number.
+        self.journal.drop_held_messages();
+        if matches!(self.stage, Stage::Joined { .. }) {
+            self.stage = Stage::Whole;
+        }
         self.meta.trust = Trust::RolledBack;
         self.save_meta(cx);
         self.recovery = Some(Recovery::new(cx, contradicted_by));

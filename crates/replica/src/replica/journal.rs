@@ -44,6 +44,10 @@ impl Journal {
         self.open
     }
 
+    pub(super) fn drop_held_messages(&mut self) {
+        self.held.clear();
+    }
+
     pub(super) fn awaits_sync(&self) -> bool {
         !self.unsynced.is_empty() || !self.held.is_empty()
     }

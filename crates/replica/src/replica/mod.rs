@@ -24,6 +24,7 @@ mod gauges;
 mod handover;
 mod journal;
 mod leader;
+mod lives;
 mod load;
 mod log;
 mod members;
@@ -43,7 +44,7 @@ mod vetting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Body, Note};
+use embedps_protocol::peer::{Body, Lives, Note};
 use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Durability, Membership, Position, ReplicaId, ShardId, Time,
 };
@@ -170,7 +171,7 @@ impl Replica {
 
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
         let (origin, trust) = (Origin::Copy(Position::default()), Trust::Current);
-        Meta { id, term: 0, vote: None, commit: 0, trust, members, origin }
+        Meta { id, term: 0, vote: None, commit: 0, trust, members, lives: Lives::default(), origin }
     }
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
@@ -278,7 +279,8 @@ impl Replica {
 
     fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
         if let Some(peer) = self.peers.get(to) {
-            cx.send(&peer.node, Note::Replica { shard: self.shard, from: self.meta.id, to, body });
+            let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
+            cx.send(&peer.node, Note::Replica { shard, from, to, lives, body });
         }
     }
 

@@ -1,7 +1,7 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
 use embedps_protocol::ReplicaId;
-use embedps_protocol::peer::{Body, RaftKind};
+use embedps_protocol::peer::{Body, Lives, RaftKind};
 
 use super::peers::Standing;
 use super::source::Fetch;
@@ -9,7 +9,14 @@ use super::{Replica, Sender, Stage};
 use crate::context::Context;
 
 impl Replica {
-    pub(crate) fn handle_note(&mut self, cx: &mut Context, sender: &Sender, from: ReplicaId, body: Body) {
+    pub(crate) fn handle_note(
+        &mut self,
+        cx: &mut Context,
+        sender: &Sender,
+        from: ReplicaId,
+        lives: &Lives,
+        body: Body,
+    ) {
         // A founder has not yet written who it is, so it can promise nothing.
         if matches!(self.stage, Stage::Founding | Stage::Gone(_))
             || self.takeover.is_some()
@@ -17,7 +24,13 @@ impl Replica {
         {
             return;
         }
+        self.hear_lives(cx, lives);
         let peer = self.peers.meet(from, sender.node);
+        if lives.of(from) < self.meta.lives.of(from) && takes_part(&body) {
+            cx.cover("note from an earlier life dropped");
+            // Any note tells it of its later life.
+            return self.tell_members(cx, from);
+        }
         let was_heard =
             peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
@@ -80,4 +93,10 @@ impl Replica {
         let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
         self.send(cx, to, Body::Away { stuck });
     }
+}
+
+/// Whether only a replica that is in its group says this.
+fn takes_part(body: &Body) -> bool {
+    use Body::{Commit, Compacted, Echo, Knows, Probe, Raft};
+    matches!(body, Raft(_) | Compacted { .. } | Commit { .. } | Knows { .. } | Probe { .. } | Echo { .. })
 }

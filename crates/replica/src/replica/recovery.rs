@@ -6,6 +6,7 @@
 //!
 //! - A voter that leads or stands for election first moves to a new term. That voids every vote and
 //!   confirmation from the asker's earlier life, counted or still on its way.
+//! - Once all have answered, the asker begins a new life, and asks again until all have synced that ([`super::lives`]).
 //! - The asker takes the highest term it hears, and casts no vote in it.
 //! - It takes the best log end it hears as its *floor*, and enters the group. It votes for no shorter log,
 //!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
@@ -15,6 +16,9 @@
 //! Voters that are recovering answer too, so a power cut of the whole cluster needs no leader. A node that
 //! has lost its replica is no witness. If one is missing for long and the group has a majority without the
 //! asker, as five replicas may, the leader replaces the asker with a new member.
+//!
+//! A sole voter has nobody to ask, and its group may have grown since its disk was saved. So it waits until it
+//! hears of the others, or for `embedps recover`. Only where one replica is the rule does it go on by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +43,8 @@ pub(super) struct Recovery {
     next_ask_at: Time,
     witnesses: BTreeMap<ReplicaId, Witness>,
     /// Once every witness has been heard.
+    life: Option<u64>,
+    /// Once every witness knows of that life.
     floor: Option<Position>,
     /// A node whose committed entries differ from this replica's. No catching up mends that.
     contradicted_by: Option<Address>,
@@ -57,6 +63,7 @@ impl Recovery {
             began: cx.now,
             next_ask_at: cx.now,
             witnesses: BTreeMap::new(),
+            life: None,
             floor: None,
             contradicted_by,
         }
@@ -67,6 +74,12 @@ impl Recovery {
         self.floor.is_none()
             && self.contradicted_by.is_none()
             && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
+    }
+
+    /// Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
+    fn may_end_alone(&self, cx: &Context) -> bool {
+        cx.map.as_ref().is_some_and(|map| map.settings.replicas == 1)
+            && cx.now - self.began >= cx.election_timeout()
     }
 }
 
@@ -85,7 +98,7 @@ impl Replica {
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
         let Some(mut recovery) = self.recovery.take_if(|it| it.contradicted_by.is_none()) else { return };
-        let own = self.testimony();
+        let own = self.testimony(self.meta.id);
         let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.
         let forgetful = recovery
@@ -105,10 +118,14 @@ impl Replica {
         } else {
             self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
         };
-        // A sole voter has nobody to ask. It listens for a while, in case the group has grown since its disk was saved.
-        let has_listened = !to_ask.is_empty() || cx.now - recovery.began >= cx.election_timeout();
-        let all_heard = has_listened && to_ask.iter().all(|id| recovery.witnesses.contains_key(id));
-        if recovery.floor.is_none() && all_heard && !too_forgetful {
+        let all_heard = (!to_ask.is_empty() || recovery.may_end_alone(cx))
+            && to_ask.iter().all(|id| recovery.witnesses.contains_key(id));
+        let may_enter = recovery.floor.is_none() && all_heard && !too_forgetful;
+        // A life that never got this far may turn out to have had a higher number.
+        if may_enter && recovery.life != Some(self.meta.lives.of(self.meta.id)) {
+            (recovery.life, recovery.next_ask_at) = (Some(self.begin_life(cx)), cx.now);
+        }
+        if may_enter && to_ask.iter().all(|id| Some(recovery.witnesses[id].newest.life) == recovery.life) {
             if floor > own.last {
                 cx.cover("recovery finds a longer log");
             }
@@ -152,13 +169,14 @@ impl Replica {
         others.into_iter().collect()
     }
 
-    fn testimony(&self) -> Testimony {
+    fn testimony(&self, asker: ReplicaId) -> Testimony {
         let log = self.log();
         Testimony {
             term: self.meta.term,
             last: log.last().max(self.meta.origin.position()),
             memberships: [&self.meta.members].into_iter().chain(&log.memberships).cloned().collect(),
             rolled_back: self.meta.trust == Trust::RolledBack,
+            life: self.meta.lives.of(asker),
         }
     }
 
@@ -175,7 +193,7 @@ impl Replica {
             raft.become_follower(term, raft::INVALID_ID);
             self.absorb(cx, Vec::new());
         }
-        self.send_after_sync(cx, from, Body::Tell { nonce, testimony: self.testimony() });
+        self.send_after_sync(cx, from, Body::Tell { nonce, testimony: self.testimony(from) });
     }
 
     pub(super) fn handle_tell(

@@ -78,6 +78,10 @@ impl Image {
             || self.checkpoints.get(&shard).is_some_and(|it| it.pieces.iter().any(Result::is_err))
     }
 
+    pub(crate) fn is_sound(&self) -> bool {
+        !self.logs.keys().chain(self.checkpoints.keys()).any(|shard| self.is_damaged(*shard))
+    }
+
     pub(super) fn write(&mut self, record: Record) {
         match record {
             Record::Map(map) => self.map = Some(map),

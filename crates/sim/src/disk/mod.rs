@@ -225,6 +225,7 @@ mod tests {
             commit: 0,
             trust: Trust::Current,
             members: Membership::default(),
+            lives: Default::default(),
             origin: embedps_replica::disk::Origin::Copy(Position::default()),
         };
         let records = vec![Record::Meta(SHARD, meta), Record::Entry(SHARD, entry)];

@@ -6,6 +6,7 @@
 mod disasters;
 mod failover;
 mod members;
+mod old_disks;
 mod placement;
 mod restarts;
 

@@ -227,7 +227,7 @@ fn in_memory_any_two_of_five_may_crash() {
     );
 }
 
-/// The nemesis never deals this. The disk names nobody to ask, so only the mark or the others can give it away.
+/// The disk names nobody to ask, so only the mark or the others can give it away.
 #[test]
 fn a_disk_from_when_its_replica_was_alone_is_found_out_by_the_mark_or_by_the_others() {
     for reboots in [false, true] {

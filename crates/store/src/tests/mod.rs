@@ -199,6 +199,7 @@ fn meta(shard: ShardId, term: u64) -> Record {
             commit: 0,
             trust,
             members,
+            lives: Default::default(),
             origin: embedps_replica::disk::Origin::Copy(floor),
         },
     )

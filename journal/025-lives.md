@@ -48,3 +48,7 @@ without a mark waits until it hears of its group, and `status` otherwise asks fo
 
 Seed 15305 was the simulator's fault. Its operator now accepts the refusal to give up a node only if the node has left
 the map, and otherwise requires that the node ends up dead.
+
+Of 50,000 seeds with both faults, one failed, 30679, and that was the simulator's too. It told tables apart by pushing their
+IDs. After `recover` those are above 2^20, and 19 of them no longer add up exactly in a float. It now pushes a small number
+that is as distinct.

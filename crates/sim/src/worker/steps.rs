@@ -149,9 +149,12 @@ impl World {
             let fits = row.iter().all(|value| if available { value.is_finite() } else { value.is_nan() });
             assert!(fits, "a row is NaN if and only if it is unavailable: {row:?}, {available}");
         }
-        if let Some(TableId(id)) = pull.scratch {
+        if let Some(table @ TableId(id)) = pull.scratch {
             for row in rows.to_vec(SCRATCH).chunks(2).filter(|row| !row[0].is_nan()) {
-                assert!(row[1] == row[0] * id as f32, "a table holds another's pushes: table {id}, {row:?}");
+                assert!(
+                    row[1] == row[0] * signature(table),
+                    "a table holds another's pushes: table {id}, {row:?}"
+                );
             }
         }
     }
@@ -170,7 +173,7 @@ impl World {
         let scratch_ids = self.pick_ids(worker, &oracle_rows, 8, 4);
         let scratch = worker.tables[SCRATCH].as_ref().filter(|_| self.dice.chance(0.3));
         let scratch_values =
-            [-1.0, scratch.map_or(0.0, |table| -(table.id.0 as f32))].repeat(scratch_ids.len());
+            [-1.0, scratch.map_or(0.0, |table| -signature(table.id))].repeat(scratch_ids.len());
         let mut gradients = vec![
             Gradients { table: worker.table(ORACLE), ids: &oracle_ids, values: &oracle_values },
             Gradients { table: worker.table(MODEL), ids: &model_ids, values: &model_values },
@@ -255,4 +258,11 @@ impl World {
             _ => panic!("a call fails for no reason: {error}"),
         }
     }
+}
+
+/// A number of the table's own, small enough for its sums to be exact. The ID is not: `recover` adds 2^20 to it.
+fn signature(TableId(id): TableId) -> f32 {
+    let (recoveries, rest) = (id >> 20, id % (1 << 20));
+    assert!(recoveries < 4, "two tables could have one signature: table {id}");
+    (rest * 4 + recoveries) as f32
 }

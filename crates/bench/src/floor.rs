@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use embedps_protocol::Durability;
-use embedps_table::cpu::{prefetch_near, vectorized};
+use embedps_table::cpu::{Spot, prefetch_near, vectorized};
 use embedps_table::{Wire, mix};
 use memmap2::{Advice, MmapMut};
 use rustix::fs::{Mode, OFlags};
@@ -162,12 +162,13 @@ fn measure_rows() -> io::Result<(f64, f64)> {
             (drawn..).zip(&mut ids).for_each(|(n, id)| *id = mix(n) % ROWS as u64 + 1);
             drawn += BATCH_ROWS as u64;
             for at in 0..BATCH_ROWS {
-                ids.get(at + PREFETCH_AHEAD).inspect(|id| prefetch_near(&slots[home(**id)]));
+                ids.get(at + PREFETCH_AHEAD)
+                    .inspect(|id| prefetch_near(Spot::of(slots, home(**id)), size_of::<Slot>()));
                 found[at] = probe(slots, ids[at]);
             }
             for (at, wire) in wire.iter_mut().enumerate() {
                 if let Some(ahead) = found.get(at + PREFETCH_AHEAD) {
-                    prefetch_near(&rows[slots[*ahead][2] as usize]);
+                    prefetch_near(Spot::of(rows, slots[*ahead][2] as usize), DIM * size_of::<f32>());
                 }
                 let [_, _, row, squares] = &mut slots[found[at]];
                 if update {

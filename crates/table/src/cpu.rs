@@ -6,33 +6,58 @@ use memmap2::{MmapMut, UncheckedAdvice};
 
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
-/// Of a longer run, the hardware fetches the rest by itself.
-const MAX_PREFETCH_BYTES: usize = 512;
+/// Where something starts. It is only ever prefetched, so it need not be valid.
+#[derive(Clone, Copy)]
+pub struct Spot(*const i8);
 
-/// Starts loading `values` into the second-level cache, which can wait for several times as many misses at
-/// once as the first.
-#[inline(always)]
-pub fn prefetch<T>(values: &[T]) {
-    lines(values).for_each(prefetch_line::<false>);
+impl Spot {
+    pub(crate) const NOWHERE: Self = Self(std::ptr::null());
+
+    /// That of the value at `at`, or of where it would be if the slice went on.
+    #[inline(always)]
+    pub fn of<T>(values: &[T], at: usize) -> Self {
+        Self(values.as_ptr().wrapping_add(at).cast())
+    }
 }
 
-/// Starts loading `values` into the first-level cache.
+/// Starts loading so many bytes from each spot into the second-level cache, which can wait for several times as
+/// many misses at once as the first.
 #[inline(always)]
-pub fn prefetch_near<T>(values: &[T]) {
-    lines(values).for_each(prefetch_line::<true>);
+pub(crate) fn prefetch(spots: &[Spot], bytes: usize) {
+    prefetch_runs::<false>(spots, bytes);
 }
 
+/// Starts loading so many bytes into the first-level cache.
 #[inline(always)]
-fn lines<T>(values: &[T]) -> impl Iterator<Item = *const i8> {
-    let count = size_of_val(values).min(MAX_PREFETCH_BYTES).div_ceil(CACHE_LINE_BYTES);
-    (0..count).map(|line| values.as_ptr().cast::<i8>().wrapping_add(line * CACHE_LINE_BYTES))
+pub fn prefetch_near(spot: Spot, bytes: usize) {
+    prefetch_runs::<true>(&[spot], bytes);
+}
+
+/// A CPU overlaps only the misses that fit in its window of instructions. So there is a loop for each length,
+/// with nothing in it but the requests.
+#[inline(always)]
+fn prefetch_runs<const NEAR: bool>(spots: &[Spot], bytes: usize) {
+    let run = |lines: usize| {
+        for Spot(start) in spots {
+            (0..lines).for_each(|line| prefetch_line::<NEAR>(start.wrapping_add(line * CACHE_LINE_BYTES)));
+        }
+    };
+    match bytes.div_ceil(CACHE_LINE_BYTES) {
+        0 => {}
+        1 => run(1),
+        2 => run(2),
+        3 | 4 => run(4),
+        5 | 6 => run(6),
+        // Of a longer run, the hardware fetches the rest by itself.
+        _ => run(8),
+    }
 }
 
 /// As [`prefetch`], for a run that may start within a line and so end in one more, as NumPy's rows do.
 #[inline(always)]
 pub fn prefetch_unaligned<T>(values: &[T]) {
-    prefetch(values);
-    prefetch(&values[values.len().saturating_sub(1)..]);
+    prefetch(&[Spot::of(values, 0)], size_of_val(values));
+    prefetch(&[Spot::of(values, values.len().saturating_sub(1))], 1);
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -73,3 +98,17 @@ pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     }
     work()
 }
+
+/// As [`vectorized`], and compiled anew for each usual `dim`, so that loops over a row have no counter.
+macro_rules! unrolled {
+    ($dim:expr, |$known:ident| $work:expr) => {
+        unrolled!($dim, |$known| $work, 16, 32, 64, 128)
+    };
+    ($dim:expr, |$known:ident| $work:expr, $($usual:literal),*) => {
+        match $dim {
+            $($usual => $crate::cpu::vectorized(#[inline(always)] || { let $known = $usual; $work }),)*
+            $known => $crate::cpu::vectorized(#[inline(always)] || $work),
+        }
+    };
+}
+pub(crate) use unrolled;

@@ -117,6 +117,8 @@ fn sum_of_squares(values: &[[u8; 4]]) -> f32 {
             sums[lane] += square(block[lane]);
         }
     }
+    // A compiler that sees how the lanes are added up computes them two at a time.
+    let mut sums = std::hint::black_box(sums);
     // In pairs, since a chain of fifteen additions would take longer than the rest of the update.
     for half in [8, 4, 2, 1] {
         for lane in 0..half {

@@ -11,9 +11,14 @@ mod removal;
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::cpu::{Spot, prefetch};
 use crate::hash::Order;
 use crate::slab::Slab;
 
+/// Looked up together: few enough that their slots are still cached when their records are reached.
+pub(crate) const BLOCK_IDS: usize = 256;
+/// A search most likely ends within this many slots.
+const LIKELY_SLOTS: usize = 5;
 /// The only segment of a small table starts with this many slots, and doubles.
 const MIN_SEGMENT_SLOTS: usize = 8;
 /// Large enough that the directory and the list of segments stay in the cache between two batches.
@@ -89,37 +94,34 @@ impl Index {
 
     /// Where the search for an ID starts.
     #[inline(always)]
-    pub(crate) fn home(&self, id: u64) -> Place {
+    fn home(&self, id: u64) -> Place {
         let hash = self.order.hash(id);
         Place { segment: self.segment_of(hash), slot: hash as u32 & (self.slots.width() as u32 - 1) }
     }
 
-    /// The slots among which a search from `home` will most likely end.
-    #[inline(always)]
-    pub(crate) fn likely_slots(&self, home: Place) -> &[Slot] {
-        let slots = &self.slots.get(home.segment as usize)[home.slot as usize..];
-        &slots[..slots.len().min(5)]
-    }
-
     /// The slot that has this ID, or else the empty one where it belongs.
     #[inline(always)]
-    pub(crate) fn search(&self, id: u64, home: Place) -> Result<Place, Place> {
-        let slots = self.slots.get(home.segment as usize);
-        let mut place = home;
-        loop {
-            let slot = &slots[place.slot as usize];
-            if !slot.is_used() {
-                return Err(place);
-            } else if slot.id == id {
-                return Ok(place);
-            }
-            place.slot = (place.slot + 1) & (slots.len() as u32 - 1);
-        }
+    pub(crate) fn search(&self, id: u64) -> Result<Place, Place> {
+        let home = self.home(id);
+        probe(self.slots.get(home.segment as usize), id, home)
     }
 
+    /// Shows `found` the number, the place and the row of each of these IDs that has a row.
     #[inline(always)]
-    pub(crate) fn slot(&self, place: Place) -> &Slot {
-        &self.slots.get(place.segment as usize)[place.slot as usize]
+    pub(crate) fn search_block(&self, ids: &[[u8; 8]], mut found: impl FnMut(usize, Place, usize)) {
+        let mut searches: [(&[Slot], Place); BLOCK_IDS] = [Default::default(); BLOCK_IDS];
+        let mut spots = [Spot::NOWHERE; BLOCK_IDS];
+        for ((id, search), spot) in ids.iter().zip(&mut searches).zip(&mut spots) {
+            let home = self.home(u64::from_le_bytes(*id));
+            let slots = self.slots.get(home.segment as usize);
+            (*search, *spot) = ((slots, home), Spot::of(slots, home.slot as usize));
+        }
+        prefetch(&spots[..ids.len()], LIKELY_SLOTS * size_of::<Slot>());
+        for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
+            if let Ok(place) = probe(slots, u64::from_le_bytes(*id), *home) {
+                found(at, place, slots[place.slot as usize].row());
+            }
+        }
     }
 
     #[inline(always)]
@@ -130,7 +132,7 @@ impl Index {
     /// The slot of this ID. If it has none, it gets one with a state of 0 and the row that `create` returns.
     pub(crate) fn find_or_insert(&mut self, id: u64, create: impl FnOnce() -> usize) -> Place {
         loop {
-            match self.search(id, self.home(id)) {
+            match self.search(id) {
                 Ok(place) => return place,
                 Err(place) if self.is_full(place.segment) => self.make_room(place.segment),
                 Err(place) => {
@@ -201,7 +203,7 @@ impl Index {
     /// Puts slots where they now belong, which has room for them.
     fn refill(&mut self, moved: Vec<Slot>) {
         for slot in moved {
-            let (Ok(place) | Err(place)) = self.search(slot.id, self.home(slot.id));
+            let (Ok(place) | Err(place)) = self.search(slot.id);
             self.fill(place, slot);
         }
     }
@@ -224,5 +226,18 @@ impl Index {
         let (range, shift) = (self.segments[segment as usize], self.directory_shift());
         let entries = range.first_hash.div_ceil(1 << shift) as usize..(range.last_hash >> shift) as usize + 1;
         self.directory[entries].fill(segment);
+    }
+}
+
+#[inline(always)]
+fn probe(slots: &[Slot], id: u64, mut place: Place) -> Result<Place, Place> {
+    loop {
+        let slot = &slots[place.slot as usize];
+        if !slot.is_used() {
+            return Err(place);
+        } else if slot.id == id {
+            return Ok(place);
+        }
+        place.slot = (place.slot + 1) & (slots.len() as u32 - 1);
     }
 }

@@ -10,7 +10,7 @@ const MAX_MERGED_SLOTS: u32 = MAX_SEGMENT_SLOTS as u32 / 2;
 impl Index {
     /// Returns the record that the ID had.
     pub(crate) fn remove(&mut self, id: u64) -> Option<usize> {
-        let place = self.search(id, self.home(id)).ok()?;
+        let place = self.search(id).ok()?;
         let slots = self.slots.get_mut(place.segment as usize);
         let (mask, mut hole) = (slots.len() - 1, place.slot as usize);
         let (row, mut at) = (slots[hole].row(), (hole + 1) & mask);

@@ -5,7 +5,8 @@
 //!
 //! The time goes to misses, one for the slot and then the record, and most of all to finding their pages. A
 //! CPU looks several pages up at once only if the requests follow each other closely. So IDs go a block at a
-//! time, and each kind of miss is started for the whole block by a loop that does nothing else.
+//! time, and each kind of miss is started for the whole block by a loop that does nothing else. The rest is
+//! instructions, which are fewest when the compiler knows the rows' width.
 
 mod ranges;
 mod removal;
@@ -16,15 +17,13 @@ use bytemuck::cast_slice_mut;
 
 pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
-use crate::cpu::{prefetch, prefetch_near, vectorized};
+use crate::cpu::{Spot, prefetch, prefetch_near, unrolled};
 use crate::hash::Order;
-use crate::index::{Index, Place};
+use crate::index::{BLOCK_IDS, Index, Place};
 use crate::optimizer::regularize;
 use crate::slab::Slab;
 use crate::{TableSpec, Wire, initial_row};
 
-/// Few enough that their slots are still cached when their records are reached.
-const BLOCK_IDS: usize = 256;
 /// How many rows ahead of their use records move on to the nearest cache, and gradients start on their way.
 const NEAR_ROWS: usize = 3;
 const AHEAD_ROWS: usize = 16;
@@ -93,64 +92,57 @@ impl Store {
 
     /// Appends the weights of each ID to `out`.
     pub(crate) fn gather(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
-        vectorized(
-            #[inline(always)]
-            || self.gather_blocks(ids, out),
-        );
+        let (dim, mut block) = (self.spec.dim as usize, Block::new());
+        for ids in ids.chunks(BLOCK_IDS) {
+            self.find(ids, dim, &mut block);
+            unrolled!(dim, |dim| self.gather_found(ids, &block, dim, out));
+        }
     }
 
     #[inline(always)]
-    fn gather_blocks(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
-        let (dim, mut found, mut initial) = (self.spec.dim as usize, Vec::new(), Vec::new());
-        for ids in ids.chunks(BLOCK_IDS) {
-            self.find_block(ids, dim, &mut found);
-            for (at, id) in ids.iter().enumerate() {
-                let weights = match found[at] {
-                    Found { row: Some(row), .. } => &self.records.get(row as usize)[..dim],
-                    Found { row: None, .. } => {
-                        initial.resize(dim, 0.0);
-                        initial_row(&self.spec, u64::from_le_bytes(*id), &mut initial);
-                        &initial
-                    }
-                };
-                self.spec.wire.pack(weights, out);
-            }
+    fn gather_found(&self, ids: &[[u8; 8]], block: &Block, dim: usize, out: &mut Vec<u8>) {
+        let mut initial = Vec::new();
+        for (id, found) in ids.iter().zip(&block.found) {
+            prefetch_near(Spot::of(out, out.len() + NEAR_ROWS * 4 * dim), 4 * dim);
+            let weights = match found {
+                Some((_, row)) => self.records.get(*row as usize),
+                None => {
+                    initial.resize(dim, 0.0);
+                    initial_row(&self.spec, u64::from_le_bytes(*id), &mut initial);
+                    &initial
+                }
+            };
+            self.spec.wire.pack(&weights[..dim], out);
         }
     }
 
     /// Applies one gradient for each ID, creating the rows that are missing and admitted. An ID may repeat.
     pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], age_s: u32) {
-        let (dim, width, mut found) = (self.spec.dim as usize, self.records.width(), Vec::new());
-        let words = self.spec.wire_words() as usize;
+        let (dim, words, mut block) = (self.spec.dim as usize, self.spec.wire_words() as usize, Block::new());
         for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * words)) {
-            self.find_block(ids, width, &mut found);
-            vectorized(
-                #[inline(always)]
-                || self.update_found(&found, gradients, age_s),
-            );
+            self.find(ids, self.records.width(), &mut block);
+            unrolled!(dim, |dim| self.update_found(&block, gradients, dim, age_s));
             // Insertions move slots, so they come last. The gradients of any one ID keep their order.
-            for at in (0..ids.len()).filter(|at| found[*at].row.is_none()) {
+            for at in (0..ids.len()).filter(|at| block.found[*at].is_none()) {
                 let id = u64::from_le_bytes(ids[at]);
                 if self.admits(id) {
                     let place =
                         self.find_or_insert(id, |spec, record| initial_row(spec, id, &mut record[..dim]));
-                    self.update_row(place, &gradients[at * words..][..words], age_s);
+                    let found = (place, self.index.slot_mut(place).row() as u32);
+                    self.update_row(found, &gradients[at * words..][..words], dim, age_s);
                 }
             }
         }
     }
 
     #[inline(always)]
-    fn update_found(&mut self, found: &[Found], gradients: &[[u8; 4]], age_s: u32) {
-        let gradients = gradients.chunks_exact(gradients.len() / found.len());
-        let mut ahead = gradients.clone().skip(AHEAD_ROWS);
-        for (at, gradient) in gradients.enumerate() {
-            prefetch(ahead.next().unwrap_or_default());
-            if let Some(Found { row: Some(row), .. }) = found.get(at + NEAR_ROWS) {
-                prefetch_near(self.records.get(*row as usize));
-            }
-            if found[at].row.is_some() {
-                self.update_row(found[at].place, gradient, age_s);
+    fn update_found(&mut self, block: &Block, gradients: &[[u8; 4]], dim: usize, age_s: u32) {
+        let words = self.spec.wire_words() as usize;
+        for (at, (gradient, found)) in gradients.chunks_exact(words).zip(&block.found).enumerate() {
+            prefetch(&[Spot::of(gradient, AHEAD_ROWS * words)], 4 * dim);
+            prefetch_near(block.records[(at + NEAR_ROWS) % BLOCK_IDS], 4 * dim);
+            if let Some(found) = found {
+                self.update_row(*found, gradient, dim, age_s);
             }
         }
     }
@@ -171,7 +163,7 @@ impl Store {
     /// Counts a push of an ID that had no row when its block began.
     fn admits(&mut self, id: u64) -> bool {
         let (Some(counts), Some(rule)) = (&mut self.counts, self.spec.admission) else { return true };
-        self.index.search(id, self.index.home(id)).is_ok() || counts.admits(self.order.hash(id), rule.pushes)
+        self.index.search(id).is_ok() || counts.admits(self.order.hash(id), rule.pushes)
     }
 
     fn forget_count(&mut self, id: u64) {
@@ -191,43 +183,30 @@ impl Store {
         })
     }
 
-    fn find_block(&self, ids: &[[u8; 8]], floats: usize, found: &mut Vec<Found>) {
-        found.clear();
-        found.extend(
-            ids.iter().map(|id| Found { place: self.index.home(u64::from_le_bytes(*id)), row: None }),
-        );
-        prefetch_all(found.iter().map(|found| self.index.likely_slots(found.place)));
-        for (id, found) in ids.iter().zip(found.iter_mut()) {
-            if let Ok(place) = self.index.search(u64::from_le_bytes(*id), found.place) {
-                *found = Found { place, row: Some(self.index.slot(place).row() as u32) };
-            }
-        }
-        prefetch_all(found.iter().filter_map(|found| Some(&self.records.get(found.row? as usize)[..floats])));
+    /// Looks a block of IDs up, and starts the first `floats` of their records on their way.
+    fn find(&self, ids: &[[u8; 8]], floats: usize, block: &mut Block) {
+        block.found[..ids.len()].fill(None);
+        self.index.search_block(ids, |at, place, row| {
+            block.found[at] = Some((place, row as u32));
+            block.records[at] = Spot::of(self.records.get(row), 0);
+        });
+        prefetch(&block.records[..ids.len()], floats * size_of::<f32>());
     }
 
     #[inline(always)]
-    fn update_row(&mut self, place: Place, gradient: &[[u8; 4]], age_s: u32) {
+    fn update_row(&mut self, (place, row): Found, gradient: &[[u8; 4]], dim: usize, age_s: u32) {
         let gradient = if self.spec.wire == Wire::Float32 {
             gradient
         } else {
-            self.unpacked.resize(self.spec.dim as usize, [0; 4]);
-            self.spec.wire.unpack(gradient, &mut self.unpacked, f32::to_le_bytes);
+            self.unpacked.resize(dim, [0; 4]);
+            self.spec.wire.unpack(gradient, &mut self.unpacked[..dim], f32::to_le_bytes);
             &self.unpacked
         };
-        let slot = self.index.slot_mut(place);
-        let record = self.records.get_mut(slot.row());
+        let (state, record) = (&mut self.index.slot_mut(place).state, self.records.get_mut(row as usize));
         let gradient = regularize(&self.spec, record, gradient, &mut self.regularized);
-        self.spec.optimizer.update(record, &mut slot.state, gradient);
+        self.spec.optimizer.update(record, state, &gradient[..dim]);
         note_age(&self.spec, record, age_s);
     }
-}
-
-/// Works out all the addresses first, so that the requests follow each other closely.
-#[inline(always)]
-fn prefetch_all<'a, T: 'a>(runs: impl Iterator<Item = &'a [T]>) {
-    let mut block: [&[T]; BLOCK_IDS] = [&[]; BLOCK_IDS];
-    let count = block.iter_mut().zip(runs).map(|(place, run)| *place = run).count();
-    block[..count].iter().for_each(|run| prefetch(run));
 }
 
 #[inline(always)]
@@ -237,12 +216,20 @@ fn note_age(spec: &TableSpec, record: &mut [f32], age_s: u32) {
     }
 }
 
-/// The outcome of looking an ID up.
-#[derive(Clone, Copy)]
-struct Found {
-    /// Of its slot, if it has a row.
-    place: Place,
-    row: Option<u32>,
+/// The place of an ID's slot, and the number of its record.
+type Found = (Place, u32);
+
+/// The outcome of looking up to [`BLOCK_IDS`] IDs up.
+struct Block {
+    found: [Option<Found>; BLOCK_IDS],
+    /// For an ID without a row, whatever was there before.
+    records: [Spot; BLOCK_IDS],
+}
+
+impl Block {
+    fn new() -> Self {
+        Self { found: [None; BLOCK_IDS], records: [Spot::NOWHERE; BLOCK_IDS] }
+    }
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
 
 use super::{AHEAD_ROWS, Store, record_floats};
 use crate::admission::{self, ENCODED_BUCKET_BYTES};
-use crate::cpu::prefetch;
+use crate::cpu::{Spot, prefetch};
 use crate::hash::{Order, STEP};
 use crate::index::Slot;
 use crate::{BadPiece, TableSpec, mix};
@@ -116,7 +116,8 @@ impl Store {
     ) -> impl Iterator<Item = (&'a Slot, &'a [f32])> {
         slots.iter().enumerate().map(|(at, slot)| {
             if let Some(ahead) = slots.get(at + AHEAD_ROWS) {
-                prefetch(self.records.get(ahead.row()));
+                let record = self.records.get(ahead.row());
+                prefetch(&[Spot::of(record, 0)], size_of_val(record));
             }
             (slot, self.records.get(slot.row()))
         })

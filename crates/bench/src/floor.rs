@@ -166,20 +166,19 @@ fn measure_rows() -> io::Result<(f64, f64)> {
                     .inspect(|id| prefetch_near(Spot::of(slots, home(**id)), size_of::<Slot>()));
                 found[at] = probe(slots, ids[at]);
             }
-            for (at, wire) in wire.iter_mut().enumerate() {
-                if let Some(ahead) = found.get(at + PREFETCH_AHEAD) {
-                    prefetch_near(Spot::of(rows, slots[*ahead][2] as usize), DIM * size_of::<f32>());
-                }
-                let [_, _, row, squares] = &mut slots[found[at]];
-                if update {
-                    vectorized(
-                        #[inline(always)]
-                        || adagrad(&mut rows[*row as usize], squares, *wire),
-                    )
-                } else {
-                    *wire = rows[*row as usize]
-                }
-            }
+            vectorized(
+                #[inline(always)]
+                || {
+                    for (at, wire) in wire.iter_mut().enumerate() {
+                        if let Some(ahead) = found.get(at + PREFETCH_AHEAD) {
+                            prefetch_near(Spot::of(rows, slots[*ahead][2] as usize), size_of_val(wire));
+                        }
+                        let [_, _, row, squares] = &mut slots[found[at]];
+                        let row = &mut rows[*row as usize];
+                        if update { adagrad(row, squares, wire) } else { *wire = *row }
+                    }
+                },
+            );
             black_box((&mut wire, &mut *rows));
         }
         (thread_cpu() - began).as_nanos() as f64 / (drawn - drawn_before) as f64
@@ -188,7 +187,7 @@ fn measure_rows() -> io::Result<(f64, f64)> {
 }
 
 #[inline(always)]
-fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: [f32; DIM]) {
+fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: &[f32; DIM]) {
     let mut sums = [0.0; 8];
     for chunk in gradient.as_chunks::<8>().0 {
         sums.iter_mut().zip(chunk).for_each(|(sum, value)| *sum += value * value);

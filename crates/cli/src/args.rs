@@ -160,7 +160,7 @@ pub(crate) struct Serve {
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_MEMORY_LIMIT))]
     pub(crate) memory_limit: Option<u64>,
     /// The most log to keep on disk; less means more checkpoints and quicker restarts [default: a sixth of
-    /// the free space, or half on a small disk; at most 16GiB]
+    /// the free space, or half on a small disk]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| size(text, MIN_LOG_LIMIT))]
     pub(crate) log_limit: Option<u64>,
     /// Serve a status page, /metrics, /healthz and /readyz here

@@ -88,10 +88,10 @@ pub(crate) fn log_file_bytes(log_bytes: u64, at_most: u64) -> u64 {
 }
 
 /// Leaves room for checkpoints, and for other nodes on the same disk. The present log counts as room, or
-/// the limit would shrink with every restart.
+/// the limit would shrink with every restart. There is no cap: the less log, the more often all rows are written.
 pub(crate) fn default_log_bytes(disk: Disk, present_log_bytes: u64) -> u64 {
     let divisor = if disk.total_bytes < SMALL_DISK_BYTES { 2 } else { 6 };
-    ((disk.available_bytes + present_log_bytes) / divisor).clamp(MIN_LOG_BYTES, Limits::default().log_bytes)
+    (disk.available_bytes.saturating_add(present_log_bytes) / divisor).max(MIN_LOG_BYTES)
 }
 
 #[cfg(test)]
@@ -117,7 +117,7 @@ mod tests {
                 present * GIB,
             )
         };
-        assert_eq!(log(1000, 900, 0), 16 * GIB);
+        assert_eq!(log(1000, 900, 0), 150 * GIB);
         assert_eq!(log(100, 56, 4), 10 * GIB);
         assert_eq!(log(10, 8, 0), 4 * GIB);
         assert_eq!(log(10, 0, 0), MIN_LOG_BYTES);

@@ -58,7 +58,7 @@ pub struct Limits {
     pub log_bytes: u64,
     /// Log smaller than this is never a reason for a checkpoint.
     pub min_checkpoint_log_bytes: u64,
-    /// A shard that has changed is checkpointed at least this often.
+    /// A shard that has changed is checkpointed about this often, or sooner if the log calls for it.
     pub checkpoint_period: Duration,
     /// The rows in one piece of a checkpoint or a copy.
     pub piece_bytes: usize,
@@ -88,7 +88,7 @@ impl Default for Limits {
             sessions: 65_536,
             log_bytes: 16 << 30,
             min_checkpoint_log_bytes: 256 << 20,
-            checkpoint_period: Duration::from_secs(45),
+            checkpoint_period: Duration::from_secs(180),
             piece_bytes: 1 << 20,
             copy_bytes_per_s: 400 << 20,
         }

@@ -31,6 +31,7 @@ struct Draft {
     head: CheckpointHead,
     next: Cursor,
     newest_stamp: u64,
+    cut_bytes: u64,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
     finishing: bool,
@@ -62,6 +63,11 @@ impl Replica {
         self.log_bytes_after(cx, self.checkpoints.covered)
     }
 
+    /// About what is left to write until the next checkpoint is finished.
+    pub(crate) fn unwritten_row_bytes(&self) -> u64 {
+        self.row_bytes().saturating_sub(self.checkpoints.draft.as_ref().map_or(0, |draft| draft.cut_bytes))
+    }
+
     /// If a checkpoint is due, the log it would free and how long ago the last was begun.
     pub(crate) fn checkpoint_due(
         &self,
@@ -71,7 +77,7 @@ impl Replica {
         let Checkpoints { covered, last_begun, retry_at, .. } = self.checkpoints;
         let (log_bytes, age) = (self.uncovered_log_bytes(cx), cx.now - last_begun);
         let due =
-            log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period / 2 && self.applied > covered);
+            log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period / 8 && self.applied > covered);
         let able = matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none();
         (due && able && cx.now >= retry_at).then_some((log_bytes, age))
     }
@@ -111,6 +117,7 @@ impl Replica {
             head,
             next: Cursor::START,
             newest_stamp: self.applied,
+            cut_bytes: 0,
             cutting: None,
             writing: Vec::new(),
             finishing: false,
@@ -152,6 +159,7 @@ impl Replica {
         }
         let ticket = cx.ticket();
         (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
+        draft.cut_bytes += piece.rows.len() as u64;
         draft.writing.push(ticket);
         cx.checkpoint_credit_bytes -= if draft.paced { piece.rows.len() as i64 } else { 0 };
         cx.counters.disk_written_bytes += piece.rows.len() as u64;

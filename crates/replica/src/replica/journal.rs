@@ -14,8 +14,8 @@ use crate::disk::{Damaged, LogOp, Meta, Origin, Record, Ticket};
 const MAX_HELD_MESSAGES: usize = 1024;
 /// The newest entries that are kept in any case take at most this many times `replication_bytes`.
 const MAX_NEWEST_WINDOWS: usize = 16;
-/// The log's bound is tracked in this many steps.
-const OFFSET_STEPS: u64 = 1024;
+/// The least log that calls for a checkpoint is tracked in this many steps.
+const OFFSET_STEPS: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Journal {
@@ -97,7 +97,7 @@ impl Replica {
         while journal.offsets.back().is_some_and(|(from, _)| *from >= index) {
             journal.offsets.pop_back();
         }
-        let step = cx.limits.log_bytes / OFFSET_STEPS;
+        let step = cx.limits.min_checkpoint_log_bytes / OFFSET_STEPS;
         if journal.offsets.back().is_none_or(|(_, offset)| cx.log_offset - offset >= step) {
             journal.offsets.push_back((index, cx.log_offset));
         }

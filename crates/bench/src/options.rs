@@ -73,8 +73,9 @@ pub(crate) struct RunOptions {
     /// full-step: 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) workers: Option<u32>,
-    /// The length of the timed window
+    /// The length of the timed window [default: 60; with --capacity 200, which holds a round of checkpoints]
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
+    #[arg(default_value_if("capacity", "true", "200"), hide_default_value = true)]
     pub(crate) seconds: u32,
     /// How long workers run before the timed window
     #[arg(long, default_value = "2s", value_parser = parse_duration, help_heading = "The job")]

@@ -25,6 +25,8 @@ const TURNS_IN_A_ROW: usize = 8;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
+/// Some 128 rows, which take about ten microseconds.
+const SHORT_KEYS_BYTES: usize = 1 << 10;
 
 pub(crate) struct Rows {
     queues: BTreeMap<ShardId, (UnboundedSender<RowJob>, Arc<Shard>)>,
@@ -64,7 +66,7 @@ impl Rows {
             tokio::spawn(work(shard.clone(), jobs, self.turns.clone()));
             (queue, shard)
         });
-        if shard.unfinished.fetch_add(1, Ordering::Acquire) == 0 && !is_long(&job) {
+        if shard.unfinished.fetch_add(1, Ordering::Acquire) == 0 && is_short(&job) {
             shard.run(job);
         } else {
             queue.send(job).expect("a shard's task lasts as long as its queue");
@@ -99,6 +101,10 @@ async fn work(shard: Arc<Shard>, mut jobs: UnboundedReceiver<RowJob>, turns: Arc
             next = jobs.recv().await;
         }
     }
+}
+
+fn is_short(job: &RowJob) -> bool {
+    matches!(job, RowJob::Gather { keys, .. } if keys.len() <= SHORT_KEYS_BYTES)
 }
 
 fn is_long(job: &RowJob) -> bool {

@@ -57,7 +57,7 @@ class Machine:
             return
         group = (self.servers, self.index) if self.is_server else (self.workers, self.part)
         ring = network.Ring(*group, RING_PORT)
-        start = meeting.attend(self.observer, BEFORE_PORT, {})
+        start, _ = meeting.attend(self.observer, BEFORE_PORT, {})
         report = {
             "index": self.index,
             "messages_per_s": round(ring.messages_per_s(start)),
@@ -97,14 +97,15 @@ class Machine:
 
     def load(self, name: str, *options: str) -> None:
         if self.is_observer:
-            meeting.host(BEFORE_PORT, len(self.workers), self.lead_s)
+            start, _ = meeting.host(BEFORE_PORT, len(self.workers), self.lead_s)
+            print(name, "starts at", start, flush=True)
             self.judge(name, meeting.host(AFTER_PORT, len(self.workers))[1])
         elif not self.is_server:
-            start, file = str(meeting.attend(self.observer, BEFORE_PORT, {})), self.data / name
-            timing = ["--seed", start, "--start-at", start, "--out", str(file)]
+            (start, ahead_ms), file = meeting.attend(self.observer, BEFORE_PORT, {}), self.data / name
+            timing = [f"--seed={start}", f"--start-at={start}", f"--clock-ahead={ahead_ms}", f"--out={file}"]
             self.run("bench", *self.table, *self.share, *timing, *options)
             record = file.read_bytes() if file.exists() else b""
-            meeting.attend(self.observer, AFTER_PORT, {"part": self.part}, record)
+            meeting.attend(self.observer, AFTER_PORT, {"part": self.part, "ahead_ms": ahead_ms}, record)
 
     def judge(self, name: str, parts: list[tuple[meeting.Report, bytes]]) -> None:
         files = [self.data / f"{name}-{report['part']}.bench" for report, _ in parts]
@@ -115,6 +116,8 @@ class Machine:
         if merged.stdout:
             result = json.loads(merged.stdout)
             result["worst_clock_offset_ms"] = max(abs(it["clock_offset_ms"]) for it, _ in parts)
+            drifts = (abs(it["clock_offset_ms"] - it["ahead_ms"]) for it, _ in parts)
+            result["worst_clock_drift_ms"] = round(max(drifts), 2)
             (self.out / f"{name}.json").write_text(json.dumps(result))
         print(name, "was right" if merged.returncode == 0 else "WAS NOT SHOWN TO BE RIGHT")
         sys.exit(merged.returncode)

@@ -39,8 +39,8 @@ def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Repor
     return start, [(report, file) for _, report, file in arrived]
 
 
-def attend(observer: str, port: int, report: Report, file: bytes = b"") -> int:
-    """Hands over the report, with this machine's clock offset added. Returns the start time."""
+def attend(observer: str, port: int, report: Report, file: bytes = b"") -> tuple[int, float]:
+    """Hands over the report. Returns the start time, and this clock's lead on the observer's in ms."""
     with connect(observer, port) as link, link.makefile("rwb") as stream:
         readings = []
         for _ in range(CLOCK_READINGS):
@@ -53,7 +53,7 @@ def attend(observer: str, port: int, report: Report, file: bytes = b"") -> int:
         _say(stream, {**report, **clock, "file_bytes": len(file)})
         stream.write(file)
         stream.flush()
-        return int(stream.readline())
+        return int(stream.readline()), offset_ms
 
 
 def connect(address: str, port: int) -> socket.socket:

@@ -16,8 +16,9 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub(crate) fn starting_at(unix_s: u64) -> Result<Clock> {
-        let delay = (UNIX_EPOCH + Duration::from_secs(unix_s)).duration_since(SystemTime::now());
+    pub(crate) fn starting_at(unix_s: f64) -> Result<Clock> {
+        let start = Duration::try_from_secs_f64(unix_s).ok().and_then(|since| UNIX_EPOCH.checked_add(since));
+        let delay = start.context("--start-at is not a time")?.duration_since(SystemTime::now());
         let delay = delay.context("--start-at passed before the workers were connected; allow more time")?;
         Ok(Clock { zero: OnceLock::from(Instant::now() + delay) })
     }

@@ -48,7 +48,13 @@ pub fn demo(this: &[OsString]) -> Result<bool> {
     let options = ClusterOptions { no_pin: true, ..ClusterOptions::default() };
     let (cluster, processes) = Cluster::start(this, &options, job.workload, Some(FAULT.kind))?;
     preload(&cluster, job.rows, job.wire, Part::WHOLE)?;
-    let mut rig = Rig { cluster, processes: Some(processes), part: Part::WHOLE, clock_error: Duration::ZERO };
+    let mut rig = Rig {
+        cluster,
+        processes: Some(processes),
+        part: Part::WHOLE,
+        clock_error: Duration::ZERO,
+        clock_ahead_ms: 0.0,
+    };
     let report = Report::new(vec![rig.run(&job, Some(FAULT))?]);
     let mut text = String::new();
     summarize(&mut text, &report)?;

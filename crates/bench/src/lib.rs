@@ -126,10 +126,11 @@ fn prepare(options: &RunOptions, job: &Job, this: &[OsString]) -> Result<Rig> {
         addresses => (Cluster::given(addresses)?, None),
     };
     if let Some(part) = options.part {
-        return Ok(Rig { cluster, processes, part, clock_error: options.clock_error });
+        let (clock_error, clock_ahead_ms) = (options.clock_error, options.clock_ahead);
+        return Ok(Rig { cluster, processes, part, clock_error, clock_ahead_ms });
     }
     preload(&cluster, job.rows, job.wire, Part::WHOLE)?;
-    Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO })
+    Ok(Rig { cluster, processes, part: Part::WHOLE, clock_error: Duration::ZERO, clock_ahead_ms: 0.0 })
 }
 
 fn merge(files: &[PathBuf], histories: Option<&Path>, json: bool) -> Result<bool> {

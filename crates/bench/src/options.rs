@@ -148,6 +148,16 @@ pub(crate) struct RunOptions {
     /// How far this machine's clock may be from the true time, all through the run
     #[arg(long, default_value = "5ms", value_parser = parse_duration, help_heading = "From many machines")]
     pub(crate) clock_error: Duration,
+    /// How many milliseconds this machine's clock is known to be ahead of the true time
+    #[arg(
+        long,
+        default_value_t = 0.0,
+        value_name = "MS",
+        allow_negative_numbers = true,
+        requires = "part",
+        help_heading = "From many machines"
+    )]
+    pub(crate) clock_ahead: f64,
     /// Write every step and the history to this file, for `embedps bench merge`
     #[arg(long, value_name = "FILE", help_heading = "From many machines")]
     pub(crate) out: Option<PathBuf>,

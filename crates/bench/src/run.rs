@@ -32,11 +32,12 @@ pub(crate) struct Rig {
     pub(crate) processes: Option<Processes>,
     pub(crate) part: Part,
     pub(crate) clock_error: Duration,
+    pub(crate) clock_ahead_ms: f64,
 }
 
 impl Rig {
     pub(crate) fn run(&mut self, job: &Job, fault: Option<Fault>) -> Result<Record> {
-        let Rig { cluster, processes, part, clock_error } = self;
+        let Rig { cluster, processes, part, clock_error, clock_ahead_ms } = self;
         let (cluster, runtime, patience) = (&*cluster, &cluster.runtime, job.patience());
         let auditor = cluster.connect(1, patience)?.remove(0);
         let table = runtime.block_on(auditor.open_table(&table_name(job.rows, job.wire), patience));
@@ -52,10 +53,13 @@ impl Rig {
         let batches = Batches::new(job, layout.shards, |id| map.shard_of(id).0)?;
 
         // Dealt out in turn, so that each team of workers spans machines and checks them against each other.
-        let numbers: Vec<u32> = (part.index..job.workers).step_by(part.count as usize).collect();
+        // Part 0 comes last, as it also meters the servers, which delays its steps on a large cluster.
+        let first = part.count - 1 - part.index;
+        let numbers: Vec<u32> = (first..job.workers).step_by(part.count as usize).collect();
         let clients = cluster.connect(numbers.len(), patience)?;
         runtime.block_on(try_join_all(clients.iter().map(|it| it.open_table(&oracle_name, patience))))?;
-        let clock = job.start_at.map(Clock::starting_at).transpose()?.unwrap_or_default();
+        let clock = job.start_at.map(|at| Clock::starting_at(at as f64 + *clock_ahead_ms / 1e3));
+        let clock = clock.transpose()?.unwrap_or_default();
         let (runtime, progress) = (runtime.handle().clone(), Progress::default());
         let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };
         let clock = &shared.clock;

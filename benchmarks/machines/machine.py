@@ -71,7 +71,8 @@ class Machine:
             serve = [self.embedps, "serve", "--listen", f"0.0.0.0:{SERVER_PORT}", "--advertise", name]
             serve += ["--join", self.seeds, "--data", self.data / "node"]
             with (self.out / "server.log").open("a") as log:
-                subprocess.Popen(serve, stdout=log, stderr=log)
+                server = subprocess.Popen(serve, stdout=log, stderr=log)
+            (self.data / "server.pid").write_text(str(server.pid))
         with (self.out / "usage.txt").open("a", buffering=1) as usage:
             if os.fork() == 0:
                 os.dup2(usage.fileno(), 1)

@@ -88,6 +88,12 @@ impl<'a> Worker<'a> {
         let Shared { job, clock, runtime, .. } = self.shared;
         let _inside = runtime.enter();
         let mut batch = self.draw(0);
+        // Growing by doubling, the records of all workers would move at the same step, and stall their machine.
+        let steps =
+            if job.period_ms > 0.0 { job.closes().div_duration_f64(job.period()) as usize + 1 } else { 0 };
+        self.trace.steps.reserve(steps);
+        self.trace.history.pulls.reserve(steps);
+        self.trace.history.pushes.reserve(steps * self.oracle_rows.of_step(0).count());
         clock.sleep_until(Duration::ZERO);
         for step in 0.. {
             let due = job.due(self.number, step).unwrap_or_else(|| clock.now());

@@ -155,6 +155,11 @@ async fn dial(address: &Address) -> Result<TcpStream, Error> {
 fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
+    // BBR spreads a step's burst out at the rate it has seen lately, which is mostly idle time. Another choice of
+    // the operator's is left alone, and so is BBR where the kernel allows nothing else.
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let _ = socket.set_tcp_congestion(b"cubic");
+    }
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(DEAD_AFTER);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(DEAD_AFTER))

@@ -2,7 +2,8 @@
 //!
 //! A part goes to the cheapest replica. It goes to another at once if that one declines or loses its
 //! connection. If it is merely late it is *hedged*, within a budget, so that overload does not feed itself;
-//! once a probe has shown the node to be silent, the budget does not apply.
+//! once a probe has shown the node to be silent, it is *rescued*. Rescues have a budget too, because under overload
+//! every node looks silent now and then. It holds a whole pull, and without it a silence must last much longer.
 //!
 //! Every copy is sent after the pull was called, and carries the index of the last push saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
@@ -24,6 +25,11 @@ use crate::{Error, Limits, PullPlan, Pulled};
 const MAX_COPIES: usize = 8;
 /// A gathered part leaves its place for a node that is at least this many times as fast.
 const PLACE_WORTH: f64 = 3.0;
+/// The rescues that each part earns, and the fewest that can be saved up.
+const RESCUE_SHARE: f64 = 0.05;
+const MIN_RESCUE_BURST: f64 = 16.0;
+/// With none left, a node has this many times as long to answer a probe.
+const PATIENCE_WITHOUT_RESCUES: u32 = 8;
 
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
@@ -31,7 +37,13 @@ pub(super) struct Pulls {
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
     latency: Latency,
-    hedge_budget: f64,
+    budget: Budget,
+}
+
+struct Budget {
+    hedges: f64,
+    rescues_spent: f64,
+    rescue_burst: f64,
 }
 
 struct Call {
@@ -73,7 +85,9 @@ struct Sent {
 impl Pulls {
     pub(super) fn new(limits: &Limits) -> Self {
         let (calls, parts, canaries, latency) = Default::default();
-        Self { calls, parts, canaries, latency, hedge_budget: limits.hedge_burst }
+        let budget =
+            Budget { hedges: limits.hedge_burst, rescues_spent: 0.0, rescue_burst: MIN_RESCUE_BURST };
+        Self { calls, parts, canaries, latency, budget }
     }
 
     pub(super) fn start(
@@ -110,8 +124,11 @@ impl Pulls {
             serials.push(serial);
             cx.wake(Task::Pull(serial));
             cx.stats.pulls += 1;
-            self.hedge_budget = (self.hedge_budget + cx.limits.hedge_share).min(cx.limits.hedge_burst);
         }
+        let (budget, parts) = (&mut self.budget, serials.len() as f64);
+        budget.hedges = (budget.hedges + parts * cx.limits.hedge_share).min(cx.limits.hedge_burst);
+        budget.rescues_spent = (budget.rescues_spent - parts * RESCUE_SHARE).max(0.0);
+        budget.rescue_burst = budget.rescue_burst.max(parts);
         let (tables, pulled) = (plan.tables.clone(), Pulled::default());
         self.calls.insert(call, Call { tables, serials, pulled, last_answer: Time::default() });
         self.record(cx, Some(call), |_| {});
@@ -149,7 +166,7 @@ impl Pulls {
         }
         // A probe's answer may have to queue behind rows.
         let patience = cx.limits.silence.max(2 * self.latency.usual(part.answer_bytes));
-        Some(part.advance(cx, serial, late_after, patience, &mut self.hedge_budget).min(give_up_at))
+        Some(part.advance(cx, serial, late_after, patience, &mut self.budget).min(give_up_at))
     }
 
     pub(super) fn handle(
@@ -257,7 +274,7 @@ impl Part {
         serial: u64,
         late_after: Duration,
         patience: Duration,
-        hedge_budget: &mut f64,
+        budget: &mut Budget,
     ) -> Time {
         let (now, shard) = (cx.now, self.shard);
         for lost in self
@@ -269,7 +286,9 @@ impl Part {
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
-        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
+        let may_rescue = budget.rescues_spent < budget.rescue_burst;
+        let silence = if may_rescue { patience } else { patience * PATIENCE_WITHOUT_RESCUES };
+        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, silence);
         let live: Vec<_> =
             self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
         let late_at = live.last().map(|(_, at)| *at + late_after);
@@ -281,10 +300,14 @@ impl Part {
         let mut free = cx.replicas(shard);
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
         free.retain(|node| !cx.is_silent(node, shard, patience));
-        let may_send = live.is_empty() || *hedge_budget >= 1.0;
+        let may_send = live.is_empty() || budget.hedges >= 1.0;
         match self.cheapest(cx, free).filter(|_| may_send) {
             Some(node) => {
-                *hedge_budget -= f64::from(u8::from(!live.is_empty()));
+                if !live.is_empty() {
+                    budget.hedges -= 1.0;
+                } else if may_rescue && !self.copies.is_empty() {
+                    budget.rescues_spent += 1.0;
+                }
                 self.send(cx, serial, node);
                 now + late_after
             }

@@ -82,6 +82,26 @@ fn hedges_to_nodes_that_are_merely_slow_stay_within_the_budget() {
 }
 
 #[test]
+fn nodes_that_are_slow_to_answer_probes_too_get_few_more_pulls_and_a_paused_one_is_still_left() {
+    let mut story = Story::new(1, Limits { hedge_burst: 0.0, ..Limits::default() });
+    story.running.clear();
+    for step in 0..1000 {
+        story.pull(&[0], Skip::Nothing, FOREVER);
+        story.wait_ms(if step % 5 == 0 { 150 } else { 1 });
+        story.take().iter().for_each(|sent| story.reply(sent, row()));
+        story.pulled();
+    }
+    assert!((40..=70).contains(&story.core.stats().hedges), "{:?}", story.core.stats());
+
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    let [(paused, _)] = story.expect();
+    story.running = NODES.to_vec();
+    story.pause(&paused);
+    story.serve(500, row());
+    assert_eq!(story.pulled(), []);
+}
+
+#[test]
 fn a_lost_pull_is_sent_again_even_with_no_budget() {
     let mut story = Story::new(1, Limits { hedge_burst: 0.0, ..Limits::default() });
     story.pull(&[0], Skip::Nothing, FOREVER);

@@ -17,6 +17,7 @@ mod amnesia;
 mod checkpoint;
 mod consensus;
 mod copy;
+mod copy_pace;
 mod engine;
 mod founding;
 mod freshness;

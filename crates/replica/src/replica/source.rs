@@ -6,6 +6,7 @@ use embedps_protocol::peer::{Body, Parcel};
 use embedps_protocol::{Position, ReplicaId};
 use embedps_table::{Cursor, Piece};
 
+use super::copy_pace::CopyPace;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
@@ -18,6 +19,7 @@ pub(super) struct Source {
     waiting: BTreeMap<ReplicaId, Fetch>,
     /// For the piece to be cut.
     cutting: BTreeMap<ReplicaId, (Ticket, u64, Parcel)>,
+    pace: CopyPace,
 }
 
 pub(super) struct Fetch {
@@ -39,7 +41,14 @@ impl Replica {
     }
 
     pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
+        let in_use = cx.now - self.pulls.last_arrival < cx.election_timeout();
         for (copier, fetch) in std::mem::take(&mut self.source.waiting) {
+            self.source.pace.fetched(cx.now, &cx.limits, copier, in_use);
+            if fetch.rows_from != Cursor::END && self.source.pace.is_resting(cx.now) {
+                cx.cover("copy gives way to pulls");
+                self.source.waiting.insert(copier, fetch);
+                continue;
+            }
             let after = if fetch.begun { fetch.committed.index } else { self.applied };
             if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || after < self.log().base().index {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });
@@ -66,7 +75,8 @@ impl Replica {
             if fetch.rows_from == Cursor::END || !level {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
             } else {
-                let (ticket, max_bytes) = (cx.ticket(), cx.limits.piece_bytes);
+                let (ticket, max_bytes) =
+                    (cx.ticket(), self.source.pace.begin_piece(cx.now, &cx.limits, copier));
                 self.source.cutting.insert(copier, (ticket, fetch.nonce, parcel));
                 cx.rows(
                     self.shard,

@@ -18,6 +18,8 @@ pub(super) struct Pushes {
     shards: BTreeMap<u64, ShardId>,
     /// How many parts each push has, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
+    /// When a push last had to wait for room.
+    held_at: Option<Time>,
 }
 
 impl Pushes {
@@ -30,11 +32,12 @@ impl Pushes {
         skip: Skip,
     ) -> Result<Vec<Outage>, Error> {
         let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());
+        let is_held = self.held_at.is_some_and(|at| cx.now - at < cx.limits.window_span / 2);
         for (shard, batch) in &plan.parts {
             let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
             if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
                 skipped.push(cx.outage(*shard));
-            } else if window.is_full(cx) {
+            } else if window.is_full(cx, is_held) {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
@@ -43,6 +46,7 @@ impl Pushes {
             }
         }
         if !full.is_empty() {
+            self.held_at = Some(cx.now);
             return Err(Error::Unavailable(full));
         }
         if admitted.is_empty() {

@@ -20,8 +20,15 @@ use crate::Outcome;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
 const PART_OVERHEAD_BYTES: usize = 256;
+/// Until the leader has said how much to send. All the workers of a job may begin at once.
+const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
+/// However little its shard has answered, a window takes this many parts, and this many times its least size.
+const TRUSTED_PARTS: usize = 10;
+const TRUSTED_MIN_WINDOWS: usize = 16;
+/// A worker that is being held back may run ahead by only one of so many parts of a span.
+const HELD_SPAN_DIVISOR: usize = 8;
 
 pub(super) struct Part {
     pub serial: u64,
@@ -62,8 +69,13 @@ pub(super) struct Window {
     bytes: usize,
     /// Half the bytes answered, less those added, and never far from 0.
     earned_bytes: isize,
+    /// In this span, and in the one before. Only an answer ends a span, so a silence does not lower them.
+    answered_bytes: (usize, usize),
+    span_began: Time,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
+    /// How long the part before it was.
+    last_wait: Duration,
     round: Attempt,
     /// None until something is sent in this round.
     flight: Option<Flight>,
@@ -91,37 +103,54 @@ impl Window {
             parts: VecDeque::new(),
             bytes: 0,
             earned_bytes: 0,
+            answered_bytes: (0, 0),
+            span_began: Time::default(),
             waiting_since: Time::default(),
+            last_wait: Duration::ZERO,
             round: 0,
             flight: None,
             in_flight: 0,
             in_flight_bytes: 0,
-            credit_bytes: usize::MAX,
+            credit_bytes: FIRST_CREDIT_BYTES,
             failures: 0,
             paused_until: Time::default(),
         }
     }
 
     /// The size of the next part does not count, so a large one cannot starve.
-    pub(super) fn is_full(&self, cx: &Context) -> bool {
+    ///
+    /// A window that is too old or too far ahead still takes one push for every two that are answered. Stopping
+    /// altogether until the backlog is gone would stall the worker for seconds.
+    pub(super) fn is_full(&self, cx: &Context, is_held: bool) -> bool {
         let limits = &cx.limits;
         self.parts.front().is_some_and(|oldest| {
             self.bytes >= limits.window_bytes
                 || cx.stats.window_bytes >= limits.total_window_bytes as u64
-                || (self.bytes >= limits.min_window_bytes && self.is_too_old(cx, cx.now - oldest.admitted))
+                || (self.bytes >= limits.min_window_bytes
+                    && self.earned_bytes <= 0
+                    && (self.is_too_old(cx, cx.now - oldest.admitted) || self.is_far_ahead(cx, is_held)))
         })
     }
 
     /// A shard that gives no answers gets the whole span, to outlast an election. One that answers and still
-    /// falls behind is overloaded, and takes one push for every two that it answers. Stopping altogether
-    /// until the backlog is young again would stall the worker for seconds.
+    /// falls behind is overloaded.
     fn is_too_old(&self, cx: &Context, age: Duration) -> bool {
         let is_answering = cx.now - self.waiting_since < cx.limits.window_span / 4;
-        if is_answering {
-            age >= cx.limits.window_span / 2 && self.earned_bytes <= 0
+        age >= cx.limits.window_span / if is_answering { 2 } else { 1 }
+    }
+
+    /// Age tells too late: in one second a fast worker can queue a minute's work for a slow disk. So the backlog
+    /// is also held to what the shard answers in a span. That room is for riding out a fault. A worker that is
+    /// being held back anyway would only fill it and keep it full, so it gets much less.
+    fn is_far_ahead(&self, cx: &Context, is_held: bool) -> bool {
+        let span_bytes = self.answered_bytes.0.max(self.answered_bytes.1);
+        let trusted_bytes = cx.limits.min_window_bytes.saturating_mul(TRUSTED_MIN_WINDOWS);
+        let is_ahead = if is_held {
+            self.bytes >= span_bytes / HELD_SPAN_DIVISOR
         } else {
-            age >= cx.limits.window_span
-        }
+            self.parts.len() >= TRUSTED_PARTS && self.bytes >= span_bytes.max(trusted_bytes)
+        };
+        is_ahead && self.in_flight < self.parts.len()
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
@@ -151,7 +180,9 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
-            let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
+            // An overloaded shard is slow with every answer, and copies would only make it slower.
+            let patience = (cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS)))
+                .max((3 * self.last_wait).min(cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS)));
             let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node
@@ -318,13 +349,18 @@ impl Window {
     }
 
     fn progress(&mut self, cx: &Context) {
-        (self.waiting_since, self.failures) = (cx.now, 0);
+        (self.last_wait, self.waiting_since, self.failures) = (cx.now - self.waiting_since, cx.now, 0);
     }
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         let cost_bytes = part.cost_bytes() as isize;
         self.earned_bytes = (self.earned_bytes + cost_bytes / 2).min(2 * cost_bytes);
+        if cx.now - self.span_began >= cx.limits.window_span {
+            let (latest, before) = self.answered_bytes;
+            (self.answered_bytes, self.span_began) = ((0, latest.max(before / 2)), cx.now);
+        }
+        self.answered_bytes.0 += part.cost_bytes();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

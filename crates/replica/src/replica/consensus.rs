@@ -58,7 +58,12 @@ impl Replica {
                 return cx.cover("append dropped by a swamped follower");
             }
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse => {
-                self.peers.knows(from, message.commit.index)
+                self.peers.knows(from, message.commit.index);
+                if let Some(leader) =
+                    self.leader.as_mut().filter(|_| message.kind == RaftKind::AppendResponse)
+                {
+                    leader.throttle.count_confirmation(from);
+                }
             }
             _ => {}
         }
@@ -220,7 +225,10 @@ impl Replica {
             for follower in
                 self.state.members.members().map(|member| member.id.0).filter(|id| *id != self.meta.id.0)
             {
-                raft.adjust_max_inflight_msgs(follower, window);
+                let on_disk = self.leader.as_ref().filter(|_| self.durable);
+                let syncing =
+                    on_disk.map_or(window, |leader| leader.throttle.appends_for(ReplicaId(follower)));
+                raft.adjust_max_inflight_msgs(follower, window.min(syncing));
                 let mut sent_from = 0;
                 while let Some(progress) = raft.prs().get(follower)
                     && (sent_from + 1..=synced.index).contains(&progress.next_idx)

@@ -4,15 +4,19 @@
 //! replica, in sockets and queues that know no priority. So only as much is let in as keeps the group busy.
 //! A backlog, say after an election, then waits where it costs nothing: here, and mostly at the clients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embedps_protocol::{SessionId, Time};
+use embedps_protocol::{ReplicaId, SessionId, Time};
 
 use crate::Limits;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
 const SYNCS_PER_ENTRY: u32 = 3;
+/// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
+const USUAL_SYNC_TICKS: u32 = 2;
+/// Beyond this even the working bytes are too many, as they are when many shards share a slow disk.
+const LONG_SYNC_TICKS: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Throttle {
@@ -23,15 +27,20 @@ pub(super) struct Throttle {
     /// Of this period, and of the one before.
     pushers: (BTreeSet<u64>, usize),
     answered_bytes: (usize, usize),
+    /// The appends that each follower has answered, likewise.
+    confirmed: BTreeMap<ReplicaId, (usize, usize)>,
     period: Duration,
 }
 
 impl Throttle {
     /// What may be in the log. Entries that only wait for a disk compete with nothing, so they come on top.
     fn window_bytes(&self, limits: &Limits, sync_time: Duration) -> usize {
-        let share = (sync_time * SYNCS_PER_ENTRY).div_duration_f64(self.period.max(limits.tick));
+        let usual_sync_time = sync_time.min(limits.tick * USUAL_SYNC_TICKS);
+        let share = (usual_sync_time * SYNCS_PER_ENTRY).div_duration_f64(self.period.max(limits.tick));
         let syncing_bytes = self.answered_bytes.0.max(self.answered_bytes.1) as f64 * share;
-        limits.working_push_bytes.max(2 * self.newest_bytes).saturating_add(syncing_bytes as usize)
+        let bytes = limits.working_push_bytes.max(2 * self.newest_bytes) as f64 + syncing_bytes;
+        let excess = sync_time.div_duration_f64(limits.tick * LONG_SYNC_TICKS).max(1.0);
+        ((bytes / excess) as usize).max(1)
     }
 
     pub(super) fn unanswered_bytes(&self) -> usize {
@@ -54,6 +63,16 @@ impl Throttle {
         (total_bytes / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
     }
 
+    /// The appends that may be on their way to a follower's disk: about as many as it syncs in half a period.
+    /// The majority does not wait for the slowest follower, so nothing else keeps that disk's queue short.
+    pub(super) fn appends_for(&self, follower: ReplicaId) -> usize {
+        2 + self.confirmed.get(&follower).map_or(0, |(now, before)| now.max(before) / 2)
+    }
+
+    pub(super) fn count_confirmation(&mut self, follower: ReplicaId) {
+        self.confirmed.entry(follower).or_default().0 += 1;
+    }
+
     pub(super) fn count_pusher(&mut self, session: SessionId) {
         self.pushers.0.insert(session.index);
     }
@@ -73,6 +92,8 @@ impl Throttle {
             (self.period_began, self.period) = (now, period);
             self.pushers = (BTreeSet::new(), self.pushers.0.len());
             self.answered_bytes = (0, self.answered_bytes.0);
+            self.confirmed.values_mut().for_each(|appends| *appends = (0, appends.0));
+            self.confirmed.retain(|_, (_, before)| *before > 0);
         }
     }
 }

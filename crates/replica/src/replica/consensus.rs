@@ -68,6 +68,9 @@ impl Replica {
             _ => {}
         }
         self.step(cx, theirs, message.entries);
+        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
+            self.meet_rival(cx, from, message.position);
+        }
     }
 
     /// `entries` are those of which the message has the outlines.

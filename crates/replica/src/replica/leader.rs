@@ -188,7 +188,7 @@ impl Replica {
             })
     }
 
-    fn sync_time(&self, cx: &Context) -> Duration {
+    pub(super) fn sync_time(&self, cx: &Context) -> Duration {
         if self.durable { cx.sync_time } else { Duration::ZERO }
     }
 

@@ -35,6 +35,7 @@ mod pulls;
 mod recovery;
 mod report;
 mod rest;
+mod rivals;
 mod row_work;
 mod sessions;
 mod source;

@@ -1,7 +1,7 @@
 //! A node goes quiet, or its disk does.
 
 use embedps_protocol::{MAX_STALENESS, ShardId};
-use embedps_sim::{DiskHealth, Moment, ms};
+use embedps_sim::{DiskHealth, Moment, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, tell};
 
@@ -174,4 +174,22 @@ fn a_voter_that_must_copy_does_so_at_its_memory_limit() {
         world.crash(full);
         world.set_memory_limit(full, u64::MAX);
     });
+}
+
+#[test]
+fn no_election_takes_a_second_timeout() {
+    // Messages as slow as on a busy node, so that two followers often stand at once.
+    tell(
+        |plan| (plan.weather.delay, plan.settings.shards, plan.workload.workers) = (ms(5), 1, 1),
+        |world| {
+            for _ in 0..25 {
+                let [leader, ..] = cast(world);
+                world.pause(leader);
+                let elected = |world: &World| world.leader(SHARD).is_some_and(|new| new != leader);
+                assert!(world.run_until(ms(800), elected));
+                world.resume(leader);
+                world.run_for(ms(4000));
+            }
+        },
+    );
 }

@@ -46,9 +46,10 @@ impl Replica {
         if cx.stopping {
             return Some(best.id);
         }
-        // A handover holds up pushes for a moment, so it waits until both sides have been steady.
-        let patience = cx.limits.peer_patience / 2;
-        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
+        // A handover holds up pushes for a moment, so it waits until both sides have been steady. After a cut,
+        // some of the heir's connections come back up to two seconds later than ours to it.
+        let patience = cx.limits.peer_patience;
+        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience / 2
             && cx.now - self.peers.get(best.id)?.fit_since? >= patience;
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);

@@ -97,3 +97,21 @@ impl Throttle {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_falls_behind_is_not_given_more() {
+        let (limits, mut throttle) = (Limits::default(), Throttle::default());
+        for _ in 0..100 {
+            throttle.admitted(300_000);
+            throttle.answered(300_000);
+        }
+        throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16);
+        let window = |sync_ms| throttle.window_bytes(&limits, Duration::from_millis(sync_ms));
+        assert!(window(0) < window(10) && window(10) < window(50));
+        assert!(window(50) == window(200) && window(200) > window(400) && window(400) > window(2000));
+    }
+}

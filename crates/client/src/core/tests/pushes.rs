@@ -182,3 +182,43 @@ fn closing_tells_the_sent_from_the_unsent() {
     assert!(story.core.is_closed());
     assert_eq!(story.push(&[0], Skip::Nothing), Err(Error::Closed));
 }
+
+/// The shard takes one push at a time, and answers one for every `pushes` that the worker tries, 10 ms apart.
+/// Returns how many were admitted before each answer, and the longest backlog.
+fn outrun(story: &mut Story, sent: &mut Vec<Sent>, pushes: usize, answers: usize) -> (Vec<usize>, u64) {
+    let (mut admitted, mut most_bytes) = (Vec::new(), 0);
+    for _ in 0..answers {
+        let tries = (0..pushes).map(|_| {
+            story.wait_ms(10);
+            story.push(&[0], Skip::Nothing)
+        });
+        admitted.push(tries.flatten().count());
+        most_bytes = most_bytes.max(story.core.stats().window_bytes);
+        sent.extend(story.take());
+        story.reply(&sent.remove(0), Ok(Answer::Saved { index: 9, credit_bytes: 1 }));
+    }
+    (admitted, most_bytes)
+}
+
+#[test]
+fn a_worker_that_outruns_its_shard_is_slowed_at_once_and_evenly() {
+    let (mut story, _) = Story::pushing(1, Limits { min_window_bytes: 1, ..Limits::default() });
+    let (part_bytes, sent) = (story.core.stats().window_bytes, &mut Vec::new());
+    outrun(&mut story, sent, 1, 1);
+    let (admitted, most_bytes) = outrun(&mut story, sent, 20, 30);
+    assert!(most_bytes <= 10 * part_bytes, "{most_bytes}");
+    assert!(admitted.windows(3).all(|three| three != [0; 3]), "{admitted:?}");
+
+    let (admitted, most_bytes) = outrun(&mut story, sent, 20, 30);
+    assert!(most_bytes <= 2 * part_bytes, "{most_bytes}");
+    assert_eq!(admitted, [1; 30]);
+}
+
+#[test]
+fn a_worker_that_its_shard_kept_up_with_is_not_slowed_by_an_election() {
+    let (mut story, _) = Story::pushing(1, Limits { min_window_bytes: 1, ..Limits::default() });
+    let sent = &mut Vec::new();
+    outrun(&mut story, sent, 0, 1);
+    outrun(&mut story, sent, 1, 300);
+    assert_eq!(outrun(&mut story, sent, 80, 1).0, [80]);
+}

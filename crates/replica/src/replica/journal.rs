@@ -237,8 +237,13 @@ impl Replica {
         let answering_have = answering.map(|peer| peer.progress).fold(done, u64::min);
         let not_new = self.applied_lately.front().copied().unwrap_or(0).max(answering_have).min(done);
 
+        // Only a leader can bring a silent replica up to date. And new memory is dear just when a node is missing:
+        // in a virtual machine, touching it for the first time can take half a core.
+        let leader = self.engine.raft().and_then(|raft| self.peers.get(ReplicaId(raft.leader_id)));
+        let is_led = leader.is_some_and(|leader| leader.heard_within(cx.election_timeout(), cx.now));
+
         let log = self.engine.log_mut();
-        log.evict(all_have, 0);
+        log.evict(if is_led { answering_have } else { all_have }, 0);
         log.evict(not_new, keep_cache_bytes);
         log.evict(
             done,

@@ -67,10 +67,7 @@ impl Budget {
         let usual = Limits::default();
         Limits {
             row_bytes: self.row_bytes,
-            log_cache_bytes: match std::env::var("EMBEDPS_EXPERIMENT").as_deref() {
-                Ok("long-cache") => self.share(6, 512 << 20),
-                _ => self.share(6, usual.log_cache_bytes),
-            },
+            log_cache_bytes: self.share(6, usual.log_cache_bytes),
             queue_bytes: self.share(3, usize::MAX),
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),

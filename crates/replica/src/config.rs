@@ -84,7 +84,7 @@ impl Default for Limits {
             pending_pull_bytes: 64 << 20,
             apply_bytes: 1 << 20,
             replication_bytes: 16 << 20,
-            log_cache_bytes: 256 << 20,
+            log_cache_bytes: 512 << 20,
             sessions: 65_536,
             log_bytes: 16 << 30,
             min_checkpoint_log_bytes: 256 << 20,

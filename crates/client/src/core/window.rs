@@ -74,8 +74,8 @@ pub(super) struct Window {
     span_began: Time,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
-    /// How long the part before it was.
-    last_wait: Duration,
+    /// The longest that any part has lately been the oldest.
+    longest_wait: Duration,
     round: Attempt,
     /// None until something is sent in this round.
     flight: Option<Flight>,
@@ -106,7 +106,7 @@ impl Window {
             answered_bytes: (0, 0),
             span_began: Time::default(),
             waiting_since: Time::default(),
-            last_wait: Duration::ZERO,
+            longest_wait: Duration::ZERO,
             round: 0,
             flight: None,
             in_flight: 0,
@@ -182,7 +182,7 @@ impl Window {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
             // An overloaded shard is slow with every answer, and copies would only make it slower.
             let patience = (cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS)))
-                .max((3 * self.last_wait).min(cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS)));
+                .max((3 * self.longest_wait).min(cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS)));
             let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node
@@ -349,7 +349,8 @@ impl Window {
     }
 
     fn progress(&mut self, cx: &Context) {
-        (self.last_wait, self.waiting_since, self.failures) = (cx.now - self.waiting_since, cx.now, 0);
+        self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
+        (self.waiting_since, self.failures) = (cx.now, 0);
     }
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {

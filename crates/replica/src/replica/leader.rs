@@ -157,8 +157,7 @@ impl Replica {
         while self.has_admissible(cx)
             && let Some((asker, proposal)) = self.leader_mut().inbox.pop_front()
         {
-            let cost_bytes = proposal.cost_bytes();
-            self.leader_mut().inbox_bytes -= cost_bytes;
+            self.leader_mut().inbox_bytes -= proposal.cost_bytes();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
                 Proposal::Push { tag, tables_version, batch } => {
@@ -167,6 +166,8 @@ impl Replica {
             };
             match entry {
                 Ok((command, payload)) => {
+                    // A repeat has left its rows behind, and must not take the place of a new push.
+                    let cost_bytes = REQUEST_COST_BYTES + payload.len();
                     let index = self.propose(cx, command, payload);
                     self.leader_mut().throttle.admitted(cost_bytes);
                     self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });

@@ -89,6 +89,14 @@ impl Leader {
         self.inbox_bytes + self.throttle.unanswered_bytes()
     }
 
+    pub(super) fn tick(&mut self, cx: &Context) {
+        let waiting = self.inbox.iter().filter_map(|(_, proposal)| match proposal {
+            Proposal::Push { tag, .. } => Some(tag.session),
+            Proposal::Command(_) => None,
+        });
+        self.throttle.tick(cx.now, cx.election_timeout(), waiting);
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.pending_bytes() == 0
     }

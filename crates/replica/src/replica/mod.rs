@@ -197,7 +197,7 @@ impl Replica {
         }
         self.applied_lately.push_back(self.applied);
         if let Some(leader) = &mut self.leader {
-            leader.throttle.tick(cx.now, cx.election_timeout());
+            leader.tick(cx);
         }
         self.tick_raft(cx);
         if self.is_probe_due(cx) {

@@ -87,10 +87,11 @@ impl Throttle {
         self.answered_bytes.0 += bytes;
     }
 
-    pub(super) fn tick(&mut self, now: Time, period: Duration) {
+    /// Sessions whose pushes are `waiting` count too. Otherwise, the fewer got their turn, the more each would send.
+    pub(super) fn tick(&mut self, now: Time, period: Duration, waiting: impl Iterator<Item = SessionId>) {
         if now - self.period_began >= period {
             (self.period_began, self.period) = (now, period);
-            self.pushers = (BTreeSet::new(), self.pushers.0.len());
+            self.pushers = (waiting.map(|session| session.index).collect(), self.pushers.0.len());
             self.answered_bytes = (0, self.answered_bytes.0);
             self.confirmed.values_mut().for_each(|appends| *appends = (0, appends.0));
             self.confirmed.retain(|_, (_, before)| *before > 0);
@@ -109,7 +110,7 @@ mod tests {
             throttle.admitted(300_000);
             throttle.answered(300_000);
         }
-        throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16);
+        throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16, std::iter::empty());
         let window = |sync_ms| throttle.window_bytes(&limits, Duration::from_millis(sync_ms));
         assert!(window(0) < window(10) && window(10) < window(50));
         assert!(window(50) == window(200) && window(200) > window(400) && window(400) > window(2000));

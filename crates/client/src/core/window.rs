@@ -24,9 +24,10 @@ const PART_OVERHEAD_BYTES: usize = 256;
 const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
-/// However little its shard has answered, a window takes this many parts, and this many times its least size.
+/// However little its shard has answered, a window takes this many parts...
 const TRUSTED_PARTS: usize = 10;
-const TRUSTED_MIN_WINDOWS: usize = 16;
+/// ...and more, until all windows together hold this many times the least size of one.
+const TRUSTED_MIN_WINDOWS: usize = 128;
 /// A worker that is being held back may run ahead by only one of so many parts of a span.
 const HELD_SPAN_DIVISOR: usize = 8;
 
@@ -148,7 +149,9 @@ impl Window {
         let is_ahead = if is_held {
             self.bytes >= span_bytes / HELD_SPAN_DIVISOR
         } else {
-            self.parts.len() >= TRUSTED_PARTS && self.bytes >= span_bytes.max(trusted_bytes)
+            self.parts.len() >= TRUSTED_PARTS
+                && self.bytes >= span_bytes
+                && cx.stats.window_bytes >= trusted_bytes as u64
         };
         is_ahead && self.in_flight < self.parts.len()
     }

@@ -48,9 +48,10 @@ impl Replica {
         }
         // A handover holds up pushes for a moment, so it waits until both sides have been steady. After a cut,
         // some of the heir's connections come back up to two seconds later than ours to it.
-        let patience = cx.limits.peer_patience;
-        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience / 2
-            && cx.now - self.peers.get(best.id)?.fit_since? >= patience;
+        let (patience, peer) = (cx.limits.peer_patience / 2, self.peers.get(best.id)?);
+        let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
+            && cx.now - peer.fit_since? >= patience
+            && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
         (steady && better && rank(&cx.address) > 0).then_some(best.id)

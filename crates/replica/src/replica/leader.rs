@@ -5,7 +5,6 @@
 //! itself fresh without the leader.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
@@ -16,7 +15,7 @@ use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
-use super::throttle::Throttle;
+use super::throttle::{Disk, Throttle};
 use crate::context::{Asker, Context};
 
 /// What a client wants in the log.
@@ -190,15 +189,16 @@ impl Replica {
 
     /// Whether something waits to be admitted that now could be.
     pub(super) fn has_admissible(&self, cx: &Context) -> bool {
-        let sync_time = self.sync_time(cx);
+        let disk = self.disk(cx);
         self.is_in_office()
-            && self.leader.as_ref().is_some_and(|leader| {
-                !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, sync_time)
-            })
+            && self
+                .leader
+                .as_ref()
+                .is_some_and(|leader| !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, disk))
     }
 
-    pub(super) fn sync_time(&self, cx: &Context) -> Duration {
-        if self.durable { cx.sync_time } else { Duration::ZERO }
+    pub(super) fn disk(&self, cx: &Context) -> Disk {
+        if self.durable { Disk { sync_time: cx.sync_time, replicas: cx.replicas } } else { Disk::default() }
     }
 
     /// Tells each follower how much of what it holds is committed.
@@ -219,7 +219,7 @@ impl Replica {
 
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
-        let (sync_time, bound_bytes) = (self.sync_time(cx), cx.queue_bound(cx.limits.pending_push_bytes));
+        let (disk, bound_bytes) = (self.disk(cx), cx.queue_bound(cx.limits.pending_push_bytes));
         while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
             && self.majority_knows(index)
         {
@@ -227,7 +227,7 @@ impl Replica {
             let (pending, outcome) = leader.unacknowledged.pop_front().expect("just seen");
             let result = match outcome {
                 Outcome::Saved => {
-                    let credit_bytes = leader.throttle.credit_bytes(&cx.limits, sync_time, bound_bytes);
+                    let credit_bytes = leader.throttle.credit_bytes(&cx.limits, disk, bound_bytes);
                     Ok(Answer::Saved { index, credit_bytes })
                 }
                 Outcome::OutOfOrder => Err(Decline::Gap),

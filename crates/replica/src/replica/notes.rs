@@ -33,6 +33,9 @@ impl Replica {
         }
         let was_heard =
             peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
+        if peer.heard.is_some() && !peer.heard_within(cx.election_timeout(), cx.now) {
+            peer.returned = Some(cx.now);
+        }
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
         peer.absent = matches!(body, Body::Absent);
         if let Body::Away { stuck } = body {

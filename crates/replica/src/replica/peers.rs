@@ -14,6 +14,8 @@ pub(super) struct Peers(BTreeMap<ReplicaId, Peer>);
 pub(super) struct Peer {
     pub(super) node: Address,
     pub(super) heard: Option<Time>,
+    /// When it was last heard from again after a silence.
+    pub(super) returned: Option<Time>,
     pub(super) standing: Standing,
     /// Whether the last word was from its node, which does not have it.
     pub(super) absent: bool,
@@ -60,6 +62,7 @@ impl Peers {
         self.0.entry(id).or_insert_with(|| Peer {
             node: node.clone(),
             heard: None,
+            returned: None,
             standing: Standing::Away,
             absent: false,
             out_of_memory: false,

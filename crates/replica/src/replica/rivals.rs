@@ -18,7 +18,7 @@ const VOTE_TICKS: usize = 3;
 impl Replica {
     /// `rival`, whose log ends at `theirs`, has asked for a vote or a trial vote.
     pub(super) fn meet_rival(&mut self, cx: &mut Context, rival: ReplicaId, theirs: Position) {
-        let (ours, sync_time) = (self.log().last(), self.sync_time(cx));
+        let (ours, sync_time) = (self.log().last(), self.disk(cx).sync_time);
         let Some(raft) = self.engine.raft_mut() else { return };
         let wait_ticks = match (raft.state, ours.cmp(&theirs)) {
             (StateRole::Candidate, order) if order.then(self.meta.id.cmp(&rival)).is_gt() => {

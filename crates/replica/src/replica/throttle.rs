@@ -15,8 +15,17 @@ use crate::Limits;
 const SYNCS_PER_ENTRY: u32 = 3;
 /// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
 const USUAL_SYNC_TICKS: u32 = 2;
-/// Beyond this even the working bytes are too many, as they are when many shards share a slow disk.
+/// Beyond this even the working bytes are too many.
 const LONG_SYNC_TICKS: u32 = 8;
+/// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
+const WORKING_REPLICAS: usize = 8;
+
+/// What a leader knows of its node's disk. Nothing, in memory mode.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Disk {
+    pub(super) sync_time: Duration,
+    pub(super) replicas: usize,
+}
 
 #[derive(Default)]
 pub(super) struct Throttle {
@@ -34,11 +43,12 @@ pub(super) struct Throttle {
 
 impl Throttle {
     /// What may be in the log. Entries that only wait for a disk compete with nothing, so they come on top.
-    fn window_bytes(&self, limits: &Limits, sync_time: Duration) -> usize {
+    fn window_bytes(&self, limits: &Limits, Disk { sync_time, replicas }: Disk) -> usize {
         let usual_sync_time = sync_time.min(limits.tick * USUAL_SYNC_TICKS);
         let share = (usual_sync_time * SYNCS_PER_ENTRY).div_duration_f64(self.period.max(limits.tick));
         let syncing_bytes = self.answered_bytes.0.max(self.answered_bytes.1) as f64 * share;
-        let bytes = limits.working_push_bytes.max(2 * self.newest_bytes) as f64 + syncing_bytes;
+        let working_bytes = limits.working_push_bytes / replicas.div_ceil(WORKING_REPLICAS).max(1);
+        let bytes = working_bytes.max(2 * self.newest_bytes) as f64 + syncing_bytes;
         let excess = sync_time.div_duration_f64(limits.tick * LONG_SYNC_TICKS).max(1.0);
         ((bytes / excess) as usize).max(1)
     }
@@ -47,19 +57,14 @@ impl Throttle {
         self.bytes
     }
 
-    pub(super) fn has_room(&self, limits: &Limits, sync_time: Duration) -> bool {
-        self.bytes < self.window_bytes(limits, sync_time)
+    pub(super) fn has_room(&self, limits: &Limits, disk: Disk) -> bool {
+        self.bytes < self.window_bytes(limits, disk)
     }
 
     /// Each session's share of twice the window. Clients that keep to it are not declined, which would waste
     /// the bytes of that push and of all those behind it.
-    pub(super) fn credit_bytes(
-        &self,
-        limits: &Limits,
-        sync_time: Duration,
-        pending_bound_bytes: usize,
-    ) -> u64 {
-        let total_bytes = self.window_bytes(limits, sync_time).saturating_mul(2).min(pending_bound_bytes / 2);
+    pub(super) fn credit_bytes(&self, limits: &Limits, disk: Disk, pending_bound_bytes: usize) -> u64 {
+        let total_bytes = self.window_bytes(limits, disk).saturating_mul(2).min(pending_bound_bytes / 2);
         (total_bytes / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
     }
 
@@ -111,7 +116,11 @@ mod tests {
             throttle.answered(300_000);
         }
         throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16, std::iter::empty());
-        let window = |sync_ms| throttle.window_bytes(&limits, Duration::from_millis(sync_ms));
+        let shared = |sync_ms, replicas| {
+            throttle.window_bytes(&limits, Disk { sync_time: Duration::from_millis(sync_ms), replicas })
+        };
+        let window = |sync_ms| shared(sync_ms, 6);
+        assert!(shared(0, 72) < window(0));
         assert!(window(0) < window(10) && window(10) < window(50));
         assert!(window(50) == window(200) && window(200) > window(400) && window(400) > window(2000));
     }

@@ -183,9 +183,10 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
+            let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
             // An overloaded shard is slow with every answer, and copies would only make it slower.
-            let patience = (cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS)))
-                .max((3 * self.longest_wait).min(cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS)));
+            let patience =
+                (3 * self.longest_wait).clamp(patience, cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS));
             let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node

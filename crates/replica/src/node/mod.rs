@@ -1,5 +1,6 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
+mod deadlines;
 mod discovery;
 mod init;
 mod maps;

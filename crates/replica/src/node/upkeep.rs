@@ -1,13 +1,12 @@
 //! Keeps the node's memory and its log on disk within their bounds, however long training runs.
 
 use super::Node;
+use super::deadlines::{Debt, pace};
 use crate::replica::Replica;
 
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
-/// Checkpoints that are late go at most this many times as fast as usual.
-const MAX_HURRY: u64 = 4;
 
 impl Node {
     pub(super) fn row_bytes(&self) -> u64 {
@@ -62,14 +61,17 @@ impl Node {
     fn pace_checkpoints(&mut self, span_bytes: u64) {
         let (cx, replicas) = (&self.cx, self.replicas.values());
         let logged_bytes = cx.log_offset - self.log_offset_at_tick;
-        let debts = replicas.map(|replica| (replica.uncovered_log_bytes(cx), replica.unwritten_row_bytes()));
-        let by_log = logged_bytes as f64 * pace_for_log(debts.collect(), span_bytes);
-        // With a log, the period only shortens a restart. That is not worth making pushes wait for the disk.
         let is_disk_busy =
             logged_bytes > cx.limits.piece_bytes as u64 / 4 && cx.sync_time > cx.limits.tick / 3;
+        let debts = replicas.map(|replica| Debt {
+            log_bytes: replica.uncovered_log_bytes(cx),
+            row_bytes: replica.unwritten_row_bytes(),
+        });
+        let by_log = logged_bytes as f64 * pace(debts.collect(), span_bytes, is_disk_busy);
+        // With a log, the period only shortens a restart. That is not worth making pushes wait for the disk.
         let share = cx.limits.tick.div_duration_f64(cx.limits.checkpoint_period);
-        let by_time = if is_disk_busy { 0.0 } else { share * self.row_bytes() as f64 };
-        let earned_bytes = (by_log.max(by_time) as i64).max(cx.limits.piece_bytes as i64 / 4);
+        let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
+        let earned_bytes = if is_disk_busy { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
         self.cx.checkpoint_credit_bytes =
             if cx.log_full { i64::MAX } else { cx.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes };
@@ -95,44 +97,6 @@ impl Node {
         {
             room_bytes = room_bytes.saturating_sub(cost_bytes);
             self.with(shard, Replica::release_log);
-        }
-    }
-}
-
-/// The least that checkpoints must write for each byte of log, so that no shard's uncovered log outgrows
-/// `span_bytes`. Each shard comes with that log, and with the rows that it must write to free it.
-fn pace_for_log(mut shards: Vec<(u64, u64)>, span_bytes: u64) -> f64 {
-    shards.retain(|(uncovered_bytes, _)| *uncovered_bytes > 0);
-    shards.sort_unstable();
-    let mut owed_bytes = 0;
-    let paces = shards.into_iter().rev().map(|(uncovered_bytes, row_bytes)| {
-        owed_bytes += row_bytes;
-        owed_bytes as f64
-            / span_bytes.saturating_sub(uncovered_bytes).max(span_bytes / MAX_HURRY).max(1) as f64
-    });
-    paces.fold(0.0, f64::max)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn checkpoints_keep_the_log_within_its_span_at_an_even_pace_from_the_first_round_on() {
-        let (span, rows, step) = (120_000, 6000, 100);
-        // For each shard, where the log stood when its finished checkpoint was begun.
-        let mut covered = [0; 6];
-        let (mut shard, mut begun, mut written) = (0, 0, 0);
-        for logged in (step..10 * span).step_by(step as usize) {
-            let debt = |at: usize| (logged - covered[at], rows - if at == shard { written } else { 0 });
-            let pace = pace_for_log((0..6).map(debt).collect(), span);
-            assert!(pace < 0.4, "{pace} at {logged}");
-            assert!(covered.iter().all(|covered| logged - covered <= span + span / 16), "at {logged}");
-            written += (pace * step as f64) as u64;
-            if written >= rows {
-                covered[shard] = begun;
-                (shard, begun, written) = ((shard + 1) % 6, logged, written - rows);
-            }
         }
     }
 }

@@ -1,0 +1,86 @@
+//! How fast checkpoints must go, in bytes written for each byte of log.
+//!
+//! A shard holds on to the log from where its last checkpoint began until its next one is finished. So each has
+//! a deadline, in bytes of log, and they are served in that order at the slowest even pace that misses none.
+
+/// As multiples of the pace that writes all rows once in a span: the most, and the most that is put off for.
+const MAX_HURRY: f64 = 4.0;
+const CATCH_UP: f64 = 1.5;
+/// On a busy disk, the log may pass its span by this fraction. That is half way to its bound.
+const OVERDRAFT: u64 = 14;
+
+/// What one shard owes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Debt {
+    /// The log that its checkpoint does not cover.
+    pub(super) log_bytes: u64,
+    /// What it must write to free that.
+    pub(super) row_bytes: u64,
+}
+
+/// A busy disk is left to the log, which pushes wait for, as long as the delay can be made up without a burst.
+pub(super) fn pace(mut debts: Vec<Debt>, span_bytes: u64, is_disk_busy: bool) -> f64 {
+    debts.retain(|debt| debt.log_bytes > 0);
+    debts.sort_unstable();
+    let deadline_bytes = span_bytes + if is_disk_busy { span_bytes / OVERDRAFT } else { 0 };
+    let (mut owed_bytes, mut needed) = (0, 0.0f64);
+    for debt in debts.iter().rev() {
+        owed_bytes += debt.row_bytes;
+        needed = needed.max(owed_bytes as f64 / deadline_bytes.saturating_sub(debt.log_bytes).max(1) as f64);
+    }
+    let usual = owed_bytes as f64 / span_bytes.max(1) as f64;
+    if is_disk_busy && needed < CATCH_UP * usual { 0.0 } else { needed.min(MAX_HURRY * usual) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SPAN: u64 = 120_000;
+    const ROWS: u64 = 6000;
+    const STEP: u64 = 20;
+
+    /// Six shards through ten spans of log. Returns the longest uncovered log, and the pace at each step.
+    fn run(is_disk_busy: impl Fn(u64) -> bool) -> (u64, Vec<f64>) {
+        // For each shard, where the log stood when its finished checkpoint was begun.
+        let (mut covered, mut longest, mut paces) = ([0; 6], 0, Vec::new());
+        let (mut shard, mut begun, mut written) = (0, 0, 0.0);
+        for logged in (STEP..10 * SPAN).step_by(STEP as usize) {
+            let debt = |at: usize| Debt {
+                log_bytes: logged - covered[at],
+                row_bytes: ROWS - if at == shard { written as u64 } else { 0 },
+            };
+            paces.push(pace((0..6).map(debt).collect(), SPAN, is_disk_busy(logged)));
+            longest = longest.max(debt(shard).log_bytes);
+            written += paces[paces.len() - 1] * STEP as f64;
+            if written >= ROWS as f64 {
+                covered[shard] = begun;
+                (shard, begun, written) = ((shard + 1) % 6, logged, 0.0);
+            }
+        }
+        (longest, paces)
+    }
+
+    #[test]
+    fn the_log_keeps_to_its_span_at_an_even_pace_from_the_first_round_on() {
+        let (longest, paces) = run(|_| false);
+        assert!(longest <= SPAN + SPAN / 100, "{longest}");
+        assert!(paces.iter().filter(|pace| (0.25..0.4).contains(*pace)).count() > paces.len() * 99 / 100);
+    }
+
+    #[test]
+    fn a_disk_that_is_busy_for_a_while_is_left_to_the_log() {
+        let is_busy = |logged| logged % (SPAN / 3) < SPAN / 20;
+        let (longest, paces) = run(is_busy);
+        assert!(longest <= SPAN + SPAN / OVERDRAFT, "{longest}");
+        let while_busy = (1..).zip(paces).filter(|(step, _)| is_busy(step * STEP)).map(|(_, pace)| pace);
+        assert_eq!(while_busy.sum::<f64>(), 0.0);
+    }
+
+    #[test]
+    fn a_disk_that_is_always_busy_gets_no_more_to_write_and_the_log_stays_short_of_its_bound() {
+        let ((longest, busy), (_, idle)) = (run(|_| true), run(|_| false));
+        assert!(longest < SPAN + SPAN / 10, "{longest}");
+        assert!(busy.iter().sum::<f64>() <= idle.iter().sum());
+    }
+}

@@ -20,6 +20,7 @@ impl Replica {
         if last.term > self.meta.term {
             (self.meta.term, self.meta.vote) = (last.term, None);
         }
+        self.commit_own_change();
         let members = &self.state.members;
         if !engine::is_sound(&members.voters, &members.learners)
             || self.engine.enter(&self.meta, members, &cx.limits).is_err()
@@ -30,6 +31,16 @@ impl Replica {
         self.meta.origin = Origin::Checkpoint(self.meta.origin.position());
         self.save_meta(cx);
         self.stand_if_wanted(cx);
+    }
+
+    /// A change of members that a sole voter has synced is committed, though its disk may not say so. After a
+    /// promotion it must not elect itself alone: the group may have gone on, and used the same term.
+    fn commit_own_change(&mut self) {
+        let (log, members) = (self.log(), &self.state.members);
+        let is_sole_voter = members.voters.len() == 1 && members.is_voter(self.meta.id);
+        if let Some(change) = log.memberships.front().filter(|it| is_sole_voter && it.index <= log.synced) {
+            self.meta.commit = self.meta.commit.max(change.index);
+        }
     }
 
     pub(super) fn leave_group(&mut self, cx: &mut Context) {

@@ -35,6 +35,20 @@ since: its learners may have been replaced, and the map may have nodes that the 
 without a mark waits until it hears of its group, and `status` otherwise asks for `recover`. The price is a second
 `recover` after a reboot in that short time. With `--replicas 1` it goes on by itself, as it must after a power cut.
 
+## Two more disks from just after `recover`
+
+A review found both, and wrote the stories. I had guessed that the danger ends with the first promotion.
+
+- **The promotion is synced, but not that it is committed.** Back at that stale mark, the sole voter elected itself in a
+  term that its later life had used. Its entries then passed for the group's, and it served rows that lacked pushes. What a
+  sole voter has synced is committed, so it now takes the change as committed when it enters its group.
+- **Two of five are a minority, but were once all the voters.** Rebooted on those disks, they vouched for each other. The
+  asker and its witnesses must now be a majority of `--replicas`. A witness with a mark is no exception, since the mark may
+  be stale. So a reboot at two voters of five costs a second `recover` too.
+
+Two stale marks from a time of three voters of five remain, and `docs/guarantees.md` says so. They cannot be told from a
+crash of two of three voters, after which those two must be enough. The simulator now deals both closed cases.
+
 ## What failed, and wrong guesses
 
 - 007 says that lives have no order, since a counter on the disk may go back. It has one if the witnesses choose the number.

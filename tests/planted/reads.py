@@ -3,6 +3,7 @@
 from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
 
 FRESHNESS = f"{REPLICA}/freshness.rs"
+ENOUGH_WITNESSES = "witnesses >= map.settings.replicas as usize / 2"
 LIVES = f"{REPLICA}/lives.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
@@ -92,11 +93,31 @@ BUGS = [
     Bug(
         "lone-disk-stands",
         "A rebooted sole voter elects itself, though its group should have grown.",
-        [Edit(f"{REPLICA}/recovery.rs", "map.settings.replicas == 1", "map.settings.replicas >= 1")],
+        [Edit(f"{REPLICA}/recovery.rs", ENOUGH_WITNESSES, "@ || witnesses == 0")],
         story(
             "old_disks",
             "a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group",
             f"{FORGOTTEN}|an old disk elects itself",
+        ),
+    ),
+    Bug(
+        "promotion-forgotten",
+        "A sole voter that restarts with a promotion in its log elects itself alone.",
+        [Edit(f"{REPLICA}/consensus.rs", "self.commit_own_change();", "")],
+        story(
+            "regrowth",
+            "a_stale_mark_from_just_before_the_second_voter_does_not_lead_by_itself",
+            "an old disk elects itself",
+        ),
+    ),
+    Bug(
+        "two-of-five-vouch",
+        "Two rebooted voters vouch for each other, though their group should have grown to five.",
+        [Edit(f"{REPLICA}/recovery.rs", ENOUGH_WITNESSES, "@ || witnesses > 0")],
+        story(
+            "regrowth",
+            "two_old_disks_of_five_from_when_they_were_the_only_voters_do_not_serve",
+            FORGOTTEN,
         ),
     ),
     Bug(

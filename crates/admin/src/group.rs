@@ -18,8 +18,8 @@ pub(crate) struct Group<'a> {
     pub(crate) target: &'a [Address],
     /// How many voters it should have.
     pub(crate) wanted: usize,
-    /// Whether a sole voter goes on by itself after a reboot.
-    may_be_alone: bool,
+    /// The most replicas that may have old disks at once.
+    minority: usize,
     /// Every replica of it that was reported, whether or not it is still a member.
     pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
@@ -34,10 +34,10 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
     for (id, placement) in map.placements() {
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
-        let may_be_alone = replicas == 1;
+        let minority = replicas / 2;
         groups.insert(
             id,
-            Group { id, members, target, wanted, may_be_alone, replicas: Vec::new(), relics: Vec::new() },
+            Group { id, members, target, wanted, minority, replicas: Vec::new(), relics: Vec::new() },
         );
     }
     for (node, report) in reports {
@@ -96,10 +96,9 @@ impl<'a> Group<'a> {
         nodes
     }
 
-    /// The node of its only voter, if that waits to hear whether its disk is from before the group grew.
-    pub(crate) fn unproven_alone(&self) -> Option<&'a Address> {
-        let is_alone = self.members.voters.len() == 1 && !self.may_be_alone;
-        self.in_phase(Phase::Recovering).pop().filter(|_| is_alone)
+    /// Whether a voter waits to hear if the group has grown, as its voters are too few to vouch for each other.
+    pub(crate) fn is_too_small_to_prove(&self) -> bool {
+        self.members.voters.len() <= self.minority && !self.in_phase(Phase::Recovering).is_empty()
     }
 
     /// A deposed leader may not know it yet, so the highest term decides.

@@ -41,7 +41,7 @@ pub struct Restart {
     pub forgetful: Vec<Address>,
     /// Whether its replicas have found that they have different histories.
     pub forked: bool,
-    /// Whether its only voter has rebooted, and cannot tell whether the group has grown.
+    /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
     pub alone: bool,
 }
 
@@ -174,7 +174,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         missing: group.missing().into_iter().cloned().collect(),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         forked: !group.contradicting().is_empty(),
-        alone: group.unproven_alone().is_some(),
+        alone: group.is_too_small_to_prove(),
     })
 }
 

@@ -69,9 +69,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             "writes were lost by a majority of the disks, on {forgetful}. Only `embedps recover` helps"
         );
     }
-    if let Some(node) = group.unproven_alone() {
+    if group.is_too_small_to_prove() {
+        let nodes = listed(&sorted(group.members.voters.iter().map(|voter| &voter.node)));
+        let (replicas, disks) =
+            if voters == 1 { ("replica", "its disk is") } else { ("replicas", "their disks are") };
         return format!(
-            "the only replica, on {node}, cannot tell whether its disk is from before others were added. Bring \
+            "the only {replicas}, on {nodes}, cannot tell whether {disks} from before others were added. Bring \
              back any node that is down; if that changes nothing, only `embedps recover` helps"
         );
     }

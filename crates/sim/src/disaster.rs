@@ -52,32 +52,7 @@ impl World {
         self.weather = Weather::CALM;
         self.await_service(&self.shards().into_iter().filter(|it| !doomed.contains(it)).collect::<Vec<_>>());
         self.recover();
-        self.bring_back_a_lone_disk();
-    }
-
-    /// Lets the recovered groups grow, and then reboots a node, cut off, on its disk from when it was a sole voter.
-    fn bring_back_a_lone_disk(&mut self) {
-        let is_alone = |node: &usize| {
-            let mut metas = self.machines[*node].disk.image.logs.values().flat_map(|log| &log.meta);
-            metas.any(|meta| meta.members.voters.len() == 1 && meta.members.is_voter(meta.id))
-        };
-        let lone: Vec<_> = self.running().into_iter().filter(is_alone).collect();
-        if lone.is_empty() || self.plan.settings.replicas == 1 {
-            return;
-        }
-        let node = self.dice.pick(&lone);
-        let image = self.snapshot(node);
-        self.settle();
-        self.await_service(&self.shards());
-        self.settle();
-        self.count("disaster: disk from when it was alone");
-        self.roll_back(node, image);
-        self.power_off(node);
-        let cut = self.isolate(&[node]);
-        self.start(node);
-        let outage = self.dice.span(ms(100)..=ms(5000));
-        self.run_for(outage);
-        self.mend(cut);
+        self.bring_back_early_disks();
     }
 
     /// Works out which groups the faults just dealt have left without a majority, and returns them. From now
@@ -92,7 +67,7 @@ impl World {
                 self.standing(shard, voter, self.replica(self.numbers[&voter.node], shard).as_ref())
             });
             let count = |wanted| standings.clone().filter(|standing| *standing == wanted).count();
-            let may_have_grown = members.voters.len() == 1 && self.plan.settings.replicas > 1;
+            let may_have_grown = members.voters.len() <= self.plan.settings.replicas as usize / 2;
             if ((count(Standing::Lost) > 0 || may_have_grown) && count(Standing::Sound) < members.majority())
                 || count(Standing::RolledBack) >= members.majority()
             {

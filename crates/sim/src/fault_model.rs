@@ -9,7 +9,7 @@
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
 //!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
-//!    With more than one replica a shard that time comes only after `recover`, so `disaster` deals this fault.
+//!    With more than one replica a shard that time comes only after `recover`, so `regrowth` deals this fault.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
 //! membership that a present member still goes by, and for every learner that may just have been promoted.

@@ -36,6 +36,7 @@ mod nemesis;
 mod network;
 mod operator;
 mod plan;
+mod regrowth;
 mod run;
 mod time;
 mod trace;

@@ -17,8 +17,9 @@
 //! has lost its replica is no witness. If one is missing for long and the group has a majority without the
 //! asker, as five replicas may, the leader replaces the asker with a new member.
 //!
-//! A sole voter has nobody to ask, and its group may have grown since its disk was saved. So it waits until it
-//! hears of the others, or for `embedps recover`. Only where one replica is the rule does it go on by itself.
+//! Just after `embedps recover` the voters are a minority of the replicas that the group should have: one of three,
+//! or two of five. All their disks may be old ones, from before the group grew. So the asker waits until it hears
+//! of more voters, or for another `recover`. Only where one replica is the rule does a sole voter go on by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,10 +77,11 @@ impl Recovery {
             && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
     }
 
-    /// Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
-    fn may_end_alone(&self, cx: &Context) -> bool {
-        cx.map.as_ref().is_some_and(|map| map.settings.replicas == 1)
-            && cx.now - self.began >= cx.election_timeout()
+    /// Whether so many witnesses and the asker are more than can all have old disks.
+    fn are_enough(&self, cx: &Context, witnesses: usize) -> bool {
+        // Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
+        cx.map.as_ref().is_some_and(|map| witnesses >= map.settings.replicas as usize / 2)
+            && (witnesses > 0 || cx.now - self.began >= cx.election_timeout())
     }
 }
 
@@ -118,7 +120,7 @@ impl Replica {
         } else {
             self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
         };
-        let all_heard = (!to_ask.is_empty() || recovery.may_end_alone(cx))
+        let all_heard = recovery.are_enough(cx, to_ask.len())
             && to_ask.iter().all(|id| recovery.witnesses.contains_key(id));
         let may_enter = recovery.floor.is_none() && all_heard && !too_forgetful;
         // A life that never got this far may turn out to have had a higher number.

@@ -8,6 +8,7 @@ mod failover;
 mod members;
 mod old_disks;
 mod placement;
+mod regrowth;
 mod restarts;
 
 use std::time::Duration;

@@ -13,11 +13,11 @@ from typing import Any
 import numpy as np
 import pytest
 
+import embedps
 from cluster import StartCluster, eventually
 from web import browse, get, needs, open_http
 
 HOT_ID = 2**63 + 12345
-HELD_UP = "does not keep up|cannot reach|can be reached again"
 HOSTILE_NAME = "<img src=x onerror=document.write(1)>"
 
 
@@ -42,16 +42,6 @@ def body(document: str) -> str:
     return document[document.index("<header") : document.index("<script")]
 
 
-def showing(look: Callable[[], str], *words: str) -> str:
-    """The first view that has all the words."""
-
-    def complete_view() -> str:
-        view = look()
-        return view if all(word in view for word in words) else ""
-
-    return eventually(complete_view, f"a view with {words}")
-
-
 def test_a_hot_shard_is_named_to_all_and_its_ids_only_for_the_key(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -74,26 +64,17 @@ def test_a_hot_shard_is_named_to_all_and_its_ids_only_for_the_key(
             code, text = get(f"{url}/status.json", key)
             return code == 200 and str(HOT_ID) in text and f"shard {shard} is hot" in text
 
-        def hot_shards() -> list[int]:
-            return [at["id"] for at in cluster.status()["shards"] if at["hot"]]
-
-        def strangers_page() -> str:
-            page = body(browse(url))
-            assert str(HOT_ID) not in page
-            return page
-
-        # Heat takes a certain rate, which a busy machine may not keep up. So each view waits for it anew.
         with repeating(step):
             eventually(is_found, "the hot shard and its ID")
-            assert eventually(hot_shards, "a hot shard in status") == [shard]
-            text = showing(lambda: cluster.run("status").stdout, f"! shard {shard} is hot", str(HOT_ID))
-            assert re.search(rf"HOTTEST ID.*\n{HOT_ID} ", text)
+            assert [at["id"] for at in cluster.status()["shards"] if at["hot"]] == [shard]
+            text = cluster.run("status").stdout
+            assert f"! shard {shard} is hot" in text and re.search(rf"HOTTEST ID.*\n{HOT_ID} ", text)
 
             for guess in (None, "sesame", key[:-1], key + "0"):
                 assert json.loads(get(f"{url}/status.json", guess)[1])["hot_ids"] is None
-            stranger = showing(strangers_page, f"shard {shard} is hot")
-            operator = showing(lambda: body(browse(f"{url}/#key={key}")), str(HOT_ID))
-    assert f'class="odd" title="shard {shard}: hot' in stranger
+            stranger, operator = body(browse(url)), body(browse(f"{url}/#key={key}"))
+    assert f"shard {shard} is hot" in stranger and f'class="odd" title="shard {shard}: hot' in stranger
+    assert str(HOT_ID) not in stranger and str(HOT_ID) in operator
     assert "&lt;img src=x" in operator and "<img" not in operator
 
 
@@ -141,20 +122,12 @@ def test_the_log_is_json_and_quiet_until_something_happens(start_cluster: StartC
     witness.log.write_text("")
     witness.start()
     cluster.init()
-    cluster.wait_settled()
-
-    def is_quiet_through_a_job() -> bool:
-        """On a busy machine the node may rightly say that it was held up. It must never say anything else."""
-        before = witness.log.read_text()
-        with cluster.connect() as client:
-            table = client.table(f"t{len(client.tables())}", dim=2)
-            for _ in range(50):
-                table.push(np.arange(100), table.pull(np.arange(100))).result()
-        news = witness.log.read_text().removeprefix(before).splitlines()
-        assert [line for line in news if not re.search(HELD_UP, line)] == []
-        return not news
-
-    eventually(is_quiet_through_a_job, "a job during which nothing is logged")
+    before = witness.log.read_text()
+    with embedps.connect(cluster.address) as client:
+        table = client.table("t", dim=2)
+        for _ in range(50):
+            table.push(np.arange(100), table.pull(np.arange(100))).result()
+    assert witness.log.read_text() == before
 
     victim.kill()
     eventually(lambda: f"cannot reach {victim}" in cluster.run("status").stdout, "the event in status")

@@ -66,3 +66,8 @@ the map, and otherwise requires that the node ends up dead.
 Of 50,000 seeds with both faults, one failed, 30679, and that was the simulator's too. It told tables apart by pushing their
 IDs. After `recover` those are above 2^20, and 19 of them no longer add up exactly in a float. It now pushes a small number
 that is as distinct.
+
+Seed 9801 was the server's. A node lost its replica, returned to a former disk, and crashed. Then an "absent" from before
+arrived, the leader removed a sound voter, and the loss of one more disk left the catalog without a majority. Of a replica
+that has reappeared, that word must now last for an election timeout. A peer that never heard the first "absent" still
+believes a late one. That can cost a `recover`, but no right answer.

@@ -38,6 +38,11 @@ impl Replica {
         }
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
         peer.absent = matches!(body, Body::Absent);
+        peer.reappeared |= peer.absent_since.is_some() && !peer.absent;
+        peer.absent_since = peer.absent.then(|| peer.absent_since.unwrap_or(cx.now));
+        // What its node said before it reappeared may still be on its way, and must not cost the group a voter.
+        let is_gone =
+            !peer.reappeared || peer.absent_since.is_some_and(|since| cx.now - since > cx.election_timeout());
         if let Body::Away { stuck } = body {
             peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
         }
@@ -46,9 +51,9 @@ impl Replica {
         let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
             && (self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from));
         peer.standing = match body {
-            Body::Absent => Standing::Lost,
+            Body::Absent if is_gone => Standing::Lost,
             Body::Away { .. } if is_stuck => Standing::Lost,
-            Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
+            Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
 
             Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
             _ => peer.standing,

@@ -19,6 +19,10 @@ pub(super) struct Peer {
     pub(super) standing: Standing,
     /// Whether the last word was from its node, which does not have it.
     pub(super) absent: bool,
+    /// Since when its node has said that without a break.
+    pub(super) absent_since: Option<Time>,
+    /// Whether it has ever spoken after that, as it does once a former disk is put back.
+    pub(super) reappeared: bool,
     pub(super) out_of_memory: bool,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
@@ -65,6 +69,8 @@ impl Peers {
             returned: None,
             standing: Standing::Away,
             absent: false,
+            absent_since: None,
+            reappeared: false,
             out_of_memory: false,
             fit_since: None,
             stuck_since: None,

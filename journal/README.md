@@ -41,3 +41,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
 - [031: One message for each replica set](031-fan-out.md)
 - [032: Separate machines, up to 16](032-separate-machines.md)
+- [033: A copy gives way where its pieces are slow](033-copy-pace.md)
+- [034: Separate machines, up to 34](034-thirty-four-machines.md)

@@ -29,9 +29,9 @@ def usage(out: Path, opens: float, closes: float) -> dict[str, float] | None:
 
 
 def spread(machines: list[dict[str, float] | None]) -> dict[str, list[float]]:
-    """The least, the median and the most of each figure."""
+    """The least, the median and the most of each figure. Empty if no machine kept a record."""
     known = [machine for machine in machines if machine]
-    columns = {name: [machine[name] for machine in known] for name in known[0]}
+    columns = {name: [machine[name] for machine in known] for name in known[0]} if known else {}
     return {name: [round(f(it), 3) for f in (min, statistics.median, max)] for name, it in columns.items()}
 
 

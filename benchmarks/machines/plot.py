@@ -16,10 +16,6 @@ Run = dict[str, Any]
 ENDLESS_MS = 1e6
 
 
-def machines(run: Run) -> int:
-    return int(run["cluster"]["nodes"] + run["parts"] + 1)
-
-
 def load(run: Run) -> float:
     """Thousands of rows a second for each server."""
     return float(run["speed"]["rows_per_s"] / run["cluster"]["nodes"] / 1e3)
@@ -31,16 +27,14 @@ def frame(axes: Axes, **settings: Any) -> None:
     axes.spines[["top", "right"]].set_visible(False)
 
 
-def scaling(runs: list[Run], path: Path) -> None:
+def scaling(runs: list[tuple[str, Run]], path: Path) -> None:
     figure = Figure(figsize=(11, 3.8), dpi=110, layout="constrained")
     wait, busy, cost = figure.subplots(1, 3)
-    for size, group in groupby(
-        sorted(runs, key=lambda run: (machines(run), run["job"]["workers"])), machines
-    ):
-        same = list(group)
+    for folder, group in groupby(runs, lambda named: named[0]):
+        same = sorted((run for _, run in group), key=lambda run: run["job"]["workers"])
         loads = [load(run) for run in same]
         waits = [run["speed"]["step_wait_ms"]["p99"] or ENDLESS_MS for run in same]
-        wait.plot(loads, waits, "o-", label=f"{size} machines")
+        wait.plot(loads, waits, "o-", label=folder)
         busy.plot(loads, [100 * run["server_machines"]["busy_share"][1] for run in same], "o-")
         cost.plot(loads, [run["speed"]["per_row"]["server_cpu_ns"] / 1e3 for run in same], "o-")
     across = {"xlabel": "thousand rows a second for each server", "xlim": (0, None)}
@@ -72,6 +66,7 @@ def faults(files: list[Path], path: Path) -> None:
 def row(name: str, run: Run) -> str:
     speed, job = run["speed"], run["job"]
     times = [speed["step_wait_ms"]["p50"], speed["step_wait_ms"]["p99"], speed["ack_ms"]["p99"]]
+    used = run["server_machines"], run["worker_machines"]
     cells = [
         name,
         job["workers"],
@@ -79,7 +74,7 @@ def row(name: str, run: Run) -> str:
         f"{load(run):.0f}",
         *("endless" if time is None else f"{time:,.0f}" for time in times),
         run["errors"] + run["skipped_steps"],
-        *(f"{run[it]['busy_share'][1]:.0%}" for it in ("server_machines", "worker_machines")),
+        *(f"{it['busy_share'][1]:.0%}" if it else "" for it in used),
     ]
     return "| " + " | ".join(map(str, cells)) + " |"
 
@@ -91,7 +86,7 @@ def main() -> None:
     for file, run in runs.items():
         print(row(f"{file.parent.name}/{file.stem}", run))
     # The standard job's runs are named after their number of workers.
-    standard = [run for file, run in runs.items() if file.stem.removeprefix("w").isdigit()]
+    standard = [(it.parent.name, run) for it, run in runs.items() if it.stem.removeprefix("w").isdigit()]
     scaling(standard, results / "scaling.png")
     faults([file for file in runs if file.stem == "faults"], results / "faults.png")
 

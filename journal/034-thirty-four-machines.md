@@ -32,7 +32,11 @@ and `embedps` itself had only 19% of the core. The rest is the kernel, the tunne
    about 25%. In a second try, a workers' machine sent 40 times the bytes that it received, after its last step.
 
    The likely cause is that a push is sent again after at most 4 s, even if the last copy has not left the machine. Its 5,250
-   windows of 38 KB then make 50 MB/s, which is about what it sent, so copies may crowd out all else. The thing to try is to wait
-   ever longer while the connection stands. With a step every 40 s, the same 3,000 workers had a p99 wait of 36 ms.
+   windows of 38 KB then make 50 MB/s, which is about what it sent, so copies may crowd out all else. With a step every 40 s, the
+   same 3,000 workers had a p99 wait of 36 ms.
+
+   On one machine, 250 such workers behind a link of 60 Mbit/s sent 20,937 parts again, and a run of 20 s took 161 s. With waits
+   of up to 64 s in place of 4, it was 1,981 parts and 85 s. That is one run each. The change is not made yet, because it also
+   delays a push that really was lost several times.
 
 **Guessed wrong.** That the stalls with many workers were the servers'. And that overload would show at the servers first.

@@ -71,3 +71,9 @@ Seed 9801 was the server's. A node lost its replica, returned to a former disk, 
 arrived, the leader removed a sound voter, and the loss of one more disk left the catalog without a majority. Of a replica
 that has reappeared, that word must now last for an election timeout. A peer that never heard the first "absent" still
 believes a late one. That can cost a `recover`, but no right answer.
+
+Of 200,000 seeds at 8634c07 one failed, 47759. It broke no promise, but a shard stayed down. A learner alone held the
+entries after its own uncommitted promotion, two recovering voters took its log as their floor, and it could not stand.
+Such a log is no longer a floor in a group that has all its voters (`is_mere_learner` has the argument). While a group is
+a voter short it still is, since the learner may then be the only other holder of a committed entry. That would take a
+lost disk and then an old one, and would end in `recover`.

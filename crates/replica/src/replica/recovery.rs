@@ -108,7 +108,8 @@ impl Replica {
             .iter()
             .filter(|(id, witness)| witness.newest.rolled_back && self.meta.members.is_voter(**id));
         let too_forgetful = forgetful.count() + usize::from(own.rolled_back) >= self.meta.members.majority();
-        let floor = recovery.witnesses.values().map(|witness| witness.least).max().unwrap_or_default();
+        let needed = recovery.witnesses.iter().filter(|(id, it)| !self.is_mere_learner(cx, **id, &it.newest));
+        let floor = needed.map(|(_, witness)| witness.least).max().unwrap_or_default();
 
         let to_ask: Vec<ReplicaId> = if recovery.floor.is_some() {
             recovery
@@ -155,6 +156,16 @@ impl Replica {
             to_ask.into_iter().for_each(|id| self.send(cx, id, Body::Ask { nonce: recovery.nonce }));
         }
         self.recovery = Some(recovery);
+    }
+
+    /// Whether a witness is a learner whose log goes no further than a change that may make it a voter of a full
+    /// group. It cannot stand, so a floor that only it has reached would never be met. Nor is that needed: a majority
+    /// of the larger group holds a majority of the present voters, and one of those has a sound disk.
+    fn is_mere_learner(&self, cx: &Context, id: ReplicaId, testimony: &Testimony) -> bool {
+        let members = &self.meta.members;
+        members.learners.iter().any(|learner| learner.id == id)
+            && testimony.memberships.iter().filter(|later| later.index > members.index).count() <= 1
+            && cx.map.as_ref().is_some_and(|map| members.voters.len() >= map.settings.replicas as usize)
     }
 
     /// The present voters and, because a change of members may be committed though nobody here knows it,

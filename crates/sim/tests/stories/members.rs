@@ -1,7 +1,7 @@
 //! The members change at a bad time. There must never be two majorities.
 
 use embedps_protocol::ShardId;
-use embedps_sim::{Host, Moment, ms};
+use embedps_sim::{Host, Moment, World, ms};
 
 use crate::{SHARD, cast, tell};
 
@@ -90,6 +90,39 @@ fn replicas_that_were_moved_away_stay_gone() {
             }
             world.run_for(ms(3000));
             assert!(old.into_iter().all(|node| !world.read_from(node, SHARD)));
+        },
+    );
+}
+
+/// A promotion reaches only the learner, and the leader forgets the entries after it. The learner has the longest
+/// log but cannot stand, and no voter can win without the vote of a recovering one.
+#[test]
+fn a_promotion_that_only_the_learner_holds_does_not_stop_the_recovery() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (7, 1),
+        |world| {
+            let [leader, b, c] = cast(world);
+            let catalog = world.voters(ShardId::CATALOG);
+            let leaving = [b, c].into_iter().find(|node| !catalog.contains(node));
+            world.drain(leaving.expect("a follower can be drained without moving the catalog"));
+            let has_learner = |world: &World| {
+                [leader, b, c]
+                    .iter()
+                    .all(|node| !world.replica(*node, SHARD).unwrap().members.learners.is_empty())
+            };
+            assert!(world.run_until(ms(10_000), has_learner));
+            // The learner is also sent the entry that added it.
+            let mut changes = std::iter::from_fn(|| world.await_moment(Moment::ChangingMembers, ms(5000)));
+            assert!(changes.any(|[_, to]| [b, c].contains(&to)), "the promotion is sent");
+            let (old, cut) = (world.snapshot(leader), world.isolate(&[b, c]));
+            world.run_for(ms(200));
+            assert_eq!(world.voters(SHARD).len(), 3);
+
+            world.roll_back(leader, old);
+            world.power_off(b);
+            world.mend(cut);
+            [leader, b].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
         },
     );
 }

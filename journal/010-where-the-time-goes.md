@@ -31,6 +31,27 @@ Bytes cost more than their copies suggest: with 8-bit rows on the wire, the same
 guessed that the log's buffers push the index out of the cache, and freed each as soon as all members had it (fb6feae).
 In five pairs of runs on a busy machine the cost changed by -19% to +20%, so that was removed again.
 
+## A second look: count the instructions
+
+A hand-written loop over the same memory, with a fixed width and no bounds checks, took 75 ns for an update on the AMD
+machine where ours took 127. The disassembly showed why. The compiler had made the sum of squares two lanes wide, each
+prefetch sat in a counted loop, and a row's address was worked out three times. Since 986b8e4 the usual widths have
+loops of their own. Four such processes at once, three runs each, in ns a row:
+
+| | update | gather |
+|---|---|---|
+| before (7d7e053) | 126, 127, 129 | 103, 104, 106 |
+| after | 97, 99, 102 | 91, 98, 100 |
+
+The floor's own update loop had a like fault, and on that machine took 162 ns. That flattered us, and 007f362 mends it.
+
+What is left is memory. Looking rows up is 34% of a node's time, the arithmetic 18%, and the kernel 38%.
+
+**What failed.** With 700 KB copied between batches, as the kernel does, the hand-written loop took 120 to 140 ns as well,
+and none of sixteen other ways to overlap its misses was clearly better on the AMD machine. Nor was it quicker, in one run,
+with the hot rows side by side. Prefetching a checkpoint's rows a block at a time made cutting them slower, 184 ns against
+105. In the whole job, freeing entries early, huge pages for buffers and another TCP congestion control were each lost
+among runs that took from 1,040 to 1,490 ns a row.
+
 **Not tried.** Each operation needs two pages, the slot's and the row's. Keeping both in one would save a walk, but needs
-an index that is 90% full to stay within 300 bytes a row. Moving hot rows together would help the benchmark, which
-creates rows in scattered order on purpose; a real stream creates its hot rows first anyway.
+an index that is 90% full to stay within 300 bytes a row. From the profile we expect less than a tenth.

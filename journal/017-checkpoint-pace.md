@@ -28,5 +28,4 @@ the pacing's.
 checkpoints still took 41 to 59% of what was written, and three workers did worse than four. A likely reason is that this
 disk syncs quickly until its allowance is spent, so the sign comes too late.
 
-**Not tried.** A longer period, or none. Restarts of 6 to 8 s leave room for it, and checkpoints driven by the log alone
-would add about a quarter to its bytes. That is the first thing to try for more capacity on disk.
+A longer period came next: see [018](018-checkpoint-deadlines.md).

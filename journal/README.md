@@ -25,6 +25,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [015: Different workers' gradients are not merged](015-merging-gradients.md)
 - [016: A hot shard counts as several](016-hot-shards.md)
 - [017: Checkpoints are paced, and give way to a busy disk](017-checkpoint-pace.md)
+- [018: The log says when a checkpoint is due](018-checkpoint-deadlines.md)
+- [019: Each shard's rows have a task, and sockets use epoll](019-threads.md)
 - [026: A slow disk must not be given more](026-overload.md)
 - [027: Slack around a missing leader](027-missing-leader.md)
 

@@ -23,7 +23,7 @@ const PART_OVERHEAD_BYTES: usize = 256;
 /// Until the leader has said how much to send. All the workers of a job may begin at once.
 const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
-const MAX_RESEND_DOUBLINGS: u32 = 6;
+const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// However little its shard has answered, a window takes this many parts...
 const TRUSTED_PARTS: usize = 10;
 /// ...and more, until all windows together hold this many times the least size of one.

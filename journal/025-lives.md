@@ -77,3 +77,6 @@ entries after its own uncommitted promotion, two recovering voters took its log 
 Such a log is no longer a floor in a group that has all its voters (`is_mere_learner` has the argument). While a group is
 a voter short it still is, since the learner may then be the only other holder of a committed entry. That would take a
 lost disk and then an old one, and would end in `recover`.
+
+My first form of that rule took a catalog of two voters for full wherever shards have one replica. A second reader found the
+sequence that would then have lost an entry. No test has it.

@@ -24,7 +24,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Address, Forgot, Position, ReplicaId, Time};
+use embedps_protocol::{Address, ClusterMap, Forgot, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
@@ -160,12 +160,14 @@ impl Replica {
 
     /// Whether a witness is a learner whose log goes no further than a change that may make it a voter of a full
     /// group. It cannot stand, so a floor that only it has reached would never be met. Nor is that needed: a majority
-    /// of the larger group holds a majority of the present voters, and one of those has a sound disk.
+    /// of the larger group holds more of the present voters than can have old disks.
     fn is_mere_learner(&self, cx: &Context, id: ReplicaId, testimony: &Testimony) -> bool {
         let members = &self.meta.members;
+        // The catalog has three replicas even where shards have one.
+        let is_full = |map: &ClusterMap| members.voters.len() >= map.settings.replicas.max(3) as usize;
         members.learners.iter().any(|learner| learner.id == id)
             && testimony.memberships.iter().filter(|later| later.index > members.index).count() <= 1
-            && cx.map.as_ref().is_some_and(|map| members.voters.len() >= map.settings.replicas as usize)
+            && cx.map.as_deref().is_some_and(is_full)
     }
 
     /// The present voters and, because a change of members may be committed though nobody here knows it,

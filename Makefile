@@ -2,7 +2,7 @@
 
 PYTHON ?= python3
 # Seeds that `make test` runs in the simulator.
-SEEDS ?= 2000
+SEEDS ?= 4000
 # Python tests that run at once. Each starts a cluster, so each gets a few cores.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # PyTorch takes 6 GB. With TORCH=no, `make test` does not install it, and skips the tests that need it.

@@ -32,3 +32,8 @@ right after the table had been filled, it barely took the log of four workers. T
 
 **Not tried.** Writing only the rows that changed: with this skew about half of them do in a round, by arithmetic.
 Lossless packing of gradients would save about a tenth, where `bfloat16` saves half.
+
+**Found later,** by an outside check with a log of 16 MiB: a push whose parts were larger than the logs stopped the cluster.
+Each leader filled its log with its own part, and no follower with a full log took another's. A follower now takes one append
+whenever its checkpoint covers all that it has. Still open: with a log of 4 MiB and one shard without a leader, other
+replicas were copied anew again and again. At 16 MiB that was not seen.

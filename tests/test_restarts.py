@@ -6,7 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from cluster import Node, StartCluster, eventually
+import embedps
+from cluster import PATIENCE_S, Node, StartCluster, eventually
 from load import StartLoad
 
 # So that the log is trimmed and checkpoints are taken all the time.
@@ -186,3 +187,13 @@ def test_in_memory_mode_each_node_in_turn_may_crash(
         cluster.wait_healthy()
         assert node.status()["counters"]["copies"] >= len(load.shards)
     load.finish()
+
+
+def test_a_push_larger_than_every_log_is_saved(start_cluster: StartCluster) -> None:
+    """Each node leads a shard, and so fills its log with a part that the others have no room for."""
+    cluster = start_cluster(serve_arguments=SMALL_LOG)
+    with cluster.connect() as client:
+        table = client.table("wide", dim=64, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
+        ids = np.arange(350_000, dtype=np.uint64)
+        table.push(ids, np.full((len(ids), 64), -1, dtype=np.float32)).result(PATIENCE_S)
+        assert (table.pull(ids) == 1).all()

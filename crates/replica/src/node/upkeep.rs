@@ -43,7 +43,10 @@ impl Node {
             replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
         self.cx.out_of_memory = out_of_memory;
-        self.cx.log_full = self.log_bytes() >= self.cx.limits.log_bytes;
+        // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
+        // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
+        let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();
+        self.cx.log_full = self.log_bytes().saturating_sub(uncommitted_bytes) >= self.cx.limits.log_bytes;
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }

@@ -306,10 +306,8 @@ impl Replica {
     pub(super) fn is_swamped(&self, cx: &Context) -> bool {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
-        // A log may be full of entries that wait for other full logs. One append for each checkpoint breaks that ring.
-        let holds_log = self.journal.is_open() && self.log().last().index > self.checkpoints.covered();
         (stalled && waiting_bytes > cx.queue_bound(4 * cx.limits.replication_bytes))
-            || (holds_log && cx.log_full)
+            || (self.journal.is_open() && cx.log_full)
     }
 
     pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {

@@ -219,6 +219,10 @@ impl Replica {
         self.log_bytes_after(cx, self.log().base().index)
     }
 
+    pub(crate) fn uncommitted_log_bytes(&self) -> u64 {
+        if self.journal.open { self.log().cached_bytes_after(self.meta.commit) as u64 } else { 0 }
+    }
+
     pub(crate) fn cache_bytes(&self) -> usize {
         self.log().cache_bytes()
     }

@@ -94,3 +94,6 @@ either run.
 |---|---|
 | e313307 | Three did not converge. They led to the fixes for a removed voter and for a replica that had been given up, and to one change of the simulator. |
 | f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulated one now does too, if the node is indeed gone (025). |
+
+**Open at 58d8687.** Of 150,000 seeds one fails, 139994: after the faults have ended, one follower of five is ten entries
+behind and gives no digest. No promise about data is broken in it, and the cause is not known.

@@ -43,6 +43,16 @@ fn cast(world: &World) -> [usize; 3] {
     voters.try_into().expect("the story is about three replicas")
 }
 
+/// Wipes both followers and runs `recover`, which leaves the leader as the sole voter. Returns the [`cast`].
+fn recover_on_the_leader(world: &mut World) -> [usize; 3] {
+    let nodes @ [_, followers @ ..] = cast(world);
+    followers.into_iter().for_each(|node| world.wipe(node));
+    world.expect_refusal();
+    followers.into_iter().for_each(|node| world.start(node));
+    world.recover();
+    nodes
+}
+
 /// A log so short that a replica that is away for two seconds can only catch up by a copy.
 fn short_log(plan: &mut Plan) {
     plan.limits.log_bytes = 32 << 10;

@@ -3,7 +3,7 @@
 use embedps_protocol::{MAX_STALENESS, Phase, ReplicaReport, ShardId};
 use embedps_sim::{Host, LeftBehind, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, recover_on_the_leader, tell};
 
 /// The node runs on another machine until it has recovered there.
 fn live_elsewhere(world: &mut World, node: usize) -> LeftBehind {
@@ -145,11 +145,7 @@ fn a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group() {
     tell(
         |plan| plan.settings.shards = 1,
         |world| {
-            let [a, b, c] = cast(world);
-            [b, c].into_iter().for_each(|node| world.wipe(node));
-            world.expect_refusal();
-            [b, c].into_iter().for_each(|node| world.start(node));
-            world.recover();
+            let [a, ..] = recover_on_the_leader(world);
             assert!(world.run_until(ms(1000), |world| is_alone(world, a)));
             let old = world.snapshot(a);
             world.settle();

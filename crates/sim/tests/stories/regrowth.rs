@@ -3,7 +3,7 @@
 use embedps_protocol::{Phase, ShardId};
 use embedps_sim::{DiskHealth, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, recover_on_the_leader, tell};
 
 /// A sole voter dies with its first promotion on the disk, and leaves that disk and its mark.
 #[test]
@@ -11,11 +11,7 @@ fn a_stale_mark_from_just_before_the_second_voter_does_not_lead_by_itself() {
     tell(
         |plan| plan.settings.shards = 1,
         |world| {
-            let [a, b, c] = cast(world);
-            [b, c].into_iter().for_each(|node| world.wipe(node));
-            world.expect_refusal();
-            [b, c].into_iter().for_each(|node| world.start(node));
-            world.recover();
+            let [a, ..] = recover_on_the_leader(world);
             let has_learners = |world: &World| {
                 let members = world.replica(a, SHARD).unwrap().members;
                 members.voters.len() == 1 && !members.learners.is_empty()

@@ -3,7 +3,7 @@
 use embedps_protocol::{Durability, MAX_STALENESS, ReplicaReport, ShardId};
 use embedps_sim::{DiskHealth, Host, Image, Moment, World, ms};
 
-use crate::{SHARD, assert_no_errors, cast, short_log, tell};
+use crate::{SHARD, assert_no_errors, cast, recover_on_the_leader, short_log, tell};
 
 /// Only A and B hold some pushes. B comes back without them while A is cut off.
 fn the_hard_case(forget: impl Fn(&mut World, usize, Image)) {
@@ -234,11 +234,7 @@ fn a_disk_from_when_its_replica_was_alone_is_found_out_by_the_mark_or_by_the_oth
         tell(
             |plan| plan.settings.shards = 1,
             |world| {
-                let [a, b, c] = cast(world);
-                [b, c].into_iter().for_each(|node| world.wipe(node));
-                world.expect_refusal();
-                [b, c].into_iter().for_each(|node| world.start(node));
-                world.recover();
+                let [a, ..] = recover_on_the_leader(world);
                 let is_alone = |it: ReplicaReport| it.fresh && it.members.voters.len() == 1;
                 assert!(world.run_until(ms(1000), |world| world.replica(a, SHARD).is_some_and(is_alone)));
                 let old = world.snapshot(a);

@@ -25,24 +25,20 @@ const PIECES: u64 = 3;
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 /// Harms a sound data folder, opens it, and reads everything.
-pub fn attack_files(input: &[u8]) {
+///
+/// Returns the verdict on the disk, so that a test can tell whether the store still finds the mark.
+pub fn attack_files(input: &[u8]) -> Trust {
     let dice = &mut Dice::new(input);
-    let (mut files, mark) = sample().clone();
+    let (mut files, mut marks) = sample().clone();
     for _ in 0..=dice.below(4) {
         harm(dice, &mut files);
     }
-    let root = tempfile::tempdir().expect("a temporary folder");
-    // A first start shows what the mark of this folder is called.
-    drop(open(root.path()));
-    let mark_path = read_all(&root.path().join("marks")).into_keys().next().expect("a mark");
-    fs::remove_dir_all(root.path().join("data")).unwrap();
-    let mark = (root.path().join("marks").join(mark_path), if dice.one_in(4) { Vec::new() } else { mark });
-    for (path, bytes) in
-        files.into_iter().map(|(path, bytes)| (root.path().join("data").join(path), bytes)).chain([mark])
-    {
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, bytes).unwrap();
+    if dice.one_in(4) {
+        marks.values_mut().for_each(Vec::clear);
     }
+    let root = tempfile::tempdir().expect("a temporary folder");
+    write_all(&root.path().join("data"), files);
+    write_all(&root.path().join("marks"), marks);
 
     let (store, found, next) = open(root.path());
     if found.trust == Trust::Current {
@@ -65,6 +61,7 @@ pub fn attack_files(input: &[u8]) {
         let DiskEvent::Piece { piece: read, .. } = next() else { panic!("no piece") };
         assert!(read.is_err() || read == Ok(piece(number)));
     }
+    found.trust
 }
 
 fn harm(dice: &mut Dice, files: &mut Files) {
@@ -90,8 +87,8 @@ fn harm(dice: &mut Dice, files: &mut Files) {
 }
 
 /// A folder with recycled and live log files and a checkpoint, and its mark.
-fn sample() -> &'static (Files, Vec<u8>) {
-    static SAMPLE: OnceLock<(Files, Vec<u8>)> = OnceLock::new();
+fn sample() -> &'static (Files, Files) {
+    static SAMPLE: OnceLock<(Files, Files)> = OnceLock::new();
     SAMPLE.get_or_init(|| {
         let root = tempfile::tempdir().expect("a temporary folder");
         let (store, _, next) = open(root.path());
@@ -108,8 +105,7 @@ fn sample() -> &'static (Files, Vec<u8>) {
             .for_each(|nth| store.checkpoint(SHARD, CheckpointOp::Add { ticket: TICKET, piece: piece(nth) }));
         store.checkpoint(SHARD, CheckpointOp::Finish { ticket: TICKET });
         drop(store);
-        let mark = read_all(&root.path().join("marks")).into_values().next().expect("a mark");
-        (read_all(&root.path().join("data")), mark)
+        (read_all(&root.path().join("data")), read_all(&root.path().join("marks")))
     })
 }
 
@@ -138,6 +134,13 @@ fn read_all(folder: &Path) -> Files {
         }
     }
     files
+}
+
+fn write_all(folder: &Path, files: Files) {
+    for (path, bytes) in files {
+        fs::create_dir_all(folder.join(&path).parent().unwrap()).unwrap();
+        fs::write(folder.join(path), bytes).unwrap();
+    }
 }
 
 fn meta(commit: u64) -> Meta {

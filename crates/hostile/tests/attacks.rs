@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Mutex;
 use std::{env, fs, panic};
 
+use embedps_replica::disk::Trust;
 use embedps_table::mix;
 
 fn run(name: &str, attack: impl Fn(&[u8]) + RefUnwindSafe, seeds: u64, max_bytes: u64) {
@@ -39,7 +40,13 @@ fn rows() {
 
 #[test]
 fn files() {
-    run("files", embedps_hostile::attack_files, 200, 50);
+    let verdicts = Mutex::new(BTreeSet::new());
+    let attack = |input: &[u8]| {
+        let verdict = embedps_hostile::attack_files(input);
+        verdicts.lock().unwrap().insert(verdict);
+    };
+    run("files", attack, 200, 50);
+    assert_eq!(*verdicts.lock().unwrap(), [Trust::Current, Trust::Unproven, Trust::RolledBack].into());
 }
 
 #[test]

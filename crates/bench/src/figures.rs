@@ -89,15 +89,17 @@ pub(crate) fn is_disturbed(due: Duration, fault: &FaultTimes, job: &Job) -> bool
 
 impl FaultFigures {
     pub(crate) fn of(steps: &[Step], fault: &FaultTimes, job: &Job) -> FaultFigures {
-        let after = |event| Latency::of(steps, |due| around(event, job).contains(&due));
+        let (onset, end) = (around(fault.began, job), around(fault.ended, job));
+        // A long fault's middle belongs to its onset, or no figure would hold those steps.
+        let onset = onset.start..onset.end.max(end.start);
         FaultFigures {
             kind: fault.kind,
             node: fault.node.clone(),
             shards_led: fault.shards_led,
             began_s: (fault.began - job.opens()).as_secs_f64(),
             ended_s: (fault.ended - job.opens()).as_secs_f64(),
-            after_fault: after(fault.began),
-            after_return: after(fault.ended),
+            after_fault: Latency::of(steps, |due| onset.contains(&due)),
+            after_return: Latency::of(steps, |due| end.contains(&due)),
             replicated_after_s: fault.healed.map_or(f64::INFINITY, |at| (at - fault.ended).as_secs_f64()),
         }
     }
@@ -175,6 +177,16 @@ mod tests {
     #[test]
     fn work_finished_after_the_window_does_not_count() {
         assert_eq!(completed(&steps(|n| Some(n * 100)), &job()).0, 50);
+    }
+
+    #[test]
+    fn a_stall_late_in_a_long_fault_is_reported() {
+        let (began, ended) = (Duration::from_secs(1), Duration::from_secs(30));
+        let fault =
+            FaultTimes { kind: FaultKind::Slow, node: "a".into(), shards_led: 1, began, ended, healed: None };
+        let stall = Step { wait_us: Some(900_000), ..Step::due_at(Duration::from_secs(20)) };
+        assert!(is_disturbed(stall.due(), &fault, &job()));
+        assert_eq!(FaultFigures::of(&[stall], &fault, &job()).after_fault.step_wait_ms.max, 900.0);
     }
 
     #[test]

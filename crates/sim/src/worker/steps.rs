@@ -150,7 +150,9 @@ impl World {
             assert!(fits, "a row is NaN if and only if it is unavailable: {row:?}, {available}");
         }
         if let Some(table @ TableId(id)) = pull.scratch {
-            for row in rows.to_vec(SCRATCH).chunks(2).filter(|row| !row[0].is_nan()) {
+            let values = rows.to_vec(SCRATCH);
+            for (row, _) in values.chunks(2).zip(rows.available(SCRATCH)).filter(|(_, available)| *available)
+            {
                 assert!(
                     row[1] == row[0] * signature(table),
                     "a table holds another's pushes: table {id}, {row:?}"

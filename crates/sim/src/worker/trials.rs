@@ -182,13 +182,13 @@ impl World {
         else {
             return;
         };
-        let value = plan.assemble(pulled).to_vec(0)[0];
-        if value.is_nan() || self.recovered.contains(&map.shard_of(trial.id)) {
+        let rows = plan.assemble(pulled);
+        if !rows.available(0)[0] || self.recovered.contains(&map.shard_of(trial.id)) {
             return;
         }
-        let possible = trial.possible_values(self.now);
+        let (value, possible) = (rows.to_vec(0)[0], trial.possible_values(self.now));
         assert!(
-            possible.contains(&(value as u32)),
+            possible.iter().any(|possible| *possible as f32 == value),
             "a row does not live by the rules: {value}, not {possible:?}, {trial:?}"
         );
         let has_expired = !trial.possible_values(Duration::ZERO).contains(&(value as u32));

@@ -53,10 +53,10 @@ impl World {
 
     /// Asks the node to hand its leaderships over, and to exit then.
     pub fn stop(&mut self, node: usize) {
-        let Some(life) = self.life(node) else { return };
+        let Some(pid) = self.pid(node) else { return };
         self.announce(node, "fault: graceful stop");
         self.machines[node].process.iter_mut().for_each(|process| process.stopping = true);
-        self.agenda.add(self.now + STOP_PATIENCE, Event::Exit(life));
+        self.agenda.add(self.now + STOP_PATIENCE, Event::Exit(pid));
         self.deliver(node, Input::Stop);
     }
 

@@ -16,7 +16,7 @@ use crate::disk::{Disk, Stream};
 use crate::time::Clock;
 use crate::witness::Moment;
 use crate::worker::WorkerEvent;
-use crate::world::{Event, Life};
+use crate::world::{Event, Pid};
 use crate::{Host, World, describe, trace};
 
 /// The most requests that a node may have waiting for its disk, or for the rows of one shard.
@@ -43,7 +43,7 @@ pub(crate) struct Machine {
     pub(crate) destroyed: bool,
     /// The operator has asked for it to be emptied.
     pub(crate) draining: bool,
-    lives: u64,
+    starts: u64,
 }
 
 pub(crate) struct Process {
@@ -87,7 +87,7 @@ impl World {
             row_bytes: self.plan.limits.row_bytes,
             destroyed: false,
             draining: false,
-            lives: 0,
+            starts: 0,
         });
     }
 
@@ -110,7 +110,7 @@ impl World {
         let seeds = join.clone();
         let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
         let clock = Clock::new(self.now, &mut self.dice);
-        machine.lives += 1;
+        machine.starts += 1;
         machine.process = Some(Box::new(Process {
             node: Node::new(config, found, self.dice.bits(), clock.read(self.now)),
             seeds,
@@ -146,13 +146,13 @@ impl World {
         Some(process.node.report(process.clock.read(self.now)))
     }
 
-    pub(crate) fn life(&self, node: usize) -> Option<Life> {
+    pub(crate) fn pid(&self, node: usize) -> Option<Pid> {
         let machine = &self.machines[node];
-        machine.process.is_some().then_some(Life { node, number: machine.lives })
+        machine.process.is_some().then_some(Pid { node, number: machine.starts })
     }
 
-    pub(crate) fn is_alive(&self, life: Life) -> bool {
-        self.life(life.node) == Some(life)
+    pub(crate) fn is_alive(&self, pid: Pid) -> bool {
+        self.pid(pid.node) == Some(pid)
     }
 
     fn process(&mut self, node: usize) -> &mut Process {
@@ -177,17 +177,17 @@ impl World {
     }
 
     fn wake_by(&mut self, node: usize, due: Duration) {
-        if let Some(life) = self.life(node)
+        if let Some(pid) = self.pid(node)
             && self.process(node).wakes_at.is_none_or(|planned| due < planned)
         {
             self.process(node).wakes_at = Some(due);
-            self.agenda.add(due, Event::Wake(life));
+            self.agenda.add(due, Event::Wake(pid));
         }
     }
 
     /// Gives the node all its inputs, and does what it then asks for.
     pub(crate) fn run_node(&mut self, node: usize) {
-        let Some(life) = self.life(node) else { return };
+        let Some(pid) = self.pid(node) else { return };
         let process = self.machines[node].process.as_mut().expect("it is alive");
         if process.paused {
             return;
@@ -217,16 +217,16 @@ impl World {
         }
         let due = process.clock.when(process.node.next_tick()).max(self.now + us(1));
         if process.stopping && process.node.is_stopped() {
-            self.agenda.add(self.now + us(100), Event::Exit(life));
+            self.agenda.add(self.now + us(100), Event::Exit(pid));
         }
-        outputs.into_iter().for_each(|output| self.carry_out(life, output));
+        outputs.into_iter().for_each(|output| self.carry_out(pid, output));
         self.drive_disk(node);
         self.wake_by(node, due);
     }
 
-    fn carry_out(&mut self, life: Life, output: Output) {
+    fn carry_out(&mut self, pid: Pid, output: Output) {
         describe::output(&output);
-        let node = life.node;
+        let node = pid.node;
         match output {
             Output::Response(OPERATOR, response) => self.respond(node, Host::Operator, response),
             Output::Response(to, response) => self.respond(node, Host::Worker(to.0 as usize), response),
@@ -234,9 +234,9 @@ impl World {
                 let to = self.numbers[&address];
                 assert!(to != node, "a node sends a frame to itself: {frame:?}");
                 self.witness.saw_frame(node, to, &frame);
-                if let Some(life) = self.life(to) {
+                if let Some(pid) = self.pid(to) {
                     let route = (Host::Node(node), Host::Node(to), lane);
-                    self.transmit(route, frame, |frame| Event::Input(life, Input::Frame(frame)));
+                    self.transmit(route, frame, |frame| Event::Input(pid, Input::Frame(frame)));
                 }
             }
             Output::Log(op) => {
@@ -247,15 +247,15 @@ impl World {
                 self.witness.pass(Moment::Checkpointing, [node; 2]);
                 self.machines[node].disk.submit_checkpoint(shard, op);
             }
-            Output::Rows(shard, job) => self.run_rows(life, shard, job),
+            Output::Rows(shard, job) => self.run_rows(pid, shard, job),
             Output::Fatal(reason) => panic!("a node gives up: {reason}"),
         }
     }
 
     pub(crate) fn request(&mut self, from: Host, node: usize, request: Request) {
-        if let Some(life) = self.life(node) {
+        if let Some(pid) = self.pid(node) {
             let route = (from, Host::Node(node), Lane::Control);
-            self.transmit(route, request, |request| Event::Input(life, Input::Request(from, request)));
+            self.transmit(route, request, |request| Event::Input(pid, Input::Request(from, request)));
         } else if let Host::Worker(worker) = from {
             self.break_connection(node, worker);
         }
@@ -280,23 +280,23 @@ impl World {
     }
 
     /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
-    fn run_rows(&mut self, life: Life, shard: ShardId, job: RowJob) {
+    fn run_rows(&mut self, pid: Pid, shard: ShardId, job: RowJob) {
         let (now, takes) = (self.now, self.dice.latency(self.weather.rows_delay));
         if let RowJob::Apply { batch, .. } = &job {
             self.ledger.saw_applied(batch);
         }
-        let rows = self.process(life.node).rows.entry(shard).or_default();
+        let rows = self.process(pid.node).rows.entry(shard).or_default();
         rows.busy_until = rows.busy_until.max(now) + takes;
         if let Some((ticket, result)) = rows.worker.run(job) {
             rows.unanswered += 1;
             assert!(rows.unanswered < MAX_QUEUED_REQUESTS, "jobs on rows pile up: shard {shard}");
             let due = rows.busy_until;
-            self.agenda.add(due, Event::Input(life, Input::Rows(shard, ticket, result)));
+            self.agenda.add(due, Event::Input(pid, Input::Rows(shard, ticket, result)));
         }
     }
 
     pub(crate) fn drive_disk(&mut self, node: usize) {
-        let Some(life) = self.life(node) else { return };
+        let Some(pid) = self.pid(node) else { return };
         assert!(self.machines[node].disk.queued() < MAX_QUEUED_REQUESTS, "requests to the disk pile up");
         for stream in [Stream::Log, Stream::Checkpoints] {
             if self.process(node).disk_is_busy[stream as usize] {
@@ -306,14 +306,14 @@ impl World {
             if count > 0 {
                 self.process(node).disk_is_busy[stream as usize] = true;
                 let due = self.now + self.dice.latency(self.weather.disk_delay);
-                self.agenda.add(due, Event::Disk(life, stream, count));
+                self.agenda.add(due, Event::Disk(pid, stream, count));
             }
         }
     }
 
     pub(crate) fn step_disk(&mut self, node: usize, stream: Stream, count: usize) {
         trace::enter(self.now, Host::Node(node));
-        let life = self.life(node).expect("only a running node has events");
+        let pid = self.pid(node).expect("only a running node has events");
         let disk = &mut self.machines[node].disk;
         let events = disk.step(stream, count, &mut |record| self.witness.saw_durable(node, record));
         let (log_bytes, most) = (disk.image.log_bytes(), self.plan.most_log_bytes());
@@ -326,7 +326,7 @@ impl World {
                 DiskEvent::Entries { .. } => due += self.dice.latency(self.weather.disk_delay),
                 _ => {}
             }
-            self.agenda.add(due, Event::Input(life, Input::Disk(event)));
+            self.agenda.add(due, Event::Input(pid, Input::Disk(event)));
         }
         self.process(node).disk_is_busy[stream as usize] = false;
         self.drive_disk(node);

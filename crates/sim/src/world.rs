@@ -30,18 +30,18 @@ pub type Coverage = BTreeMap<&'static str, u64>;
 
 /// One process of a machine. What is addressed to it is lost if it has died, as under TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Life {
+pub(crate) struct Pid {
     pub(crate) node: usize,
     pub(crate) number: u64,
 }
 
 pub(crate) enum Event {
-    Input(Life, Input),
-    Wake(Life),
+    Input(Pid, Input),
+    Wake(Pid),
     /// The disk finishes this many requests.
-    Disk(Life, Stream, usize),
+    Disk(Pid, Stream, usize),
     /// A graceful stop ends.
-    Exit(Life),
+    Exit(Pid),
     Worker(usize, WorkerEvent),
     Operator(Response),
 }
@@ -152,12 +152,10 @@ impl World {
 
     fn dispatch(&mut self, event: Event) {
         match event {
-            Event::Input(life, input) if self.is_alive(life) => self.deliver(life.node, input),
-            Event::Wake(life) if self.is_alive(life) => self.wake(life.node),
-            Event::Disk(life, stream, count) if self.is_alive(life) => {
-                self.step_disk(life.node, stream, count)
-            }
-            Event::Exit(life) if self.is_alive(life) => self.crash(life.node),
+            Event::Input(pid, input) if self.is_alive(pid) => self.deliver(pid.node, input),
+            Event::Wake(pid) if self.is_alive(pid) => self.wake(pid.node),
+            Event::Disk(pid, stream, count) if self.is_alive(pid) => self.step_disk(pid.node, stream, count),
+            Event::Exit(pid) if self.is_alive(pid) => self.crash(pid.node),
             Event::Worker(worker, event) => self.run_worker(worker, event),
             Event::Operator(response) if response.id == self.question.0 => self.question.1 = Some(response),
             _ => {}

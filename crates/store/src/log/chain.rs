@@ -17,7 +17,7 @@ use std::thread;
 
 use embedps_protocol::Entry;
 
-use super::format::{BatchId, HEADER_BYTES, Header, Place, decode_directory};
+use super::format::{BatchId, HEADER_BYTES, Header, Location, Place, decode_directory};
 use super::shelf::file_path;
 use crate::FileError;
 use crate::checksum::{checksum, decode_body};
@@ -138,13 +138,12 @@ impl Search<'_> {
     fn is_whole(&self, batch: &Batch, buffer: &mut Buffer) -> Result<bool> {
         let mut window = self.window(batch.place.file, buffer)?;
         let Some(records) = decode_directory(&batch.directory) else { return Ok(false) };
-        let mut offset = batch.place.offset + batch.header.bodies_offset();
-        for (_, body) in records.iter().filter(|(_, body)| body.bytes > 0) {
+        let located = batch.header.locate(batch.place, records);
+        for (_, Location { offset, body, .. }) in located.filter(|(_, location)| location.body.bytes > 0) {
             let bytes = window.read(offset, body.bytes, READ_AHEAD_BYTES)?;
             if bytes.and_then(|bytes| decode_body::<Entry>(0, bytes, body.checksum)).is_none() {
                 return Ok(false);
             }
-            offset += body.bytes;
         }
         Ok(true)
     }

@@ -44,7 +44,7 @@ pub(super) struct Header {
     pub(super) sequence: u64,
     /// The checksum of the batch before.
     pub(super) previous: u64,
-    /// Drawn at each start, so that two lives never write the same batch.
+    /// Drawn at each start, so that two processes never write the same batch.
     pub(super) nonce: u64,
     /// The log starts in this file. Those before it may be gone, and no others.
     pub(super) first_file: u64,
@@ -86,8 +86,22 @@ impl Header {
         BatchId { sequence: self.sequence, checksum: checksum(0, &self.encode(place)) }
     }
 
+    /// Pairs each of the batch's records with the place of its body.
+    pub(super) fn locate<R>(
+        &self,
+        place: Place,
+        records: impl IntoIterator<Item = (R, Body)>,
+    ) -> impl Iterator<Item = (R, Location)> {
+        let mut offset = place.offset + self.bodies_offset();
+        records.into_iter().map(move |(record, body)| {
+            let location = Location { file: place.file, offset, body };
+            offset += body.bytes;
+            (record, location)
+        })
+    }
+
     /// From the start of the batch to its first body.
-    pub(super) fn bodies_offset(&self) -> u64 {
+    fn bodies_offset(&self) -> u64 {
         HEADER_BYTES + self.directory_bytes
     }
 
@@ -102,6 +116,14 @@ impl Header {
 pub(super) struct Body {
     pub(super) bytes: u64,
     pub(super) checksum: u64,
+}
+
+/// Where an entry's body is.
+#[derive(Clone, Copy)]
+pub(super) struct Location {
+    pub(super) file: u64,
+    pub(super) offset: u64,
+    pub(super) body: Body,
 }
 
 pub(super) fn decode_directory(bytes: &[u8]) -> Option<Vec<(Record, Body)>> {

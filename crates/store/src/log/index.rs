@@ -6,15 +6,7 @@ use std::sync::Arc;
 use embedps_protocol::{ClusterMap, ShardId};
 use embedps_replica::disk::{Meta, Record};
 
-use super::format::Body;
-
-/// Where an entry's body is.
-#[derive(Clone, Copy)]
-pub(super) struct Location {
-    pub(super) file: u64,
-    pub(super) offset: u64,
-    pub(super) body: Body,
-}
+use super::format::Location;
 
 /// One item for each of a shard's entries, which have no gaps.
 pub(super) struct Run<T> {

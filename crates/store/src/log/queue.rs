@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 use embedps_protocol::{Entry, ShardId};
 use embedps_replica::disk::{DiskEvent, LogOp, Record};
 
-use super::format::Contents;
-use super::index::Location;
+use super::format::{Contents, Location};
 use super::reader::Read;
 use super::writer::Writer;
 use crate::files::Result;

@@ -9,7 +9,7 @@ use std::sync::mpsc::Receiver;
 use embedps_protocol::{Entry, ShardId};
 use embedps_replica::disk::{Damaged, DiskEvent, Ticket};
 
-use super::index::Location;
+use super::format::Location;
 use crate::checksum::decode_body;
 use crate::files::{Buffer, Disk, Result, Window};
 use crate::outbox::Outbox;

@@ -11,7 +11,7 @@ use embedps_replica::disk::{Found, Meta, Record, Trust};
 
 use super::chain::{Batch, Broken, Search};
 use super::format::{BatchId, Place, decode_directory};
-use super::index::{Index, Location, Run};
+use super::index::{Index, Run};
 use super::shelf::{self, Shelf};
 use super::writer::Writer;
 use crate::files::{Disk, Result};
@@ -86,10 +86,8 @@ fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
         let Some(records) = decode_directory(&batch.directory) else {
             return Err(Broken::Damaged(format!("batch {} does not parse", batch.header.sequence)));
         };
-        let mut offset = batch.place.offset + batch.header.bodies_offset();
-        for (record, body) in records {
-            state.index.apply(&record, Location { file: batch.place.file, offset, body });
-            offset += body.bytes;
+        for (record, location) in batch.header.locate(batch.place, records) {
+            state.index.apply(&record, location);
             match record {
                 Record::Entry(shard, entry) => {
                     state.entries.entry(shard).or_default().put(entry.position.index, entry);

@@ -4,8 +4,8 @@
 
 use embedps_replica::disk::Record;
 
-use super::format::{BatchId, Contents, Header, Place};
-use super::index::{Index, Location};
+use super::format::{BatchId, Contents, Header, Location, Place};
+use super::index::Index;
 use super::shelf::Shelf;
 use crate::files::{BLOCK_BYTES, Buffer, File, Result, random};
 use crate::mark::Mark;
@@ -30,7 +30,7 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    /// Writes this life's first batch, right over whatever was torn.
+    /// Writes this process's first batch, right over whatever was torn.
     pub(super) fn start(
         shelf: Shelf,
         index: Index,
@@ -132,12 +132,7 @@ impl Writer {
         self.mark.advance(self.last)?;
         self.end = Place { offset: place.offset + header.batch_bytes(), ..place };
         self.first_file = header.first_file;
-        let mut end = place.offset + header.bodies_offset();
-        let locations = contents.records.iter().map(|&(_, body)| {
-            end += body.bytes;
-            Location { file: place.file, offset: end - body.bytes, body }
-        });
-        Ok(locations.collect())
+        Ok(header.locate(place, contents.records.iter().copied()).map(|(_, location)| location).collect())
     }
 }
 

@@ -54,9 +54,19 @@ impl Node {
         if self.cx.strained {
             self.cx.last_strained = Some(self.cx.now);
         }
+        self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
         self.pace_checkpoints(span_bytes);
         // A round that starts late has to hurry. Small ones cost little either way.
         self.start_checkpoints((span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes));
+    }
+
+    /// `after_bytes` must be more than all uncommitted entries, or writing some again would make the others due.
+    fn carry_uncommitted_forward(&mut self, after_bytes: u64) {
+        let old =
+            self.replicas.iter().filter(|(_, replica)| replica.uncovered_log_bytes(&self.cx) > after_bytes);
+        for shard in old.map(|(shard, _)| *shard).collect::<Vec<_>>() {
+            self.with(shard, Replica::carry_uncommitted_forward);
+        }
     }
 
     /// Lets checkpoints write just fast enough to get round all shards within their period, and before the log
@@ -99,7 +109,7 @@ impl Node {
             && let Some((_, shard, cost_bytes)) = due.pop()
         {
             room_bytes = room_bytes.saturating_sub(cost_bytes);
-            self.with(shard, Replica::release_log);
+            self.with(shard, Replica::begin_paced_checkpoint);
         }
     }
 }

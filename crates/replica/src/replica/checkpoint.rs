@@ -77,23 +77,17 @@ impl Replica {
         let Checkpoints { covered, last_begun, retry_at, .. } = self.checkpoints;
         let (log_bytes, age) = (self.uncovered_log_bytes(cx), cx.now - last_begun);
         let due =
-            log_bytes > due_log_bytes || (age >= cx.limits.checkpoint_period / 8 && self.applied > covered);
-        let able = matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none();
-        (due && able && cx.now >= retry_at).then_some((log_bytes, age))
+            self.applied > covered && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
+        (due && self.is_established() && cx.now >= retry_at).then_some((log_bytes, age))
     }
 
-    /// Lets go of the start of the node's log: by a checkpoint, or if only uncommitted entries hold on to
-    /// it, by writing them again. Otherwise a shard without a majority would fill the log for all others.
-    pub(crate) fn release_log(&mut self, cx: &mut Context) {
-        if self.applied > self.checkpoints.covered {
-            return self.begin_checkpoint(cx, true);
-        }
-        self.trim(cx, usize::MAX, 0);
-        if self.log().base().index == self.applied && !self.journal.awaits_sync() {
-            cx.cover("uncommitted entries written again");
-            self.rewrite_entries(cx);
-        }
-        self.checkpoints.retry_at = cx.now + cx.limits.peer_patience;
+    /// Whether it is neither loading nor copying, nor taking over the rows of another.
+    pub(super) fn is_established(&self) -> bool {
+        matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none()
+    }
+
+    pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
+        self.begin_checkpoint(cx, true);
     }
 
     /// Whether the replica would survive a restart. If not, it works towards that.

@@ -130,8 +130,20 @@ impl Replica {
         }
     }
 
-    /// Writes all entries again at the end of the node's log, so that they no longer hold on to its start.
-    pub(super) fn rewrite_entries(&mut self, cx: &mut Context) {
+    /// No checkpoint frees uncommitted entries. If they alone hold on to the start of the node's log, they are
+    /// written again at its end. Otherwise a shard without a majority would fill the log for all others.
+    pub(crate) fn carry_uncommitted_forward(&mut self, cx: &mut Context) {
+        if self.applied > self.checkpoints.covered() || !self.is_established() {
+            return;
+        }
+        self.trim(cx, usize::MAX, 0);
+        if self.log().base().index == self.applied && !self.journal.awaits_sync() {
+            cx.cover("uncommitted entries written again");
+            self.rewrite_entries(cx);
+        }
+    }
+
+    fn rewrite_entries(&mut self, cx: &mut Context) {
         let entries: Vec<Entry> = self.log().cached_after(self.log().base().index).cloned().collect();
         self.journal.offsets.clear();
         entries.into_iter().for_each(|entry| self.write_entry(cx, entry));

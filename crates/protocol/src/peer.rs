@@ -186,6 +186,22 @@ pub struct RaftMessage {
     pub entries: Vec<Entry>,
 }
 
+impl RaftMessage {
+    /// Asks only whether the receiver's log holds `position`.
+    pub fn empty_append(term: u64, position: Position) -> Self {
+        Self {
+            kind: RaftKind::Append,
+            term,
+            position,
+            commit: Position::default(),
+            reject: false,
+            reject_hint: 0,
+            handover: false,
+            entries: Vec::new(),
+        }
+    }
+}
+
 /// The Raft messages that cross the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]

@@ -70,10 +70,8 @@ impl Replica {
             }
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse => {
                 self.peers.knows(from, message.commit.index);
-                if let Some(leader) =
-                    self.leader.as_mut().filter(|_| message.kind == RaftKind::AppendResponse)
-                {
-                    leader.throttle.count_confirmation(from);
+                if self.look_for_losses(cx, from, &message) {
+                    return;
                 }
             }
             _ => {}
@@ -156,7 +154,7 @@ impl Replica {
 
     /// Nothing is said about an entry, a term or a vote before it is synced. Heartbeats and appends of
     /// synced entries need not wait for later entries, so a busy disk causes no election.
-    fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, mut message: RaftMessage) {
+    pub(super) fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, mut message: RaftMessage) {
         let about_synced_entries = match message.kind {
             RaftKind::Heartbeat | RaftKind::TimeoutNow => true,
             RaftKind::HeartbeatResponse => {
@@ -207,17 +205,7 @@ impl Replica {
             return self.hollow_out(cx, position);
         }
         // Raft answers an append from before its commit index with that index, and the leader goes on from there.
-        let message = RaftMessage {
-            kind: RaftKind::Append,
-            term,
-            position: Position { term: 1, index: 0 },
-            commit: Position::default(),
-            reject: false,
-            reject_hint: 0,
-            handover: false,
-            entries: Vec::new(),
-        };
-        self.handle_raft(cx, from, message);
+        self.handle_raft(cx, from, RaftMessage::empty_append(term, Position { term: 1, index: 0 }));
     }
 
     /// Tells Raft how far the log is synced and applied, and sends followers what they lack.

@@ -28,6 +28,7 @@ mod leader;
 mod lives;
 mod load;
 mod log;
+mod losses;
 mod members;
 mod notes;
 mod peers;

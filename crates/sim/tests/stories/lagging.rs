@@ -1,0 +1,46 @@
+//! A replica falls behind, or would if the log were handled badly.
+
+use embedps_sim::{World, ms};
+
+use crate::{SHARD, cast, tell};
+
+/// The leader's window was full when the cut began, and has shrunk since for want of confirmations.
+#[test]
+fn a_follower_that_lost_its_appends_is_sent_them_after_the_first_heartbeat() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.step) = (1, ms(10)),
+        |world| {
+            let [leader, follower, _] = cast(world);
+            let last = |world: &World| world.replica(follower, SHARD).unwrap().last;
+            let cut = world.isolate(&[follower]);
+            world.run_for(ms(2000));
+            let stuck_at = last(world);
+            world.mend(cut);
+            assert!(world.run_until(ms(100), |world| last(world) > stuck_at));
+            assert_eq!(world.leader(SHARD), Some(leader));
+        },
+    );
+}
+
+#[test]
+fn uncommitted_entries_of_a_shard_without_a_majority_do_not_hold_up_the_others() {
+    tell(
+        |plan| {
+            (plan.nodes, plan.settings.shards, plan.workload.step) = (5, 10, ms(10));
+            (plan.limits.log_bytes, plan.limits.min_checkpoint_log_bytes) = (256 << 10, 32 << 10);
+        },
+        |world| {
+            let [leader, b, c] = cast(world);
+            world.crash(b);
+            world.crash(c);
+            world.run_for(ms(2000));
+            let stranded = world.replica(leader, SHARD).unwrap();
+            assert!(stranded.last.index > stranded.applied, "the story needs uncommitted entries");
+
+            world.run_for(ms(10_000));
+            let coverage = world.coverage();
+            assert!(coverage["uncommitted entries written again"] > 1, "the story needs the log to go round");
+            assert!(!coverage.contains_key("log at its bound"));
+        },
+    );
+}

@@ -110,7 +110,31 @@ fn two_voters_of_five_get_over_a_crash_by_themselves_and_over_a_reboot_by_recove
     });
 }
 
-/// Had both kept their marks, it would look like a crash of two of the three: see `docs/guarantees.md`.
+/// It looks like a crash of two of the three.
+#[test]
+fn two_stale_marks_of_five_from_when_there_were_three_voters_do_not_serve() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let left = [0, 1].map(|node| world.move_away(node));
+        grow_to_five(world);
+
+        world.isolate(&[0, 1]);
+        (0..2).for_each(|node| world.move_back(node, &left[node]));
+        world.run_for(ms(5000));
+    });
+}
+
+#[test]
+fn three_voters_of_five_get_over_a_crash_once_all_three_are_back() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        (0..3).for_each(|node| world.crash(node));
+        (0..3).for_each(|node| world.start(node));
+        world.await_service(&[SHARD]);
+        grow_to_five(world);
+    });
+}
+
 #[test]
 fn a_stale_mark_and_an_old_disk_of_five_from_when_there_were_three_voters_do_not_serve() {
     tell(five_replicas, |world| {

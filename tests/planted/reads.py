@@ -121,6 +121,12 @@ BUGS = [
         ),
     ),
     Bug(
+        "two-marks-of-five-vouch",
+        "Two stale marks are a majority of three voters, though their group has grown to five.",
+        [Edit(f"{REPLICA}/lives.rs", "voters <= minority", "true || @")],
+        story("regrowth", "two_stale_marks_of_five_from_when_there_were_three_voters_do_not_serve", FORGOTTEN),
+    ),
+    Bug(
         "votes-below-floor",
         "A recovering replica votes for a log shorter than one that it has heard of.",
         [Edit(f"{REPLICA}/consensus.rs", "message.position < floor", "@ && false")],

@@ -49,8 +49,11 @@ impl Replica {
         self.proofs.clear();
     }
 
-    pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, message: RaftMessage) {
+    pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, mut message: RaftMessage) {
         self.check_for_amnesia(cx, from, &message);
+        if self.end_at_own_promotion(&mut message) && message.entries.is_empty() {
+            return cx.cover("append dropped until the promotion is committed");
+        }
         let Some(raft) = self.engine.raft() else { return };
         let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
         match message.kind {

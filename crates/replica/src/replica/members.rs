@@ -5,7 +5,7 @@
 //! its node is invited like any other. None of this needs the catalog to be up.
 
 use bytes::Bytes;
-use embedps_protocol::peer::{Body, Note};
+use embedps_protocol::peer::{Body, Note, RaftMessage};
 use embedps_protocol::{Address, Command, Member, Membership, Position, ReplicaId, ShardId};
 
 use super::peers::Standing;
@@ -76,6 +76,28 @@ impl Replica {
                 || self.peers.get(id).is_some_and(|peer| peer.knows.max(peer.progress) >= members.index)
         };
         self.is_meta_synced(cx) && members.is_majority(knows)
+    }
+
+    /// A learner takes no entry beyond its own promotion until it knows that to be committed. So whenever an entry
+    /// is committed with its help, it can stand for election, and a recovery that needs its log comes to an end.
+    /// Returns whether entries were cut off.
+    pub(super) fn end_at_own_promotion(&self, message: &mut RaftMessage) -> bool {
+        let id = self.meta.id;
+        if self.state.members.is_voter(id) {
+            return false;
+        }
+        let held = self.log().memberships.iter().filter(|members| members.is_voter(id)).map(|it| it.index);
+        let sent = message.entries.iter().filter_map(|entry| match &entry.command {
+            Command::Members { voters, .. } if voters.iter().any(|it| it.id == id) => {
+                Some(entry.position.index)
+            }
+            _ => None,
+        });
+        let known = self.meta.commit.max(message.commit.index);
+        let Some(promotion) = held.chain(sent).filter(|index| *index > known).min() else { return false };
+        let count = message.entries.len();
+        message.entries.retain(|entry| entry.position.index <= promotion);
+        message.entries.len() < count
     }
 
     /// The members, if this replica leads and may tell the catalog.

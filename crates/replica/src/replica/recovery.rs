@@ -24,7 +24,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Address, ClusterMap, Forgot, Position, ReplicaId, Time};
+use embedps_protocol::{Address, Forgot, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
@@ -108,7 +108,7 @@ impl Replica {
             .iter()
             .filter(|(id, witness)| witness.newest.rolled_back && self.meta.members.is_voter(**id));
         let too_forgetful = forgetful.count() + usize::from(own.rolled_back) >= self.meta.members.majority();
-        let needed = recovery.witnesses.iter().filter(|(id, it)| !self.is_mere_learner(cx, **id, &it.newest));
+        let needed = recovery.witnesses.iter().filter(|(id, it)| !self.is_mere_learner(**id, &it.newest));
         let floor = needed.map(|(_, witness)| witness.least).max().unwrap_or_default();
 
         let to_ask: Vec<ReplicaId> = if recovery.floor.is_some() {
@@ -158,16 +158,11 @@ impl Replica {
         self.recovery = Some(recovery);
     }
 
-    /// Whether a witness is a learner whose log goes no further than a change that may make it a voter of a full
-    /// group. It cannot stand, so a floor that only it has reached would never be met. Nor is that needed: a majority
-    /// of the larger group holds more of the present voters than can have old disks.
-    fn is_mere_learner(&self, cx: &Context, id: ReplicaId, testimony: &Testimony) -> bool {
-        let members = &self.meta.members;
-        // The catalog has three replicas even where shards have one.
-        let is_full = |map: &ClusterMap| members.voters.len() >= map.settings.replicas.max(3) as usize;
-        members.learners.iter().any(|learner| learner.id == id)
-            && testimony.memberships.iter().filter(|later| later.index > members.index).count() <= 1
-            && cx.map.as_deref().is_some_and(is_full)
+    /// Whether a witness is a learner that has no entry beyond its own promotion. It cannot stand, so a floor that
+    /// only it has reached would never be met. Nor is that needed: it has helped to commit nothing.
+    fn is_mere_learner(&self, id: ReplicaId, testimony: &Testimony) -> bool {
+        self.meta.members.learners.iter().any(|learner| learner.id == id)
+            && !testimony.memberships.iter().any(|it| it.is_voter(id) && it.index < testimony.last.index)
     }
 
     /// The present voters and, because a change of members may be committed though nobody here knows it,

@@ -126,3 +126,36 @@ fn a_promotion_that_only_the_learner_holds_does_not_stop_the_recovery() {
         },
     );
 }
+
+/// As above, but the group is a voter short. So the leader and the learner are a majority after the promotion, and
+/// could commit entries that the other voter never sees.
+#[test]
+fn a_promotion_does_not_stop_the_recovery_of_a_group_that_is_a_voter_short() {
+    tell(
+        |plan| {
+            (plan.nodes, plan.settings.shards, plan.weather.delay, plan.workload.step) = (7, 1, ms(5), ms(10))
+        },
+        |world| {
+            let [leader, mut followers @ ..] = cast(world);
+            followers.sort_by_key(|node| world.voters(ShardId::CATALOG).contains(node));
+            let [learner, b] = followers;
+            world.wipe(learner);
+            world.start(learner);
+            let is_whole =
+                |world: &World| world.replica(learner, SHARD).is_some_and(|it| it.whole && it.applied > 0);
+            assert!(world.run_until(ms(10_000), is_whole));
+            world.await_moment(Moment::ChangingMembers, ms(5000)).expect("the promotion is sent");
+            let old = world.snapshot(leader);
+            let first = world.cut(&[Host::Node(leader)], &[Host::Node(b)], false, None);
+            world.run_for(ms(7));
+            let second = world.cut(&[Host::Node(leader)], &[Host::Node(learner)], false, None);
+            world.run_for(ms(50));
+
+            world.roll_back(leader, old);
+            world.power_off(b);
+            [first, second].into_iter().for_each(|cut| world.mend(cut));
+            [leader, b].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
+        },
+    );
+}

@@ -34,11 +34,6 @@ def eventually(check: Callable[[], T], what: str, timeout: float = PATIENCE_S) -
     return result
 
 
-def let_clients_idle() -> None:
-    """Outlasts any refresh of the map that is due, after which a client hears nothing until its next call."""
-    time.sleep(1.0)
-
-
 def reserve_port() -> socket.socket:
     """A bound socket that does not listen. A node can share its port, but nobody else is given it."""
     reservation = socket.socket()

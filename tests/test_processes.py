@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, let_clients_idle
+from cluster import PATIENCE_S, Cluster, StartCluster
 
 PRELUDE = """
 import math, multiprocessing, os, sys, threading
@@ -137,16 +137,20 @@ def test_a_client_left_open_is_flushed(cluster: Cluster, name: str, ending: str)
 
 def test_a_client_left_open_says_what_it_could_not_save(cluster: Cluster, name: str) -> None:
     script = """
-        input("ready\\n")
-        with embedps.connect() as other:
-            other.drop_table(table.name)
-            other.table(table.name, dim=1).push(ids, gradients)
-        table.push(ids, gradients)
+        while True:
+            # With the latest map, the client has no reason to ask for another.
+            client.tables()
+            with embedps.connect() as other:
+                other.drop_table(table.name)
+                other.table(table.name, dim=1).push(ids, gradients)
+            try:
+                table.push(ids, gradients)
+                break
+            except embedps.TableNotFound:
+                # It has heard of the drop all the same, so no push is left to fail at the exit.
+                table = client.table(table.name, dim=1)
     """
-    worker = start_worker(cluster, name, script)
-    with when_ready(worker):
-        let_clients_idle()
-    _, _, stderr = finish(worker)
+    _, _, stderr = finish(start_worker(cluster, name, script))
     assert "WARNING" in stderr and "refused on shards" in stderr
 
 

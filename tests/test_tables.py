@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import Cluster, StartCluster, let_clients_idle
+from cluster import Cluster, StartCluster, eventually
 
 BIGGEST = np.finfo(np.float32).max
 
@@ -139,11 +139,14 @@ def test_a_table_made_again_gets_none_of_the_old_ones_pushes(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:
     ids, ones = np.arange(100), np.ones((100, 2), np.float32)
-    old, kept = client.table(name, dim=2), client.table(name + "-kept", dim=2)
-    old.push(ids, ones).result()
-    let_clients_idle()
+    kept = client.table(name + "-kept", dim=2)
 
-    with cluster.connect() as other:
+    def is_refused_by_the_shards(other: embedps.Client) -> bool:
+        old = client.table(name, dim=2)
+        old.push(ids, ones).result()
+        # With the latest map, the client has no reason to ask for another.
+        client.tables()
+
         stale = other.table(name)
         other.drop_table(name)
         assert name not in other.tables()
@@ -153,9 +156,13 @@ def test_a_table_made_again_gets_none_of_the_old_ones_pushes(
             with pytest.raises(embedps.TableNotFound, match="dropped"):
                 call()
 
-        # The first client has not heard of the drop, so it is the shards that must refuse.
         new.push(ids, ones).result()
-        error = client.push_many({old: (ids, ones), kept: (ids, ones)}).exception()
+        try:
+            ack = client.push_many({old: (ids, ones), kept: (ids, ones)})
+        except embedps.TableNotFound:
+            # It has heard of the drop all the same, so the shards were not put to the test.
+            return False
+        error = ack.exception()
         assert isinstance(error, embedps.PushError) and "dropped" in str(error)
         assert (error.saved, error.refused, error.in_doubt) == ([], [0, 1, 2, 3], [])
         with pytest.raises(embedps.PushError, match="dropped"):
@@ -166,17 +173,33 @@ def test_a_table_made_again_gets_none_of_the_old_ones_pushes(
         kept.push(ids, ones).result()
         time.sleep(0.2)
         assert (new.pull(ids) == -1).all() and (kept.pull(ids) == -1).all()
+        return True
+
+    with cluster.connect() as other:
+        eventually(
+            lambda: is_refused_by_the_shards(other), "a push by a client that has not heard of the drop"
+        )
 
 
 def test_close_reports_a_push_that_nobody_waited_for(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:
-    table = client.table(name, dim=1)
-    let_clients_idle()
-    with cluster.connect() as other:
-        other.drop_table(name)
-        other.table(name, dim=1).push([3], np.ones((1, 1), np.float32))
-    table.push([3], np.ones((1, 1), np.float32))
+    def pushes_to_a_dropped_table() -> bool:
+        table = client.table(name, dim=1)
+        # With the latest map, the client has no reason to ask for another.
+        client.tables()
+        with cluster.connect() as other:
+            other.drop_table(name)
+            other.table(name, dim=1).push([3], np.ones((1, 1), np.float32))
+        try:
+            table.push([3], np.ones((1, 1), np.float32))
+        except embedps.TableNotFound:
+            # It has heard of the drop all the same, so no push is left for `close` to report.
+            return False
+        return True
+
+    shards = client.table(name, dim=1).shard_of([3]).tolist()
+    eventually(pushes_to_a_dropped_table, "a push by a client that has not heard of the drop")
     with pytest.raises(embedps.PushError) as raised:
         client.close()
-    assert raised.value.refused == table.shard_of([3]).tolist()
+    assert raised.value.refused == shards

@@ -76,6 +76,17 @@ impl<'a> Group<'a> {
         sorted(missing.map(|member| &member.node))
     }
 
+    /// [`Self::missing`], and the nodes of other absent replicas that a recovering voter waits for. A change of
+    /// members that is only in a log may have been committed, so its voters are witnesses too.
+    pub(crate) fn missing_witnesses(&self) -> Vec<&'a Address> {
+        let is_absent = |member: &Member| self.report_of(member).is_none();
+        // One that has yet to hear from a replica that is there may still learn that it need not wait.
+        let waits = self.voters().map(|(_, voter)| &voter.awaited).filter(|all| all.iter().all(is_absent));
+        let mut nodes = sorted(waits.flatten().map(|member| &member.node).chain(self.missing()));
+        nodes.dedup();
+        nodes
+    }
+
     /// The nodes of the voters in this phase.
     pub(crate) fn in_phase(&self, phase: Phase) -> Vec<&'a Address> {
         sorted(self.voters().filter(|(_, replica)| replica.phase == phase).map(|(node, _)| node))

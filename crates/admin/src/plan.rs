@@ -35,7 +35,7 @@ pub struct Restart {
     pub source: Source,
     /// The highest index of the group that anyone reports.
     pub above: u64,
-    /// The nodes of the voters that are down or have lost their replica.
+    /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
     pub missing: Vec<Address>,
     /// The nodes of the voters that know their disks to have lost writes.
     pub forgetful: Vec<Address>,
@@ -171,7 +171,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         node: node.clone(),
         source,
         above: replicas.chain(relics).fold(group.members.index.max(map_version), u64::max),
-        missing: group.missing().into_iter().cloned().collect(),
+        missing: group.missing_witnesses().into_iter().cloned().collect(),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         forked: !group.contradicting().is_empty(),
         alone: group.is_too_small_to_prove(),

@@ -85,6 +85,7 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     if group.leader().is_none() {
         let recovering = group.in_phase(Phase::Recovering);
         let loading = group.in_phase(Phase::Loading);
+        let missing = group.missing_witnesses();
         return if !loading.is_empty() {
             format!(
                 "no leader while loading from disk on {}. Look again once that has ended",

@@ -44,11 +44,10 @@ impl Admin {
         let mut asked = BTreeSet::new();
         loop {
             // A group may have members that the catalog has not heard of.
-            let reported =
-                reports.values().flat_map(|report| &report.replicas).map(|replica| &replica.members);
-            let groups = map.placements().map(|(_, placement)| &placement.members).chain(reported);
-            let nodes =
-                groups.flat_map(|group| group.members()).map(|member| &member.node).chain(map.nodes.keys());
+            let replicas = reports.values().flat_map(|report| &report.replicas);
+            let reported = replicas.flat_map(|replica| replica.members.members().chain(&replica.awaited));
+            let members = map.placements().flat_map(|(_, placement)| placement.members.members());
+            let nodes = members.chain(reported).map(|member| &member.node).chain(map.nodes.keys());
             let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
             if new.is_empty() {
                 return Survey { map, reports };

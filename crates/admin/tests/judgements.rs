@@ -3,7 +3,7 @@
 mod fixtures;
 
 use embedps_admin::{RecoveryPlan, Reports, Source, Status};
-use embedps_protocol::{Address, NodeReport, Phase, Relic, ReplicaId, ShardId};
+use embedps_protocol::{Address, Member, NodeReport, Phase, Relic, ReplicaId, ShardId};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -84,6 +84,28 @@ fn only_a_node_that_is_down_is_to_be_brought_back() {
     assert!(problem(&reports).contains("lost on a, c") && !problem(&reports).contains("Bring back"));
     reports.remove(&"c".into());
     assert!(problem(&reports).contains("lost on a,") && problem(&reports).contains("Bring back c;"));
+}
+
+#[test]
+fn a_voter_that_only_a_log_names_is_missed_once_nobody_else_is_awaited() {
+    let awaiting = |awaited: &[(u64, &str)]| {
+        let mut reports = stalled(&NODES);
+        for replica in reports.values_mut().map(|report| &mut report.replicas[0]) {
+            let awaited = awaited.iter().map(|&(id, node)| Member { id: ReplicaId(id), node: node.into() });
+            replica.phase = Phase::Recovering;
+            replica.awaited = awaited.collect();
+        }
+        reports
+    };
+    let problems = |reports: &Reports| Status::assemble(&map(NODES), reports).problems.join("\n");
+    let cut_off = problems(&awaiting(&[(3, "c"), (4, "d")]));
+    assert!(cut_off.contains("checking the disk") && !cut_off.contains("embedps recover"), "{cut_off}");
+
+    let reports = awaiting(&[(4, "d")]);
+    assert!(problems(&reports).contains("Bring back d; only if that is impossible, run `embedps recover`"));
+    let plan = RecoveryPlan::draw(&map(NODES), &[reports]);
+    assert_eq!(plan.dead, [Address::from("d")]);
+    assert!(plan.to_string().contains("that were saved on d"), "{plan}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Address, Membership, Position, ReplicaId, ShardId};
+use crate::{Activity, Address, Member, Membership, Position, ReplicaId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +97,8 @@ pub struct ReplicaReport {
     pub members: Membership,
     /// The nodes of the voters that it does not hear, or that have lost their replica.
     pub missing: Vec<Address>,
+    /// Whom its recovery waits for. That can be a voter that only a log names, and `members` does not.
+    pub awaited: Vec<Member>,
     /// Only while that keeps it from voting.
     pub forgot: Option<Forgot>,
     pub rows: Vec<(TableId, u64)>,

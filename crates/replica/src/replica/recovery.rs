@@ -24,7 +24,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Address, Forgot, Position, ReplicaId, Time};
+use embedps_protocol::{Address, Forgot, Member, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
@@ -43,6 +43,8 @@ pub(super) struct Recovery {
     began: Time,
     next_ask_at: Time,
     witnesses: BTreeMap<ReplicaId, Witness>,
+    /// Those whose answer, or whose log, the next step needs.
+    awaited: Vec<ReplicaId>,
     /// Once every witness has been heard.
     life: Option<u64>,
     /// Once every witness knows of that life.
@@ -64,6 +66,7 @@ impl Recovery {
             began: cx.now,
             next_ask_at: cx.now,
             witnesses: BTreeMap::new(),
+            awaited: Vec::new(),
             life: None,
             floor: None,
             contradicted_by,
@@ -75,6 +78,11 @@ impl Recovery {
         self.floor.is_none()
             && self.contradicted_by.is_none()
             && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
+    }
+
+    fn awaits(&self, id: ReplicaId) -> bool {
+        let has_answered = |witness: &Witness| self.life.is_none_or(|life| witness.newest.life == life);
+        self.floor.is_some() || !self.witnesses.get(&id).is_some_and(has_answered)
     }
 
     /// Whether so many witnesses and the asker are more than can all have old disks.
@@ -96,6 +104,12 @@ impl Replica {
         let recovery = self.recovery.as_ref().filter(|recovery| recovery.floor.is_none())?;
         let writes = (self.meta.trust == Trust::RolledBack).then_some(Forgot::Writes);
         recovery.contradicted_by.clone().map(Forgot::HistoryOf).or(writes)
+    }
+
+    /// Whom its recovery waits for, whichever membership names them.
+    pub(super) fn awaited(&self) -> Vec<Member> {
+        let ids = self.recovery.iter().flat_map(|recovery| &recovery.awaited);
+        ids.filter_map(|&id| Some(Member { id, node: self.peers.get(id)?.node.clone() })).collect()
     }
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
@@ -151,6 +165,7 @@ impl Replica {
             self.save_meta(cx);
             return self.stand_if_wanted(cx);
         }
+        recovery.awaited = to_ask.iter().copied().filter(|id| recovery.awaits(*id)).collect();
         if cx.now >= recovery.next_ask_at {
             recovery.next_ask_at = cx.now + cx.limits.tick * ASK_TICKS;
             to_ask.into_iter().for_each(|id| self.send(cx, id, Body::Ask { nonce: recovery.nonce }));

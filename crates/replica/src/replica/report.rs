@@ -1,6 +1,6 @@
 //! What a replica says of itself, to operators and to the clients that it turns away.
 
-use embedps_protocol::{Address, Decline, Phase, ReplicaReport};
+use embedps_protocol::{Address, Decline, Member, Phase, ReplicaReport};
 
 use super::{Replica, Stage};
 use crate::context::Context;
@@ -8,26 +8,24 @@ use crate::context::Context;
 impl Replica {
     /// The lack of a majority if that is the trouble, and otherwise `decline`.
     pub(super) fn why_not(&self, cx: &Context, decline: Decline) -> Decline {
-        let (missing, members) = (self.missing(cx), &self.meta.members);
+        let members = &self.meta.members;
+        let mut missing = self.missing(cx, &members.voters);
         let hopeless = members.voters.len() - missing.len() < members.majority() || self.floor().is_none();
+        if missing.is_empty() {
+            missing = self.missing(cx, &self.awaited());
+        }
         if hopeless && !missing.is_empty() { Decline::NoMajority { missing } } else { decline }
     }
 
-    /// The nodes of the voters that are silent or lost.
-    fn missing(&self, cx: &Context) -> Vec<Address> {
+    /// The nodes of those `voters` that are silent or lost.
+    fn missing(&self, cx: &Context, voters: &[Member]) -> Vec<Address> {
         let is_there = |id| {
             let peer = self.peers.get(id);
             id == self.meta.id
                 || peer
                     .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout() * 2, cx.now))
         };
-        self.meta
-            .members
-            .voters
-            .iter()
-            .filter(|voter| !is_there(voter.id))
-            .map(|voter| voter.node.clone())
-            .collect()
+        voters.iter().filter(|voter| !is_there(voter.id)).map(|voter| voter.node.clone()).collect()
     }
 
     pub(crate) fn report(&self, cx: &Context) -> ReplicaReport {
@@ -50,7 +48,8 @@ impl Replica {
             last: self.log().last(),
             applied: self.applied,
             members: self.meta.members.clone(),
-            missing: self.missing(cx),
+            missing: self.missing(cx, &self.meta.members.voters),
+            awaited: self.awaited(),
             forgot: self.forgot(),
             rows: self.row_work.counts.clone(),
             row_bytes: self.row_work.bytes,

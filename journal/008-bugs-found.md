@@ -85,6 +85,12 @@ fault model. It also followed the runbook, on five network namespaces, since no 
 | After a mark that was left behind had split a shard, and the holder of the lost pushes had restarted, `status` said to wait for ever. | Not detected. `status` now points to a section of the runbook that says how to tell, and what to do. |
 | `status` says "healthy" for a moment between two batches of moves, which the runbook gave as the sign that growing is done. | The runbook gives another sign. Four smaller gaps in it were filled. |
 
+## A check of faults during moves
+
+| what happened | the fix |
+|---|---|
+| A new voter lost its replica while its promotion was only in the logs, and the other three rebooted. They rightly waited for its word. But they reported only the committed members, of whom none was missing, so `status` blamed the network and never named `recover`. The simulator's disasters strike settled groups, and its operator did not read `status`. | A replica reports whom its recovery waits for. `status`, the plan of `recover` and a worker's error name that node. The simulated operator now requires `status` to name `recover` for every group that needs it. On the disks of that run, `recover` lost no acknowledged push. |
+
 ## The long runs
 
 `embedps-sim --seeds 200000` simulates about 1,000 hours, and takes some ten minutes on 32 cores. No promise was broken in

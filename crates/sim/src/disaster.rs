@@ -71,16 +71,31 @@ impl World {
             if ((count(Standing::Lost) > 0 || may_have_grown) && count(Standing::Sound) < members.majority())
                 || count(Standing::RolledBack) >= members.majority()
             {
-                info!(%shard, "MUST REFUSE");
-                self.witness.doomed.insert(shard, self.now);
-                self.count("disaster: group lost its majority");
+                self.expect_refusal_of(shard);
             }
         }
         self.witness.doomed.keys().copied().collect()
     }
 
-    /// As `embedps recover`, whose plan must name exactly the groups that lost their majority.
+    /// As [`Self::expect_refusal`], for a group whose voters the map does not know yet.
+    pub fn expect_refusal_of(&mut self, shard: ShardId) {
+        info!(%shard, "MUST REFUSE");
+        self.witness.doomed.insert(shard, self.now);
+        self.count("disaster: group lost its majority");
+    }
+
+    /// As `embedps recover`, whose plan must name exactly the groups that lost their majority. For each of them
+    /// `status` must have named the command, or no operator would think of it.
     pub fn recover(&mut self) {
+        self.start_anew(true);
+    }
+
+    /// As [`Self::recover`] where a disk with every acknowledged push is left, so that none may be lost.
+    pub fn recover_without_loss(&mut self) {
+        self.start_anew(false);
+    }
+
+    fn start_anew(&mut self, may_lose: bool) {
         let doomed: Vec<_> = self.witness.doomed.keys().copied().collect();
         let mut drawn = None;
         self.eventually(|world| {
@@ -99,13 +114,18 @@ impl World {
                 .ok_or(format!("recover names the wrong groups: {named:?}, not {doomed:?}"))
         });
         let (plan, map) = drawn.expect("the check has passed");
+        let problems = self.status().expect("a node has the map").problems;
+        for shard in &doomed {
+            let is_advised = problems.iter().any(|problem| advises_recover(problem, *shard));
+            assert!(is_advised, "status does not name recover: shard {shard}, {problems:?}");
+        }
         for restart in &plan.restarts {
             let (shard, node) = (restart.shard, self.numbers[&restart.node]);
             info!(%shard, "RECOVERS on n{node}");
             self.witness.doomed.remove(&shard);
             self.witness.fewest_voters.insert(shard, 1);
             self.recovered.insert(shard);
-            if shard != ShardId::CATALOG {
+            if may_lose && shard != ShardId::CATALOG {
                 self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
             }
             let op = restart.op(ReplicaId(self.dice.bits() | 1), map.clone());
@@ -114,4 +134,10 @@ impl World {
         }
         plan.dead.into_iter().for_each(|node| self.give_up(node));
     }
+}
+
+/// A problem opens with the groups that have it, as in "the catalog and shards 0, 1: ".
+fn advises_recover(problem: &str, shard: ShardId) -> bool {
+    let (groups, advice) = problem.split_once(": ").unwrap_or_default();
+    groups.split([' ', ',']).any(|word| word == shard.to_string()) && advice.contains("`embedps recover`")
 }

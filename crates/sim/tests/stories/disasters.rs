@@ -1,7 +1,7 @@
 //! More is lost than the cluster promises to survive. It must say so, and make nothing up.
 
 use embedps_protocol::{Durability, MAX_STALENESS, ShardId};
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{Moment, Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
 
@@ -60,6 +60,52 @@ fn one_is_destroyed_while_another_reboots() {
         world.power_off(b);
         refuses_until_recovered(world);
     });
+}
+
+/// At first the promotion is only in the logs, and every replica still calls the newcomer a learner. They must hear
+/// from it all the same, since it may have been a voter.
+#[test]
+fn a_new_voter_is_lost_during_a_move_while_the_others_reboot() {
+    for (delay_ms, is_destroyed) in [(0, false), (0, true), (50, false)] {
+        tell(
+            |plan| (plan.nodes, plan.settings.shards) = (7, 1),
+            |world| {
+                let old @ [_, followers @ ..] = cast(world);
+                let catalog = world.voters(ShardId::CATALOG);
+                let leaving = followers.into_iter().find(|node| !catalog.contains(node));
+                world.drain(leaving.expect("a follower can be drained without moving the catalog"));
+                let learner = |world: &World, node| world.replica(node, SHARD)?.members.learners.pop();
+                let is_added = |world: &World| old.iter().all(|node| learner(world, *node).is_some());
+                assert!(world.run_until(ms(10_000), is_added));
+                let address = learner(world, old[0]).unwrap().node;
+                let newcomer = (0..7).find(|node| world.report(*node).unwrap().address == address).unwrap();
+                // The learner is also sent the entry that added it.
+                let mut changes =
+                    std::iter::from_fn(|| world.await_moment(Moment::ChangingMembers, ms(5000)));
+                assert!(changes.any(|[_, to]| followers.contains(&to)), "the promotion is sent");
+                world.run_for(ms(delay_ms));
+                assert_eq!(world.voters(SHARD).contains(&newcomer), delay_ms > 0);
+
+                if is_destroyed {
+                    world.destroy(newcomer)
+                } else {
+                    world.wipe(newcomer)
+                }
+                old.into_iter().for_each(|node| world.power_off(node));
+                world.expect_refusal();
+                world.expect_refusal_of(SHARD);
+                (0..7).for_each(|node| world.start(node));
+                world.run_for(ms(10_000));
+
+                let problems = world.status().unwrap().problems;
+                let problem = problems.iter().find(|problem| problem.contains("shard 0: ")).unwrap();
+                let fact = if is_destroyed { "no answer from" } else { "the replica is lost on" };
+                assert!(problem.contains(&format!("{fact} {address}")), "{problem}");
+                world.recover_without_loss();
+                world.await_service(&[SHARD]);
+            },
+        );
+    }
 }
 
 #[test]

@@ -209,7 +209,8 @@ impl Core {
             Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
             Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
-            Topic::Probe(_) | Topic::Close(_) => {}
+            Topic::Probe(_) => cx.nodes.probe_answered(from, attempt),
+            Topic::Close(_) => {}
         }
     }
 

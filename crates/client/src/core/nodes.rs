@@ -3,13 +3,16 @@
 //! A late answer alone does not tell a paused node from a busy one. A *probe* does: it is a request so cheap
 //! that any running node answers it at once. A node that does not is *silent*, and gets nothing but probes
 //! until it is heard from again. So a paused node is not buried in retries, and a busy one is not abandoned.
+//!
+//! A connection keeps its order, so a probe's answer also shows that the node has read all that was sent before.
+//! Until then a request may still be queued on this machine, and a copy would only queue behind it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{Address, Op, ShardId, Time};
 
-use super::context::{Context, Topic};
+use super::context::{Attempt, Context, Topic};
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -22,6 +25,9 @@ struct Node {
     /// When the oldest probe since it was last heard from was sent.
     probed_since: Option<Time>,
     last_probe: Option<Time>,
+    /// Its probes are numbered: the last one sent, and the last one answered.
+    probe_sent: Attempt,
+    probe_answered: Attempt,
     /// Since when it has been probed without a break, and in vain.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
@@ -35,6 +41,10 @@ struct Node {
     slowness: (f64, Time),
     pace: Pace,
 }
+
+/// A point in what has been sent to one node: the number of the last probe before it.
+#[derive(Clone, Copy)]
+pub(super) struct Mark(Attempt);
 
 /// How one node has served this client's pulls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +73,19 @@ impl Nodes {
         (node.probed_since, node.watched_since) = (None, None);
         node.failure = None;
         std::mem::take(&mut node.missed)
+    }
+
+    pub(super) fn probe_answered(&mut self, address: &Address, number: Attempt) {
+        self.node(address).probe_answered = number;
+    }
+
+    pub(super) fn mark(&self, address: &Address) -> Mark {
+        Mark(self.0.get(address).map_or(0, |node| node.probe_sent))
+    }
+
+    /// Whether it has answered a probe that was sent after the mark.
+    pub(super) fn has_read(&self, address: &Address, mark: Mark) -> bool {
+        self.0.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
     }
 
     /// Says whether that is news.
@@ -155,7 +178,15 @@ impl Context {
             node.watched_since.get_or_insert(now);
             node.last_probe = Some(now);
             node.probed_since.get_or_insert(now);
-            self.send(address, Topic::Probe(shard), 0, Op::FindLeader { shard });
+            self.ask_who_leads(address, shard);
         }
+    }
+
+    /// Sends what a probe sends, without holding a silence against the node.
+    pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) {
+        let node = self.nodes.node(address);
+        let number = node.probe_sent.wrapping_add(1);
+        node.probe_sent = number;
+        self.send(address, Topic::Probe(shard), number, Op::FindLeader { shard });
     }
 }

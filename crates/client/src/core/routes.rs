@@ -3,10 +3,10 @@
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
 
-use embedps_protocol::{Address, Decline, LeaderHint, Op, Response, ShardId, Time};
+use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
-use super::context::{Context, Topic};
+use super::context::Context;
 use super::fan_out::Places;
 use crate::Outage;
 
@@ -116,7 +116,7 @@ impl Context {
             Some(node) != leader.as_ref() && !self.is_silent(node, shard, self.limits.silence)
         });
         if let Some(node) = others.choose(&mut self.rng).filter(|_| is_overdue || !is_there) {
-            self.send(node, Topic::Probe(shard), 0, Op::FindLeader { shard });
+            self.ask_who_leads(node, shard);
         }
         if let Some(leader) = leader {
             self.probe(&leader, shard);

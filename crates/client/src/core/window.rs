@@ -4,6 +4,8 @@
 //! wrong, the cure is a new *round*: every unanswered part is sent again from the oldest, under the same tags,
 //! and the shard tells the repeats from the new. If the session ends, the parts that have a number are in doubt
 //! and are never sent again.
+//!
+//! Time alone starts no round: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use rand::Rng;
 
 use super::CallId;
 use super::context::{Attempt, Context, Task, Topic};
+use super::nodes::Mark;
 use crate::Outcome;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
@@ -60,6 +63,15 @@ struct Flight {
     relay: Option<Address>,
     connection: u32,
     at: Time,
+    /// None until the oldest part is late.
+    delivery: Option<Delivery>,
+}
+
+/// Whether the node has read the oldest part.
+#[derive(Clone, Copy)]
+enum Delivery {
+    Awaited(Mark),
+    Seen(Time),
 }
 
 pub(super) struct Window {
@@ -93,6 +105,26 @@ pub(super) struct Window {
 impl Part {
     fn cost_bytes(&self) -> usize {
         self.batch.len() + PART_OVERHEAD_BYTES
+    }
+}
+
+impl Flight {
+    /// Called while the oldest part is late, before each probe.
+    fn watch_delivery(&mut self, cx: &Context) {
+        let node = self.relay.as_ref().unwrap_or(&self.leader.node);
+        match self.delivery {
+            None => self.delivery = Some(Delivery::Awaited(cx.nodes.mark(node))),
+            Some(Delivery::Awaited(mark)) if cx.nodes.has_read(node, mark) => {
+                self.delivery = Some(Delivery::Seen(cx.now));
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// A part that was long on its way still leaves its shard half of the time to answer.
+    fn is_lost(&self, now: Time, waiting_since: Time, patience: Duration) -> bool {
+        matches!(self.delivery, Some(Delivery::Seen(at)) if now >= at + patience / 2)
+            && now >= self.at.max(waiting_since) + patience
     }
 }
 
@@ -194,7 +226,7 @@ impl Window {
                 || cx.is_silent(first_stop, self.shard, cx.limits.silence)
             {
                 self.new_round();
-            } else if cx.now >= flight.at.max(self.waiting_since) + patience {
+            } else if flight.is_lost(cx.now, self.waiting_since, patience) {
                 self.failures += 1;
                 self.new_round();
             }
@@ -207,8 +239,9 @@ impl Window {
         if cx.now < late_at {
             return Some(late_at);
         }
-        if let Some(relay) = self.flight.as_ref().and_then(|flight| flight.relay.as_ref()) {
-            cx.probe(relay, self.shard);
+        if let Some(flight) = &mut self.flight {
+            flight.watch_delivery(cx);
+            flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
         Some(cx.search_leader(self.shard, self.waiting_since))
     }
@@ -264,6 +297,7 @@ impl Window {
             relay,
             connection: cx.nodes.connection(&node),
             at: cx.now,
+            delivery: None,
         });
     }
 
@@ -355,6 +389,7 @@ impl Window {
     fn progress(&mut self, cx: &Context) {
         self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
         (self.waiting_since, self.failures) = (cx.now, 0);
+        self.flight.iter_mut().for_each(|flight| flight.delivery = None);
     }
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {

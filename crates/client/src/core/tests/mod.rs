@@ -47,6 +47,7 @@ struct Story {
     now: Time,
     /// These answer probes and requests for the map by themselves. Others swallow them.
     running: Vec<&'static str>,
+    swallowed: Vec<Sent>,
     /// What the nodes say beside their answers.
     leader: LeaderHint,
     map: ClusterMap,
@@ -62,6 +63,7 @@ impl Story {
             core: Core::new(NODES.map(Address::from).to_vec(), limits, 1, Time::default()),
             now: Time::default(),
             running: NODES.to_vec(),
+            swallowed: Vec::new(),
             leader: LeaderHint { term: 1, node: "a".into() },
             map: map(shards),
             maps_sent: 0,
@@ -79,7 +81,10 @@ impl Story {
                 continue;
             };
             let answer = match request.op {
-                Op::FindLeader { .. } | Op::Map { .. } if !self.running.contains(&node.as_str()) => continue,
+                Op::FindLeader { .. } | Op::Map { .. } if !self.running.contains(&node.as_str()) => {
+                    self.swallowed.push((node, request));
+                    continue;
+                }
                 Op::FindLeader { .. } => Answer::Done,
                 Op::Map { .. } => {
                     self.maps_sent += 1;

@@ -111,6 +111,43 @@ fn a_lost_answer_is_asked_for_again_while_later_ones_keep_coming() {
 }
 
 #[test]
+fn no_copy_joins_a_push_that_still_waits_for_a_slow_link() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.pause(&first.0);
+    story.wait_ms(160);
+    let earlier_probe = story.swallowed.pop().unwrap();
+    story.push(&[0], Skip::Nothing).unwrap();
+    let [second] = story.expect();
+
+    // What was ahead of the second push gets through, so the node does not look silent.
+    story.wait_ms(10_000);
+    story.reply(&first, saved());
+    story.wait_ms(10_000);
+    story.reply(&earlier_probe, Ok(Answer::Done));
+    story.wait_ms(10_000);
+    story.reply(&earlier_probe, Ok(Answer::Done));
+    story.expect::<0>();
+
+    // Once it has arrived, the shard gets time to save it. Only then is it taken for lost.
+    story.running = NODES.to_vec();
+    story.wait_ms(1500);
+    story.expect::<0>();
+    story.wait_ms(1500);
+    assert_eq!(tag(&story.expect::<1>()[0]).sequence, tag(&second).sequence);
+}
+
+#[test]
+fn a_lost_push_is_sent_again_after_a_second_and_then_at_least_every_four() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    for wait_ms in [1200, 2200, 4200, 4200, 4200] {
+        story.expect::<1>();
+        story.wait_ms(wait_ms);
+    }
+    story.expect::<1>();
+}
+
+#[test]
 fn a_lost_connection_is_not_waited_out() {
     let (mut story, _) = Story::pushing(2, Limits::default());
     let old: [_; 2] = story.expect();

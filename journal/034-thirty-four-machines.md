@@ -18,7 +18,7 @@ of capacity, so 256 and 1,000 were not asked for. 34 could be had, once, for twe
 checkpoints. But the run at 42% failed, so the gain is not firm. 70% is out of reach there: the servers were 76% busy at 47%,
 and `embedps` itself had only 19% of the core. The rest is the kernel, the tunnels and the host.
 
-**What broke at 34.** None of it is fixed.
+**What broke at 34.** Only the last has been worked on since.
 
 1. *The same load costs more.* At 73,000 rows a second a server's machine was 82% busy, where 16 machines had 76% at 90,000.
    Parts are half as large, these machines' network was 9% slower, and each step waits for the slowest of 21, which was 93% busy.
@@ -38,6 +38,6 @@ and `embedps` itself had only 19% of the core. The rest is the kernel, the tunne
    On one machine, 250 such workers behind a link of 60 Mbit/s sent 20,937 parts again, and a run of 20 s took 161 s. With waits
    of up to 64 s in place of 4, it was 1,981 parts and 85 s. That is one run each. We made that change (0dcdc9e) and took it
    back: in the simulator's seed 3022, pushes that really had been lost were still unanswered a minute after the faults ended.
-   The cure is probably to send no copy while the last one waits in the client's own queue, which its core cannot see yet.
+   Now no copy is sent until the node has read the last one: [035](035-slow-links.md) has the figures, and what remains.
 
 **Guessed wrong.** That the stalls with many workers were the servers'. And that overload would show at the servers first.

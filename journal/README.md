@@ -45,3 +45,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [032: Separate machines, up to 16](032-separate-machines.md)
 - [033: A copy gives way where its pieces are slow](033-copy-pace.md)
 - [034: Separate machines, up to 34](034-thirty-four-machines.md)
+- [035: No copy of a push until the last one has arrived](035-slow-links.md)

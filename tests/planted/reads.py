@@ -3,8 +3,9 @@
 from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
 
 FRESHNESS = f"{REPLICA}/freshness.rs"
-ENOUGH_WITNESSES = "witnesses >= map.settings.replicas as usize / 2"
+ENOUGH_WITNESSES = "witnesses.len() >= map.settings.replicas as usize / 2"
 LIVES = f"{REPLICA}/lives.rs"
+REGROWTH = f"{REPLICA}/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
 FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
@@ -93,7 +94,7 @@ BUGS = [
     Bug(
         "lone-disk-stands",
         "A rebooted sole voter elects itself, though its group should have grown.",
-        [Edit(f"{REPLICA}/recovery.rs", ENOUGH_WITNESSES, "@ || witnesses == 0")],
+        [Edit(REGROWTH, ENOUGH_WITNESSES, "@ || witnesses.is_empty()")],
         story(
             "old_disks",
             "a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group",
@@ -113,7 +114,7 @@ BUGS = [
     Bug(
         "two-of-five-vouch",
         "Two rebooted voters vouch for each other, though their group should have grown to five.",
-        [Edit(f"{REPLICA}/recovery.rs", ENOUGH_WITNESSES, "@ || witnesses > 0")],
+        [Edit(REGROWTH, ENOUGH_WITNESSES, "@ || !witnesses.is_empty()")],
         story(
             "regrowth",
             "two_old_disks_of_five_from_when_they_were_the_only_voters_do_not_serve",
@@ -122,9 +123,23 @@ BUGS = [
     ),
     Bug(
         "two-marks-of-five-vouch",
-        "Two stale marks are a majority of three voters, though their group has grown to five.",
-        [Edit(f"{REPLICA}/lives.rs", "voters <= minority", "true || @")],
-        story("regrowth", "two_stale_marks_of_five_from_when_there_were_three_voters_do_not_serve", FORGOTTEN),
+        "Two stale marks from just before a fourth voter's promotion are a majority of the three.",
+        [Edit(REGROWTH, "outlines.iter().any(promotes)", "@ && false")],
+        story(
+            "regrowth",
+            "two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody",
+            "an old disk elects itself|two entries are committed",
+        ),
+    ),
+    Bug(
+        "absent-third-vouches",
+        "Two old disks of five take the word of a third voter that was away while the group grew.",
+        [Edit(REGROWTH, "witness.unproven", "@ && false")],
+        story(
+            "regrowth",
+            "two_old_disks_of_five_do_not_serve_with_a_third_voter_that_missed_the_growth",
+            FORGOTTEN,
+        ),
     ),
     Bug(
         "votes-below-floor",

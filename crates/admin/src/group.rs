@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Forgot, Member, Membership, NodeState, Phase, Relic, ReplicaReport, ShardId,
+    Address, ClusterMap, Forgot, Member, Membership, NodeState, Phase, Relic, ReplicaReport, Settings,
+    ShardId,
 };
 
 use crate::Reports;
@@ -18,8 +19,7 @@ pub(crate) struct Group<'a> {
     pub(crate) target: &'a [Address],
     /// How many voters it should have.
     pub(crate) wanted: usize,
-    /// The most replicas that may have old disks at once.
-    minority: usize,
+    settings: Settings,
     /// Every replica of it that was reported, whether or not it is still a member.
     pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
@@ -34,10 +34,10 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
     for (id, placement) in map.placements() {
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
-        let minority = replicas / 2;
+        let settings = map.settings;
         groups.insert(
             id,
-            Group { id, members, target, wanted, minority, replicas: Vec::new(), relics: Vec::new() },
+            Group { id, members, target, wanted, settings, replicas: Vec::new(), relics: Vec::new() },
         );
     }
     for (node, report) in reports {
@@ -109,7 +109,9 @@ impl<'a> Group<'a> {
 
     /// Whether a voter waits to hear if the group has grown, as its voters are too few to vouch for each other.
     pub(crate) fn is_too_small_to_prove(&self) -> bool {
-        self.members.voters.len() <= self.minority && !self.in_phase(Phase::Recovering).is_empty()
+        let (voters, recovering) = (self.members.voters.len(), self.in_phase(Phase::Recovering).len());
+        (voters <= self.settings.replicas as usize / 2 && recovering > 0)
+            || (self.settings.is_bare_majority(voters) && recovering > 1)
     }
 
     /// A deposed leader may not know it yet, so the highest term decides.

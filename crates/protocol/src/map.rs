@@ -54,6 +54,12 @@ impl Settings {
             Ok(())
         }
     }
+
+    /// Whether so many voters are a majority of the replicas, while a majority of them is not: three of five.
+    pub fn is_bare_majority(&self, voters: usize) -> bool {
+        let minority = self.replicas as usize / 2;
+        voters > minority && voters / 2 < minority
+    }
 }
 
 /// A replica and the node that holds it.

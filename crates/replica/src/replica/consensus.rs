@@ -30,6 +30,7 @@ impl Replica {
         self.stage = Stage::Joined { started_at: last };
         self.meta.origin = Origin::Checkpoint(self.meta.origin.position());
         self.save_meta(cx);
+        self.learn_commit_of_members();
         self.stand_if_wanted(cx);
     }
 
@@ -189,6 +190,12 @@ impl Replica {
             raft.raft_log.commit_to(position.index);
             self.meta.commit = raft.raft_log.committed;
         }
+    }
+
+    /// The replica that their entry removed may have been the only one to know it committed. And until it is
+    /// applied, votes would be counted among the members before.
+    pub(super) fn learn_commit_of_members(&mut self) {
+        self.learn_commit(Position { term: self.meta.members.term, index: self.meta.members.index });
     }
 
     /// The leader no longer has the entries up to `position`, which is committed.

@@ -10,32 +10,18 @@
 //! - A vote, confirmation or echo from an earlier life than the receiver knows of counts for nothing. The old disk
 //!   may have answered a note that was under way since before its later life.
 //!
-//! Every majority has a voter with a sound disk, so the old disk is part of none. A restart with a mark asks nobody,
-//! except in the one case where a majority of the voters need not have a sound disk ([`is_mark_enough`]).
+//! Every majority has a voter with a sound disk, so the old disk is part of none. A restart with a mark asks nobody.
+//! [`super::regrowth`] has the exception.
 
+use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::Lives;
-use embedps_protocol::{Command, Entry, ReplicaId};
 
 use super::Replica;
 use super::engine::MAX_INDEX;
 use crate::context::Context;
-use crate::disk::Meta;
 
 /// Replicas whose lives are kept though they are not known as members. This one may be behind on who is.
 const MAX_STRANGERS: usize = 8;
-
-/// While five replicas grow again after `embedps recover`, three voters are enough for a recovery, so two of them can
-/// leave their marks behind. Those two are a majority of the three, and a minority of the five. With fewer voters no
-/// later life can have begun.
-pub(super) fn is_mark_enough(cx: &Context, meta: &Meta, outlines: &[Entry]) -> bool {
-    let minority = cx.map.as_ref().map_or(0, |map| map.settings.replicas as usize / 2);
-    let later = outlines.iter().filter(|entry| entry.position.index > meta.members.index);
-    let later = later.filter_map(|entry| match &entry.command {
-        Command::Members { voters, .. } => Some(voters.len()),
-        _ => None,
-    });
-    later.chain([meta.members.voters.len()]).all(|voters| voters <= minority || voters / 2 >= minority)
-}
 
 impl Replica {
     /// Takes note of the lives that came with a note.

@@ -11,7 +11,7 @@ use super::engine::Engine;
 use super::journal::Journal;
 use super::log::Log;
 use super::state::State;
-use super::{Replica, Stage, lives};
+use super::{Replica, Stage, regrowth};
 use crate::RowJob;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket, Trust};
@@ -63,7 +63,7 @@ impl Replica {
         outlines: &[Entry],
         checkpoint: Option<&CheckpointHead>,
     ) -> Self {
-        if !lives::is_mark_enough(cx, &meta, outlines) {
+        if !regrowth::is_mark_enough(cx, &meta, outlines) {
             meta.trust = meta.trust.max(Trust::Unproven);
         }
         let origin = meta.origin;

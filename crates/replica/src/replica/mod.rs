@@ -34,6 +34,7 @@ mod notes;
 mod peers;
 mod pulls;
 mod recovery;
+mod regrowth;
 mod report;
 mod rest;
 mod rivals;
@@ -232,8 +233,7 @@ impl Replica {
             self.join(cx);
         }
         if matches!(self.stage, Stage::Joined { .. }) {
-            // The replica that this entry removed may have been the only one to know it committed.
-            self.learn_commit(Position { term: self.meta.members.term, index: self.meta.members.index });
+            self.learn_commit_of_members();
             // Each step can make way for the first again: a sole voter in memory mode goes all the way round at once.
             loop {
                 self.admit(cx);

@@ -17,9 +17,7 @@
 //! has lost its replica is no witness. If one is missing for long and the group has a majority without the
 //! asker, as five replicas may, the leader replaces the asker with a new member.
 //!
-//! Just after `embedps recover` the voters are a minority of the replicas that the group should have: one of three,
-//! or two of five. All their disks may be old ones, from before the group grew. So the asker waits until it hears
-//! of more voters, or for another `recover`. Only where one replica is the rule does a sole voter go on by itself.
+//! Just after `embedps recover` even all the voters may be too few to ask: see [`super::regrowth`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,9 +26,9 @@ use embedps_protocol::{Address, Forgot, Member, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
-use super::{Replica, Stage};
+use super::{Replica, Stage, regrowth};
 use crate::context::Context;
-use crate::disk::Trust;
+use crate::disk::{Meta, Trust};
 
 /// Stands for a vote that may have been cast and forgotten.
 const NOBODY: ReplicaId = ReplicaId(u64::MAX);
@@ -85,11 +83,12 @@ impl Recovery {
         self.floor.is_some() || !self.witnesses.get(&id).is_some_and(has_answered)
     }
 
-    /// Whether so many witnesses and the asker are more than can all have old disks.
-    fn are_enough(&self, cx: &Context, witnesses: usize) -> bool {
+    /// Whether all of `voters` have answered, and that is enough.
+    fn has_heard(&self, cx: &Context, meta: &Meta, voters: &[ReplicaId]) -> bool {
+        let heard: Option<Vec<_>> = voters.iter().map(|id| Some(&self.witnesses.get(id)?.newest)).collect();
         // Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
-        cx.map.as_ref().is_some_and(|map| witnesses >= map.settings.replicas as usize / 2)
-            && (witnesses > 0 || cx.now - self.began >= cx.election_timeout())
+        heard.is_some_and(|heard| regrowth::can_vouch(cx, meta, &heard))
+            && (!voters.is_empty() || cx.now - self.began >= cx.election_timeout())
     }
 }
 
@@ -135,9 +134,8 @@ impl Replica {
         } else {
             self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
         };
-        let all_heard = recovery.are_enough(cx, to_ask.len())
-            && to_ask.iter().all(|id| recovery.witnesses.contains_key(id));
-        let may_enter = recovery.floor.is_none() && all_heard && !too_forgetful;
+        let may_enter =
+            recovery.floor.is_none() && recovery.has_heard(cx, &self.meta, &to_ask) && !too_forgetful;
         // A life that never got this far may turn out to have had a higher number.
         if may_enter && recovery.life != Some(self.meta.lives.of(self.meta.id)) {
             (recovery.life, recovery.next_ask_at) = (Some(self.begin_life(cx)), cx.now);
@@ -200,6 +198,7 @@ impl Replica {
             term: self.meta.term,
             last: log.last().max(self.meta.origin.position()),
             memberships: [&self.meta.members].into_iter().chain(&log.memberships).cloned().collect(),
+            unproven: self.floor().is_none(),
             rolled_back: self.meta.trust == Trust::RolledBack,
             life: self.meta.lives.of(asker),
         }

@@ -54,6 +54,12 @@ fn regrow_on(world: &mut World, nodes: usize) {
     world.await_service(&[SHARD]);
 }
 
+/// Waits until the node's replicas of the shard and of the catalog have both recovered.
+fn await_recovery(world: &mut World, node: usize) {
+    let is_fresh = |world: &World, group| world.replica(node, group).is_some_and(|it| it.fresh);
+    assert!(world.run_until(ms(5000), |world| is_fresh(world, SHARD) && is_fresh(world, ShardId::CATALOG)));
+}
+
 /// Brings all five nodes in, and lets the shard save pushes that the disks of before do not have.
 fn grow_to_five(world: &mut World) {
     (0..5).for_each(|node| world.start(node));
@@ -110,12 +116,40 @@ fn two_voters_of_five_get_over_a_crash_by_themselves_and_over_a_reboot_by_recove
     });
 }
 
-/// It looks like a crash of two of the three.
+/// One is away when a fourth voter is promoted, and the other dies before it has saved that this is committed.
+#[test]
+fn two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let leader = world.leader(SHARD).unwrap();
+        let follower = (leader + 1) % 3;
+        let first = world.move_away(follower);
+        world.start(3);
+        assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 4));
+        world.set_disk(leader, DiskHealth::Hung);
+        let second = world.move_away(leader);
+        world.set_disk(leader, DiskHealth::Sound);
+        grow_to_five(world);
+
+        world.isolate(&[leader, follower]);
+        world.move_back(follower, &first);
+        world.move_back(leader, &second);
+        let term = |world: &World| world.replica(leader, SHARD).map(|it| it.term);
+        let before = term(world);
+        assert!(!world.run_until(ms(4000), |world| term(world) > before), "an old disk elects itself");
+    });
+}
+
 #[test]
 fn two_stale_marks_of_five_from_when_there_were_three_voters_do_not_serve() {
     tell(five_replicas, |world| {
         regrow_on(world, 3);
-        let left = [0, 1].map(|node| world.move_away(node));
+        let left = [0, 1].map(|node| {
+            let left = world.move_away(node);
+            world.start(node);
+            await_recovery(world, node);
+            left
+        });
         grow_to_five(world);
 
         world.isolate(&[0, 1]);
@@ -125,11 +159,21 @@ fn two_stale_marks_of_five_from_when_there_were_three_voters_do_not_serve() {
 }
 
 #[test]
-fn three_voters_of_five_get_over_a_crash_once_all_three_are_back() {
+fn three_voters_of_five_get_over_crashes_and_one_reboot_by_themselves_and_over_two_by_recover() {
     tell(five_replicas, |world| {
         regrow_on(world, 3);
         (0..3).for_each(|node| world.crash(node));
         (0..3).for_each(|node| world.start(node));
+        world.await_service(&[SHARD]);
+        world.power_off(0);
+        world.start(0);
+        await_recovery(world, 0);
+
+        (0..2).for_each(|node| world.power_off(node));
+        [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+        (0..2).for_each(|node| world.start(node));
+        world.run_for(ms(10_000));
+        world.recover();
         world.await_service(&[SHARD]);
         grow_to_five(world);
     });
@@ -139,11 +183,13 @@ fn three_voters_of_five_get_over_a_crash_once_all_three_are_back() {
 fn a_stale_mark_and_an_old_disk_of_five_from_when_there_were_three_voters_do_not_serve() {
     tell(five_replicas, |world| {
         regrow_on(world, 3);
-        let left = [0, 1].map(|node| world.move_away(node));
+        // Neither disk knows of a later life of the other.
+        let (old, left) = (world.snapshot(1), world.move_away(0));
         grow_to_five(world);
 
         world.isolate(&[0, 1]);
-        (0..2).for_each(|node| world.move_back(node, &left[node]));
+        world.move_back(0, &left);
+        world.roll_back(1, old);
         world.power_off(1);
         world.start(1);
         world.run_for(ms(5000));
@@ -159,6 +205,29 @@ fn two_stale_marks_of_five_from_when_there_were_four_voters_do_not_serve() {
 
         world.isolate(&[0, 1]);
         (0..2).for_each(|node| world.move_back(node, &left[node]));
+        world.run_for(ms(5000));
+    });
+}
+
+/// Two of three voters can promote a fourth while the third is away, which then bears witness to three voters.
+#[test]
+fn two_old_disks_of_five_do_not_serve_with_a_third_voter_that_missed_the_growth() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let away = world.isolate(&[2]);
+        let old = [0, 1].map(|node| world.snapshot(node));
+        (3..5).for_each(|node| world.start(node));
+        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
+        world.await_service(&[SHARD]);
+        world.run_for(ms(1000));
+
+        world.isolate(&[0, 1, 2]);
+        for (node, old) in old.into_iter().enumerate() {
+            world.roll_back(node, old);
+            world.power_off(node);
+        }
+        world.mend(away);
+        (0..2).for_each(|node| world.start(node));
         world.run_for(ms(5000));
     });
 }

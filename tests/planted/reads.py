@@ -98,7 +98,7 @@ BUGS = [
         story(
             "old_disks",
             "a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group",
-            f"{FORGOTTEN}|an old disk elects itself",
+            f"{FORGOTTEN}|an old disk elects itself|a term has two leaders",
         ),
     ),
     Bug(

@@ -91,15 +91,21 @@ fault model. It also followed the runbook, on five network namespaces, since no 
 |---|---|
 | A new voter lost its replica while its promotion was only in the logs, and the other three rebooted. They rightly waited for its word. But they reported only the committed members, of whom none was missing, so `status` blamed the network and never named `recover`. The simulator's disasters strike settled groups, and its operator did not read `status`. | A replica reports whom its recovery waits for. `status`, the plan of `recover` and a worker's error name that node. The simulated operator now requires `status` to name `recover` for every group that needs it. On the disks of that run, `recover` lost no acknowledged push. |
 
+## A newcomer's reading of the tests
+
+| what was wrong | the fix |
+|---|---|
+| The attack on a node's files wrote its mark under another disk's name, so no disk was ever current, and one check never ran. | It must now meet all three verdicts on a disk. |
+| Two oracles of the simulator cast values to integers, and took a served NaN for "unavailable". | They compare the floats. |
+| The benchmark left the middle of a fault longer than 10 s out of every percentile. | It is counted. No published figure had such a fault. |
+
 ## The long runs
 
 `embedps-sim --seeds 200000` simulates about 1,000 hours, and takes some ten minutes on 32 cores. No promise was broken in
-either run.
+any of these runs.
 
 | commit | seeds that failed |
 |---|---|
 | e313307 | Three did not converge. They led to the fixes for a removed voter and for a replica that had been given up, and to one change of the simulator. |
 | f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulated one now does too, if the node is indeed gone (025). |
-
-**Open at 58d8687.** Of 150,000 seeds one fails, 139994: after the faults have ended, one follower of five is ten entries
-behind and gives no digest. No promise about data is broken in it, and the cause is not known.
+| 58d8687 | One of 150,000, 139994. A follower that had lost its appends was sent nothing for 14 heartbeats ([036](036-lagging-replicas.md)). |

@@ -37,5 +37,4 @@ Lossless packing of gradients would save about a tenth, where `bfloat16` saves h
 Each leader filled its log with its own part, and no follower with a full log took another's. Letting it take one append
 for each checkpoint (dfa2a9e) cured that case alone: in the simulator's seed 28344, the uncommitted entries of a shard without
 a majority then filled the log, and stopped a sound shard. Now uncommitted entries do not count against the bound, which cures both.
-Not explained: before these changes and after, with a log of 4 MiB and one shard without a leader, other replicas were copied anew again and
-again. At 16 MiB that was not seen.
+Endless copies with a log of 4 MiB, before these changes and after, had another cause: see [036](036-lagging-replicas.md).

@@ -46,8 +46,7 @@ A review found both, and wrote the stories. I had guessed that the danger ends w
   asker and its witnesses must now be a majority of `--replicas`. A witness with a mark is no exception, since the mark may
   be stale. So a reboot at two voters of five costs a second `recover` too.
 
-Two stale marks from a time of three voters of five remain, and `docs/guarantees.md` says so. They cannot be told from a
-crash of two of three voters, after which those two must be enough. The simulator now deals both closed cases.
+Three voters of five took longer: see [037](037-bare-majorities.md). The simulator now deals both closed cases.
 
 ## What failed, and wrong guesses
 
@@ -74,9 +73,5 @@ believes a late one. That can cost a `recover`, but no right answer.
 
 Of 200,000 seeds at 8634c07 one failed, 47759. It broke no promise, but a shard stayed down. A learner alone held the
 entries after its own uncommitted promotion, two recovering voters took its log as their floor, and it could not stand.
-Such a log is no longer a floor in a group that has all its voters (`is_mere_learner` has the argument). While a group is
-a voter short it still is, since the learner may then be the only other holder of a committed entry. That would take a
-lost disk and then an old one, and would end in `recover`.
-
-My first form of that rule took a catalog of two voters for full wherever shards have one replica. A second reader found the
-sequence that would then have lost an entry. No test has it.
+Such a log was then no longer taken as a floor, but only in a group that had all its voters, and my first form of that rule
+would have lost an entry of the catalog. [037](037-bare-majorities.md) has the rule that replaced it.

@@ -36,5 +36,5 @@ against 3.3 s without, in six stalls each. That is no more than the noise, so it
 **Guessed wrong.** That the copy was all of it. With one shard for each server, a loss leaves one server leading two, and
 it sends two thirds more for good. On links of 600 Mbit/s, steps were still being skipped after the rebuild had ended.
 
-**Still open.** In an outside check on saturated links of 100 Mbit/s, a rebuilt replica stayed behind for all of 90 s, and caught
-up only when the load ended. The shards served throughout, and `status` said that it would mend itself.
+**Found later.** On saturated links of 100 Mbit/s, a rebuilt replica stayed behind until the load ended. That was not the copy: see
+[036](036-lagging-replicas.md).

@@ -13,6 +13,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
 - [008: Every bug found, and what found it](008-bugs-found.md)
 - [025: A stale mark is found out by the lives that every note carries](025-lives.md)
+- [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
+- [037: Three voters of five, and a learner that does not know](037-bare-majorities.md)
 
 ## Speed
 

@@ -1,0 +1,33 @@
+# 036: Two reasons why a replica never caught up
+
+**Problem.** Three findings were open, and I had taken them for one bug in the log's bound.
+
+1. In seed 139994 of the simulator, a follower stayed ten entries behind after all faults had ended.
+2. With a log of 4 MiB and one shard without a leader, other shards were copied anew without end ([018](018-checkpoint-deadlines.md)).
+3. On saturated links of 100 Mbit/s, a rebuilt replica stayed behind until the load ended ([033](033-copy-pace.md)).
+
+**A heartbeat sent entries** (1 and 3). When the window to a follower is full, raft-rs frees one place with each heartbeat.
+Our window shrinks from 16 to 2 when confirmations stop ([026](026-overload.md)), so after lost appends nothing was sent for
+14 heartbeats. And where appends were only slow, each heartbeat added up to a megabyte for each shard, often a copy of
+what was still queued. Now the leader sends an empty append behind the others, as etcd does, and the answer says whether
+they arrived (`replica/losses.rs`).
+
+**A timer stood where bytes were meant** (2). No checkpoint frees the uncommitted entries of a shard without a majority, so
+they are written again at the log's end. That was done at most every two seconds. A node that logs more than its bound in
+that time was full for most of it, dropped its other shards' appends, and fell behind their leaders' logs. Now they are
+written again whenever half the log's span has passed. So this was no matter of tiny logs: 16 MiB only hid it at that load.
+
+**Measured** in network namespaces on one machine that had other work, under the outside check's load:
+
+| | before (58d8687) | after |
+|---|---|---|
+| five nodes, 4 MiB of log, two shards of eight without a leader for 100 s: copies, one run | 216 | 3 |
+| three nodes on 100 Mbit/s, one rebuilt while nodes are killed: healthy after | 11 s once, and twice not within 90 s | 5, 27, 33, 38 and 46 s |
+
+On a quiet machine, three alternating runs showed no cost: 1,115 to 1,225 server ns a row against 1,076 to 1,424.
+
+**Not built.** Slowing a leader down for a follower that is behind. It would let any replica catch up under any load, but one slow
+node would then slow every worker. So a replica that cannot take the majority's pace still stays behind.
+
+**Guessed wrong.** That the cause was recent, in the log's cache or the checkpoints' deadlines. And, of the slow links, that a
+saturated leader simply had nothing left to give: it was sending copies.

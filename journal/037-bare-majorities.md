@@ -1,0 +1,39 @@
+# 037: Three voters of five, and a learner that does not know
+
+[025](025-lives.md) left two cases open. One could give a wrong answer with a minority of old disks, and one could need `recover`
+where it should not. Each now has a story that failed first.
+
+## Three voters of five
+
+After `recover`, five replicas grow from one voter. At three, two nodes are a minority of the replicas and a majority of the
+voters. Two stale marks from that time served old rows. I had written that this cannot be told from a crash.
+
+| option | |
+|---|---|
+| Believe no mark at three voters (dee17d2) | It closed that case, but a plain crash could then need `recover`. And a second reader showed that marks were not the point: two *rebooted* old disks took the word of the third voter, which had been cut off while they grew the group, and overwrote committed entries. |
+| Promote the fourth voter only when all three know of it | Not built. If the third were lost for good, the group could never grow. And two old disks would still forget what they had acknowledged as two of three. |
+| **Three voters recover one at a time** | Kept. Both witnesses must be proven themselves. |
+
+One at a time, the second node to leave a mark behind has already synced the first one's later life, so they find each other out.
+That leaves a mark from the very moment of the fourth promotion, after which two may recover together. Such a mark is not believed
+(`replica/regrowth.rs`).
+
+**The price.** Two reboots at once, while a shard has three voters of five, take a second `recover`. `status` says so. An older story had
+let exactly that heal by itself on its way to something else, and was staged anew.
+
+## A learner that does not know
+
+A recovering voter waits until somebody's log is as long as the best that it has heard of. A learner could have the best log
+without knowing that its promotion was committed, and then nobody could be elected. In a group that was a voter short, its log could
+not be ignored either.
+
+| option | |
+|---|---|
+| Let that learner stand | Not built. A recovering voter does not always ask it, so it could count a forgotten vote. |
+| Take a promotion that all voters hold as committed | Not built. The old disk may be from before it. |
+| **A learner takes no entry beyond its promotion until it knows that to be committed** | Kept. Whenever its log matters, it can stand. |
+
+It costs the learner a round trip, once. The rule for the floor lost its special cases for short groups and for the catalog.
+
+**Guessed wrong.** That the first case needed stale marks, and that the second was too narrow to stage. A story hit it with its
+third seed.

@@ -226,7 +226,7 @@ pub struct Testimony {
     pub last: Position,
     /// The newest membership it knows to be committed, and then the later ones in its log.
     pub memberships: Vec<Membership>,
-    /// Whether it has yet to hear from its own witnesses.
+    /// Whether it is recovering too.
     pub unproven: bool,
     /// Whether its own disk is known to have been rolled back.
     pub rolled_back: bool,

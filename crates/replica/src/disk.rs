@@ -2,6 +2,7 @@
 //!
 //! A node has one log, shared by its replicas, and at most one finished checkpoint for each shard.
 //! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
+//! Only a write that waits for room may be overtaken, by a trim or a read that does not depend on it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -89,10 +89,11 @@ impl Replica {
             }
             Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
             Body::Joining => self.handle_joining(cx, from, sender.node),
-            Body::Away { .. } if self.leader.is_some() => self.tell_members(cx, from),
+            // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
+            Body::Away { .. } => self.tell_members(cx, from),
             Body::Members(members) if members.index < self.meta.members.index => self.tell_members(cx, from),
             Body::Members(members) => self.hear_members(cx, members),
-            Body::Away { .. } | Body::Absent => {}
+            Body::Absent => {}
         }
     }
 

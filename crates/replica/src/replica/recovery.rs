@@ -28,7 +28,7 @@ use raft::StateRole;
 use super::engine::MAX_INDEX;
 use super::{Replica, Stage, regrowth};
 use crate::context::Context;
-use crate::disk::{Meta, Trust};
+use crate::disk::Trust;
 
 /// Stands for a vote that may have been cast and forgotten.
 const NOBODY: ReplicaId = ReplicaId(u64::MAX);
@@ -84,11 +84,15 @@ impl Recovery {
     }
 
     /// Whether all of `voters` have answered, and that is enough.
-    fn has_heard(&self, cx: &Context, meta: &Meta, voters: &[ReplicaId]) -> bool {
+    fn has_heard(&self, cx: &Context, own: &Testimony, voters: &[ReplicaId]) -> bool {
         let heard: Option<Vec<_>> = voters.iter().map(|id| Some(&self.witnesses.get(id)?.newest)).collect();
         // Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
-        heard.is_some_and(|heard| regrowth::can_vouch(cx, meta, &heard))
+        heard.is_some_and(|heard| regrowth::can_vouch(cx, own, &heard))
             && (!voters.is_empty() || cx.now - self.began >= cx.election_timeout())
+    }
+
+    fn may_lower_floor(&self, cx: &Context, own: &Testimony) -> bool {
+        regrowth::can_vouch(cx, own, &self.witnesses.values().map(|it| &it.newest).collect::<Vec<_>>())
     }
 }
 
@@ -134,8 +138,7 @@ impl Replica {
         } else {
             self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
         };
-        let may_enter =
-            recovery.floor.is_none() && recovery.has_heard(cx, &self.meta, &to_ask) && !too_forgetful;
+        let may_enter = recovery.floor.is_none() && recovery.has_heard(cx, &own, &to_ask) && !too_forgetful;
         // A life that never got this far may turn out to have had a higher number.
         if may_enter && recovery.life != Some(self.meta.lives.of(self.meta.id)) {
             (recovery.life, recovery.next_ask_at) = (Some(self.begin_life(cx)), cx.now);
@@ -148,7 +151,7 @@ impl Replica {
             self.meta.vote = Some(NOBODY);
             self.save_meta(cx);
             recovery.floor = Some(floor);
-        } else if recovery.floor.is_some() && !too_forgetful {
+        } else if recovery.floor.is_some() && !too_forgetful && recovery.may_lower_floor(cx, &own) {
             recovery.floor = Some(floor);
         }
 
@@ -198,7 +201,7 @@ impl Replica {
             term: self.meta.term,
             last: log.last().max(self.meta.origin.position()),
             memberships: [&self.meta.members].into_iter().chain(&log.memberships).cloned().collect(),
-            unproven: self.floor().is_none(),
+            unproven: self.recovery.is_some(),
             rolled_back: self.meta.trust == Trust::RolledBack,
             life: self.meta.lives.of(asker),
         }

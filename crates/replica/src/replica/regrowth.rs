@@ -19,19 +19,21 @@ use crate::disk::Meta;
 /// Not if it ends at the promotion of a fourth voter. With four, this replica and another may have recovered at the
 /// same time, and at their stale marks they would be a majority of the three again.
 pub(super) fn is_mark_enough(cx: &Context, meta: &Meta, outlines: &[Entry]) -> bool {
-    let count = meta.members.voters.len();
-    let promotes = |entry: &Entry| {
-        entry.position.index > meta.members.index
-            && matches!(&entry.command, Command::Members { voters, .. } if voters.len() > count)
-    };
-    !(is_bare_majority(cx, count) && outlines.iter().any(promotes))
+    let later = outlines.iter().filter(|entry| entry.position.index > meta.members.index);
+    let later = later.filter_map(|entry| match &entry.command {
+        Command::Members { voters, .. } => Some(voters.len()),
+        _ => None,
+    });
+    let counts: Vec<_> = [meta.members.voters.len()].into_iter().chain(later).collect();
+    !counts.windows(2).any(|step| is_bare_majority(cx, step[0]) && step[1] > step[0])
 }
 
-/// Whether the asker, whose members are those of `meta`, can learn from these witnesses all that it has forgotten.
-pub(super) fn can_vouch(cx: &Context, meta: &Meta, witnesses: &[&Testimony]) -> bool {
-    let theirs = witnesses.iter().flat_map(|witness| &witness.memberships);
-    let mut memberships = theirs.filter(|members| members.index > meta.members.index).chain([&meta.members]);
-    let is_bare = memberships.any(|members| is_bare_majority(cx, members.voters.len()));
+/// Whether the asker, which would itself give the testimony `own`, can learn from these witnesses all that it has
+/// forgotten.
+pub(super) fn can_vouch(cx: &Context, own: &Testimony, witnesses: &[&Testimony]) -> bool {
+    let committed = own.memberships.first().map_or(0, |members| members.index);
+    let mut memberships = witnesses.iter().chain([&own]).flat_map(|testimony| &testimony.memberships);
+    let is_bare = memberships.any(|it| it.index >= committed && is_bare_majority(cx, it.voters.len()));
     cx.map.as_ref().is_some_and(|map| witnesses.len() >= map.settings.replicas as usize / 2)
         && !(is_bare && witnesses.iter().any(|witness| witness.unproven))
 }

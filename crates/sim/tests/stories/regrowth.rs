@@ -1,7 +1,7 @@
 //! Old disks from just after `recover`, when a minority of the replicas were a majority of the voters.
 
 use embedps_protocol::{Phase, ShardId};
-use embedps_sim::{DiskHealth, Plan, World, ms};
+use embedps_sim::{DiskHealth, Host, Moment, Plan, World, ms};
 
 use crate::{SHARD, recover_on_the_leader, tell};
 
@@ -173,7 +173,7 @@ fn three_voters_of_five_get_over_crashes_and_one_reboot_by_themselves_and_over_t
         [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
         (0..2).for_each(|node| world.start(node));
         world.run_for(ms(10_000));
-        world.recover();
+        world.recover_without_loss();
         world.await_service(&[SHARD]);
         grow_to_five(world);
     });
@@ -230,4 +230,97 @@ fn two_old_disks_of_five_do_not_serve_with_a_third_voter_that_missed_the_growth(
         (0..2).for_each(|node| world.start(node));
         world.run_for(ms(5000));
     });
+}
+
+/// The third voter is cut off before it hears of its promotion, which only one of the two old disks holds.
+#[test]
+fn two_old_disks_of_five_do_not_serve_with_a_learner_that_missed_its_promotion() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 2);
+        world.start(2);
+        let promotions = |world: &World| world.coverage().get("learner promoted").copied();
+        let end = |world: &World| world.replica(world.leader(SHARD).unwrap(), SHARD).unwrap().last;
+        // The catalog promotes too.
+        loop {
+            let (count, mut ends) = (promotions(world), [end(world); 2]);
+            assert!(world.run_until(ms(20_000), |world| {
+                ends = [ends[1], end(world)];
+                promotions(world) > count
+            }));
+            if ends[1] > ends[0] {
+                break;
+            }
+        }
+        let away = world.isolate(&[2]);
+        world.await_moment(Moment::ChangingMembers, ms(1000)).unwrap();
+        let old = [0, 1].map(|node| world.snapshot(node));
+        (3..5).for_each(|node| world.start(node));
+        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
+        world.await_service(&[SHARD]);
+        world.run_for(ms(1000));
+
+        world.isolate(&[0, 1, 2]);
+        for (node, old) in old.into_iter().enumerate() {
+            world.roll_back(node, old);
+            world.power_off(node);
+        }
+        world.mend(away);
+        (0..2).for_each(|node| world.start(node));
+        world.run_for(ms(5000));
+    });
+}
+
+/// The first old disk has its floor, and not yet the entries, when the second goes back too.
+#[test]
+fn an_old_disk_below_its_floor_does_not_vouch_for_another_among_three_voters_of_five() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let away = world.isolate(&[2]);
+        let [first, second] = [0, 1].map(|node| world.snapshot(node));
+        world.await_service(&[SHARD]);
+        world.run_for(ms(1000));
+
+        let apart = world.cut(&[Host::Node(1)], &[Host::Node(2)], true, None);
+        world.roll_back(0, first);
+        world.power_off(0);
+        world.mend(away);
+        world.start(0);
+        let term = world.replica(1, SHARD).unwrap().term;
+        assert!(world.run_until(ms(5000), |world| world.replica(0, SHARD).is_some_and(|it| it.term > term)));
+        world.roll_back(1, second);
+        world.power_off(1);
+        world.mend(apart);
+        world.start(1);
+        world.run_for(ms(5000));
+        world.expect_refusal_of(SHARD);
+        if world.leader(ShardId::CATALOG).is_none() {
+            world.expect_refusal_of(ShardId::CATALOG);
+        }
+        world.recover();
+    });
+}
+
+/// With one of its two voters out, the group has no leader to tell the old disk of the other.
+#[test]
+fn an_old_disk_from_when_it_was_alone_hears_of_the_second_voter_from_a_follower() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            (1..3).for_each(|node| world.wipe(node));
+            world.expect_refusal();
+            world.recover();
+            world.start(1);
+            let has_learner = |world: &World| !world.replica(0, SHARD).unwrap().members.learners.is_empty();
+            assert!(world.run_until(ms(20_000), has_learner));
+            world.run_for(ms(15));
+            let old = world.snapshot(0);
+            assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 2));
+            world.await_service(&[SHARD]);
+
+            world.roll_back(0, old);
+            world.power_off(0);
+            world.start(0);
+            world.await_service(&[SHARD]);
+        },
+    );
 }

@@ -39,6 +39,7 @@ test-rust:
 
 test-sim: build
 	target/release/embedps-sim --seeds $(SEEDS)
+	target/release/embedps-sim --seeds $(SEEDS) --turnover
 
 test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal

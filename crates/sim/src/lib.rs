@@ -17,7 +17,7 @@
 //! | `plan` | what a seed draws |
 //! | `world`, `time`, `network`, `disk` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
-//! | `faults`, `nemesis`, `fault_model`, `disaster` | what can go wrong, who chooses, and within which bounds |
+//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover` | what can go wrong, who chooses, and within which bounds |
 //! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -40,6 +40,7 @@ mod regrowth;
 mod run;
 mod time;
 mod trace;
+mod turnover;
 mod witness;
 mod worker;
 mod world;
@@ -51,7 +52,7 @@ pub use ledger::Service;
 pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
-pub use run::{Failure, Success, run};
+pub use run::{Failure, Success, run, run_turnover};
 pub use trace::Trace;
 pub use witness::Moment;
 pub use world::{Coverage, World};

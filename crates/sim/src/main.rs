@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use embedps_sim::{Coverage, Failure, Trace, run};
+use embedps_sim::{Coverage, Failure, Success, Trace, run, run_turnover};
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
 const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
@@ -31,6 +31,9 @@ struct Args {
     /// Begin no more seeds once one has failed with a message that starts like this
     #[arg(long, requires = "seeds")]
     stop_at: Option<String>,
+    /// Aim all faults at old disks and changes of members
+    #[arg(long)]
+    turnover: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -45,6 +48,12 @@ struct Args {
     shard: Option<String>,
 }
 
+impl Args {
+    fn run(&self, seed: u64) -> Result<Success, Failure> {
+        if self.turnover { run_turnover(seed) } else { run(seed) }
+    }
+}
+
 #[derive(Default)]
 struct Summary {
     passed: u64,
@@ -57,18 +66,16 @@ struct Summary {
 fn main() -> ExitCode {
     let args = Args::parse();
     let passed = match (args.seed, args.seeds) {
-        (Some(seed), _) => replay(seed, args),
-        (None, seeds) => {
-            let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-            sweep(args.first, seeds.unwrap_or_default(), threads, args.stop_at.as_deref())
-        }
+        (Some(seed), _) => replay(seed, &args),
+        (None, seeds) => sweep(seeds.unwrap_or_default(), &args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, Args { trace, messages, shard, .. }: Args) -> bool {
-    let _guard = (trace || messages).then(|| Trace { messages, shard }.start());
-    let outcome = run(seed);
+fn replay(seed: u64, args: &Args) -> bool {
+    let trace = Trace { messages: args.messages, shard: args.shard.clone() };
+    let _guard = (args.trace || args.messages).then(|| trace.start());
+    let outcome = args.run(seed);
     match &outcome {
         Ok(it) => println!("seed {seed} passed in {:.1?}; fingerprint {:016x}", it.simulated, it.fingerprint),
         Err(it) => {
@@ -78,14 +85,15 @@ fn replay(seed: u64, Args { trace, messages, shard, .. }: Args) -> bool {
     outcome.is_ok()
 }
 
-fn sweep(first: u64, seeds: u64, threads: usize, stop_at: Option<&str>) -> bool {
+fn sweep(seeds: u64, args: &Args) -> bool {
+    let threads = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     let (began, taken, mut summary) = (Instant::now(), AtomicU64::new(0), Summary::default());
     std::thread::scope(|scope| {
         let (sender, outcomes) = mpsc::sync_channel(threads);
         for sender in std::iter::repeat_n(sender, threads) {
             let next = || Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|nth| *nth < seeds);
-            let mut own = std::iter::from_fn(next).map(move |nth| first.wrapping_add(nth));
-            scope.spawn(move || own.try_for_each(|seed| sender.send((seed, run(seed))).ok()));
+            let mut own = std::iter::from_fn(next).map(move |nth| args.first.wrapping_add(nth));
+            scope.spawn(move || own.try_for_each(|seed| sender.send((seed, args.run(seed))).ok()));
         }
         let mut reported = began;
         for (done, (seed, outcome)) in (1u64..).zip(outcomes) {
@@ -98,7 +106,7 @@ fn sweep(first: u64, seeds: u64, threads: usize, stop_at: Option<&str>) -> bool 
                     }
                 }
                 Err(failure) => {
-                    if stop_at.is_some_and(|opening| failure.message.starts_with(opening)) {
+                    if args.stop_at.as_ref().is_some_and(|opening| failure.message.starts_with(opening)) {
                         taken.store(seeds, Ordering::Relaxed);
                     }
                     summary.failures.entry(failure.kind()).or_default().insert(seed, failure);
@@ -121,11 +129,12 @@ fn sweep(first: u64, seeds: u64, threads: usize, stop_at: Option<&str>) -> bool 
             soonest.at
         );
         println!("  {:.400}", soonest.message.lines().next().unwrap_or_default());
-        println!("  cargo run --release -p embedps-sim -- --seed {seed} --trace");
+        let kind = if args.turnover { " --turnover" } else { "" };
+        println!("  cargo run --release -p embedps-sim --{kind} --seed {seed} --trace");
     }
     let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
-    let missed: Vec<_> =
-        REQUIRED_PATHS.lines().filter(is_missed).filter(|_| summary.passed >= COVERING_SEEDS).collect();
+    let must_cover = summary.passed >= COVERING_SEEDS && !args.turnover;
+    let missed: Vec<_> = REQUIRED_PATHS.lines().filter(is_missed).filter(|_| must_cover).collect();
     missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
     let (hours, took) = (summary.simulated.as_secs_f64() / 3600.0, began.elapsed());
     println!("\n{} of {seeds} seeds passed, {hours:.1} simulated hours in {took:.1?}", summary.passed);

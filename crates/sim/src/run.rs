@@ -6,6 +6,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 use crate::nemesis::Nemesis;
+use crate::turnover::suffer_turnover;
 use crate::{Coverage, Host, Plan, World, trace};
 
 /// A seed in which every promise held.
@@ -48,14 +49,26 @@ thread_local! {
 
 /// Founds the seed's cluster, deals its faults, and judges the outcome.
 pub fn run(seed: u64) -> Result<Success, Failure> {
-    record_panics();
-    IS_IN_RUN.set(true);
-    let outcome = panic::catch_unwind(|| {
+    judge(|| {
         let mut world = World::found(Plan::draw(seed));
         Nemesis::torment(&mut world);
         if world.plan.disaster {
             world.suffer_disaster();
         }
+        world
+    })
+}
+
+/// As [`run`], with all faults aimed at old disks and changes of members.
+pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
+    judge(|| suffer_turnover(seed))
+}
+
+fn judge(suffer: impl FnOnce() -> World + panic::UnwindSafe) -> Result<Success, Failure> {
+    record_panics();
+    IS_IN_RUN.set(true);
+    let outcome = panic::catch_unwind(|| {
+        let mut world = suffer();
         world.finish();
         Success { fingerprint: world.fingerprint(), simulated: world.now, coverage: world.coverage() }
     });

@@ -109,3 +109,4 @@ any of these runs.
 | e313307 | Three did not converge. They led to the fixes for a removed voter and for a replica that had been given up, and to one change of the simulator. |
 | f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulated one now does too, if the node is indeed gone (025). |
 | 58d8687 | One of 150,000, 139994. A follower that had lost its appends was sent nothing for 14 heartbeats ([036](036-lagging-replicas.md)). |
+| 3e0bb92 | One of 100,000, 80556. Two recovering voters waited for a removed one, and the only one who knew better did not lead ([037](037-bare-majorities.md)). |

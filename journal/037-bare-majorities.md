@@ -21,6 +21,18 @@ That leaves a mark from the very moment of the fourth promotion, after which two
 **The price.** Two reboots at once, while a shard has three voters of five, take a second `recover`. `status` says so. An older story had
 let exactly that heal by itself on its way to something else, and was staged anew.
 
+**It was still wrong.** Another reader wrote random runs that aim every fault at old disks and changes of members. They failed
+33 times in 20,000, where 200,000 of the usual seeds had shown nothing of the kind. With stories, that gave four findings:
+
+| | |
+|---|---|
+| The third voter was named only in the asker's own log, which the rule did not look at. | Mended. |
+| A witness that had its floor, but not yet the entries, vouched for a second old disk, and its own floor then sank. | Mended. |
+| A disk from before a promotion heard of the new voter only from a leader, and without that disk there was none. It struck three replicas too, and was also the usual seed 80556. | Any member now tells it. |
+| Marks from before a *second* `recover` still serve the shard that it replaced. | Not mended. For a sole voter that is the price of getting over a crash, and was known. `docs/guarantees.md` now states it for five replicas too. |
+
+Those runs are now `embedps-sim --turnover`, and part of `make test`.
+
 ## A learner that does not know
 
 A recovering voter waits until somebody's log is as long as the best that it has heard of. A learner could have the best log
@@ -35,5 +47,5 @@ not be ignored either.
 
 It costs the learner a round trip, once. The rule for the floor lost its special cases for short groups and for the catalog.
 
-**Guessed wrong.** That the first case needed stale marks, and that the second was too narrow to stage. A story hit it with its
+**Guessed wrong.** That the first case needed stale marks, that my argument for its rule was complete, and that the second was too narrow to stage. A story hit it with its
 third seed.

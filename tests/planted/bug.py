@@ -29,6 +29,7 @@ class Seeds:
     """The simulator's random runs, of which one must fail in this way."""
 
     says: str
+    turnover: bool = False
 
 
 @dataclass(frozen=True)

@@ -142,6 +142,12 @@ BUGS = [
         ),
     ),
     Bug(
+        "recovering-witness-vouches",
+        "Among three voters of five, a witness that is recovering itself counts like any other.",
+        [Edit(f"{REPLICA}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
+        Seeds(STALE, turnover=True),
+    ),
+    Bug(
         "votes-below-floor",
         "A recovering replica votes for a log shorter than one that it has heard of.",
         [Edit(f"{REPLICA}/consensus.rs", "message.position < floor", "@ && false")],

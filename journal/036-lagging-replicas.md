@@ -26,6 +26,9 @@ written again whenever half the log's span has passed. So this was no matter of 
 
 On a quiet machine, three alternating runs showed no cost: 1,115 to 1,225 server ns a row against 1,076 to 1,424.
 
+**A side effect.** A follower whose disk hangs is no longer sent entries, so it falls behind, and its node gives up leading after about
+0.4 s in place of 2. A planted bug in the slower rule went unnoticed because of it, and has a story of its own now.
+
 **Not built.** Slowing a leader down for a follower that is behind. It would let any replica catch up under any load, but one slow
 node would then slow every worker. So a replica that cannot take the majority's pace still stays behind.
 

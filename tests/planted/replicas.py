@@ -60,7 +60,11 @@ BUGS = [
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
         [Edit(f"{REPLICA}/handover.rs", "cx.disk_trouble()", "false")],
-        story("failover", "a_leader_whose_disk_hangs_or_fills_gives_way", "gives the workers no service"),
+        story(
+            "failover",
+            "a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard",
+            "gives the workers no service",
+        ),
     ),
     Bug(
         "copy-replays-twice",

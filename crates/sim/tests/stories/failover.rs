@@ -116,6 +116,20 @@ fn a_leader_whose_disk_hangs_or_fills_gives_way() {
     }
 }
 
+/// With more shards its node would also fall behind in those that it follows, and give way for that.
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [leader, ..] = cast(world);
+            world.set_disk(leader, DiskHealth::Hung);
+            world.await_service(&[SHARD]);
+            assert_ne!(world.leader(SHARD), Some(leader));
+        },
+    );
+}
+
 #[test]
 fn pushes_wait_while_every_disk_is_full() {
     tell(

@@ -26,10 +26,16 @@ impl Admin {
         let others =
             map.nodes.iter().filter(|(other, info)| *other != node && info.state == NodeState::Active);
         let left = others.filter(|(other, _)| survey.reports.contains_key(other)).count();
-        let needed = map.settings.replicas as usize;
+        // The catalog has three replicas even where shards have one, and never shrinks.
+        let (catalog, replicas) = (&map.catalog.target, map.settings.replicas as usize);
+        let (who, needed) = if catalog.len() > replicas && catalog.contains(node) {
+            ("the catalog", catalog.len())
+        } else {
+            ("each shard", replicas)
+        };
         if left < needed {
             return Err(Error::Invalid(format!(
-                "each shard needs {needed} nodes, and without {node} only {left} would be active and up; \
+                "{who} needs {needed} nodes, and without {node} only {left} would be active and up; \
                  add a node first"
             )));
         }

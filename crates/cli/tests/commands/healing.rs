@@ -52,6 +52,13 @@ fn a_node_is_drained_once_there_is_another() {
 }
 
 #[test]
+fn a_node_that_the_catalog_cannot_do_without_is_not_drained() {
+    let cluster = Cluster::start(3, "--replicas 1");
+    let drain = format!("drain {}", cluster.nodes.addresses()[0]);
+    assert_fails(&mut cluster.command(&drain), "the catalog needs 3 nodes");
+}
+
+#[test]
 fn a_lost_majority_refuses_until_the_loss_is_accepted() {
     let mut cluster = Cluster::start(3, "");
     cluster.push();

@@ -106,6 +106,9 @@ fn sweep(seeds: u64, args: &Args) -> bool {
                     }
                 }
                 Err(failure) => {
+                    if !summary.failures.contains_key(&failure.kind()) {
+                        eprintln!("seed {seed} failed: {}", failure.kind());
+                    }
                     if args.stop_at.as_ref().is_some_and(|opening| failure.message.starts_with(opening)) {
                         taken.store(seeds, Ordering::Relaxed);
                     }

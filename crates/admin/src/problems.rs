@@ -9,6 +9,7 @@ use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
 const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile";
+const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/operations.md";
 
 /// The gravest first.
 pub(crate) fn list(
@@ -112,12 +113,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {
-        format!(
-            "catching up on {}. {WAIT}. If it makes no progress for minutes, see docs/operations.md",
-            listed(&behind)
-        )
+        format!("catching up on {}. {WAIT}. {IF_IT_LASTS}", listed(&behind))
     } else if !learners.is_empty() {
-        format!("{voters} of {wanted} replicas; building another on {}. {WAIT}", listed(&learners))
+        format!(
+            "{voters} of {wanted} replicas; building another on {}. {WAIT}. {IF_IT_LASTS}",
+            listed(&learners)
+        )
     } else if voters > wanted {
         format!("{voters} replicas instead of {wanted}, at the end of a move. {WAIT}")
     } else {

@@ -24,13 +24,17 @@ use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::{Meta, Origin};
 
+/// However long the last parcel took, another source is asked after this many times the usual patience.
+const MAX_PATIENCES: u32 = 8;
+
 #[derive(Default)]
 pub(super) struct Copy {
     /// From the first parcel on.
     pub(super) intake: Option<Intake>,
     source: Option<ReplicaId>,
-    /// The nonce of the request that is out, and when it was sent.
-    request: Option<(u64, Time)>,
+    request: Option<Request>,
+    /// How long the last parcel took to come.
+    parcel_time: Duration,
     next_request_at: Time,
     /// The sources that have said no since the last parcel.
     refusers: Vec<ReplicaId>,
@@ -38,6 +42,14 @@ pub(super) struct Copy {
     level: bool,
     /// Whether the rows are exact, and entries go to the disk.
     pub(super) whole: bool,
+}
+
+/// It keeps its nonce when it is repeated. On a slow link every answer may be late, and none would ever count.
+#[derive(Clone, Copy)]
+struct Request {
+    nonce: u64,
+    first_sent: Time,
+    last_sent: Time,
 }
 
 impl Replica {
@@ -76,15 +88,10 @@ impl Replica {
     fn fetch(&mut self, cx: &mut Context) {
         let swamped = self.is_swamped(cx);
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if let Some((_, sent)) = copy.request {
-            if cx.now - sent < cx.limits.peer_patience {
-                return;
-            }
-            cx.cover("copy changes its source");
-            copy.request = None;
-            copy.source = next_source(&self.meta, copy.source);
-        }
-        if swamped || cx.now < copy.next_request_at {
+        let usual = cx.limits.peer_patience;
+        let patience = (2 * copy.parcel_time).clamp(usual, usual * MAX_PATIENCES);
+        let is_awaited = copy.request.is_some_and(|request| cx.now - request.last_sent < patience);
+        if is_awaited || swamped || cx.now < copy.next_request_at {
             return;
         }
         // The memory limit holds back no voter. Its group counts on it, and cannot even delete rows without a
@@ -104,14 +111,20 @@ impl Replica {
                 (self.engine.log().last(), rows_from)
             }
         };
+        if copy.request.is_some() {
+            cx.cover("copy changes its source");
+            copy.source = next_source(&self.meta, copy.source);
+        }
         let lively = |id| self.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
         let voters = self.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != self.meta.id);
         // The leader has the most to do, so a follower is asked first.
         let first_choice = || voters.clone().max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
         copy.source = copy.source.filter(|id| self.meta.members.is_voter(*id)).or_else(first_choice);
         if let Some(source) = copy.source {
-            let (nonce, begun) = (cx.nonce(), copy.intake.is_some());
-            copy.request = Some((nonce, cx.now));
+            let (nonce, first_sent) =
+                copy.request.map_or_else(|| (cx.nonce(), cx.now), |it| (it.nonce, it.first_sent));
+            copy.request = Some(Request { nonce, first_sent, last_sent: cx.now });
+            let begun = copy.intake.is_some();
             self.send(cx, source, Body::Fetch { nonce, committed, begun, rows_from });
         }
     }
@@ -124,10 +137,8 @@ impl Replica {
         parcel: Option<Box<Parcel>>,
     ) {
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if copy.request.take_if(|(ours, _)| *ours == nonce).is_none() {
-            return;
-        }
-        copy.next_request_at = cx.now;
+        let Some(request) = copy.request.take_if(|request| request.nonce == nonce) else { return };
+        (copy.next_request_at, copy.parcel_time) = (cx.now, cx.now - request.first_sent);
         match parcel {
             Some(parcel) => {
                 copy.refusers.clear();

@@ -142,7 +142,7 @@ impl Replica {
         let Some(peer) = self.peers.get_mut(from) else { return };
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
         if let Some(committed) = committed {
-            peer.progress = committed.index;
+            peer.note_progress(committed.index, cx.now);
             self.proofs.record(round, from, committed.index);
             // With the leader gone, this lets the follower that heard less from it serve too.
             self.learn_commit(committed);

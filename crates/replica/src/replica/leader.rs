@@ -18,6 +18,9 @@ use super::state::Outcome;
 use super::throttle::{Disk, Throttle};
 use crate::context::{Asker, Context};
 
+/// A sole voter leads its best learner by at most this fraction of a parcel, and of its share of the log.
+const LEADS_PER_BOUND: usize = 16;
+
 /// What a client wants in the log.
 pub(crate) enum Proposal {
     Push { tag: PushTag, tables_version: u64, batch: Bytes },
@@ -195,6 +198,25 @@ impl Replica {
                 .leader
                 .as_ref()
                 .is_some_and(|leader| !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, disk))
+            && !self.is_outrunning_its_learners(cx)
+    }
+
+    /// Nothing else slows a sole voter down. After `recover` it could take pushes faster than any copy follows, and
+    /// go on saving them on one disk for ever. A learner that has stopped holds nothing up.
+    fn is_outrunning_its_learners(&self, cx: &Context) -> bool {
+        let members = &self.state.members;
+        if members.voters.len() > 1 || cx.map.as_ref().is_none_or(|map| map.settings.replicas == 1) {
+            return false;
+        }
+        let learners = members.learners.iter().filter_map(|learner| self.peers.get(learner.id));
+        let moving = learners.filter(|peer| {
+            peer.heard_within(cx.election_timeout(), cx.now)
+                && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.peer_patience)
+        });
+        let lag_bytes = moving.map(|peer| self.log().cached_bytes_after(peer.progress)).min();
+        let log_share_bytes = cx.limits.log_bytes as usize / cx.replicas.max(1);
+        lag_bytes
+            .is_some_and(|bytes| bytes > cx.limits.replication_bytes.min(log_share_bytes) / LEADS_PER_BOUND)
     }
 
     pub(super) fn disk(&self, cx: &Context) -> Disk {

@@ -85,7 +85,7 @@ impl Replica {
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
             Body::Fetch { nonce, committed, begun, rows_from } => {
-                self.handle_fetch(from, Fetch { nonce, committed, begun, rows_from });
+                self.handle_fetch(cx, from, Fetch { nonce, committed, begun, rows_from });
             }
             Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
             Body::Joining => self.handle_joining(cx, from, sender.node),

@@ -30,6 +30,8 @@ pub(super) struct Peer {
     pub(super) stuck_since: Option<Time>,
     /// It needs no entry up to here.
     pub(super) progress: u64,
+    /// When that last changed.
+    pub(super) progressed: Option<Time>,
     /// It has synced the log up to here, and knows that much to be committed.
     pub(super) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
@@ -48,6 +50,12 @@ pub(super) enum Standing {
 }
 
 impl Peer {
+    pub(super) fn note_progress(&mut self, index: u64, now: Time) {
+        if std::mem::replace(&mut self.progress, index) != index {
+            self.progressed = Some(now);
+        }
+    }
+
     pub(super) fn heard_within(&self, span: Duration, now: Time) -> bool {
         self.heard.is_some_and(|heard| now - heard <= span)
     }
@@ -75,6 +83,7 @@ impl Peers {
             fit_since: None,
             stuck_since: None,
             progress: 0,
+            progressed: None,
             knows: 0,
             told: 0,
             asked: None,

@@ -30,9 +30,9 @@ pub(super) struct Fetch {
 }
 
 impl Replica {
-    pub(super) fn handle_fetch(&mut self, from: ReplicaId, fetch: Fetch) {
+    pub(super) fn handle_fetch(&mut self, cx: &Context, from: ReplicaId, fetch: Fetch) {
         if let Some(peer) = self.peers.get_mut(from) {
-            peer.progress = if fetch.begun { fetch.committed.index } else { self.applied };
+            peer.note_progress(if fetch.begun { fetch.committed.index } else { self.applied }, cx.now);
         }
         // With the leader gone, the copier may be the only one who knows it.
         self.learn_commit(fetch.committed);

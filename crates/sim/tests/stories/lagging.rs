@@ -2,7 +2,7 @@
 
 use embedps_sim::{World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, recover_on_the_leader, short_log, tell};
 
 /// The leader's window was full when the cut began, and has shrunk since for want of confirmations.
 #[test]
@@ -41,6 +41,40 @@ fn uncommitted_entries_of_a_shard_without_a_majority_do_not_hold_up_the_others()
             let coverage = world.coverage();
             assert!(coverage["uncommitted entries written again"] > 1, "the story needs the log to go round");
             assert!(!coverage.contains_key("log at its bound"));
+        },
+    );
+}
+
+/// A parcel holds fewer entries than the workers push while it travels.
+#[test]
+fn a_sole_voter_holds_pushes_back_until_it_has_company() {
+    tell(
+        |plan| {
+            (plan.settings.shards, plan.workload.step, plan.weather.delay) = (1, ms(5), ms(10));
+            (plan.limits.replication_bytes, plan.limits.piece_bytes) = (4 << 10, 4 << 10);
+        },
+        |world| {
+            recover_on_the_leader(world);
+            world.run_for(ms(100));
+            assert!(world.run_until(ms(10_000), |world| world.voters(SHARD).len() > 1));
+        },
+    );
+}
+
+#[test]
+fn a_copy_goes_on_though_every_parcel_comes_later_than_expected() {
+    tell(
+        |plan| {
+            short_log(plan);
+            (plan.settings.shards, plan.workload.workers, plan.workload.model_rows) = (1, 1, 20);
+            (plan.weather.delay, plan.limits.peer_patience) = (ms(20), ms(15));
+        },
+        |world| {
+            let [_, follower, _] = cast(world);
+            world.crash(follower);
+            world.run_for(ms(10_000));
+            world.start(follower);
+            assert!(world.run_until(ms(10_000), |world| world.report(follower).unwrap().counters.copies > 0));
         },
     );
 }

@@ -91,6 +91,16 @@ fault model. It also followed the runbook, on five network namespaces, since no 
 |---|---|
 | A new voter lost its replica while its promotion was only in the logs, and the other three rebooted. They rightly waited for its word. But they reported only the committed members, of whom none was missing, so `status` blamed the network and never named `recover`. The simulator's disasters strike settled groups, and its operator did not read `status`. | A replica reports whom its recovery waits for. `status`, the plan of `recover` and a worker's error name that node. The simulated operator now requires `status` to name `recover` for every group that needs it. On the disks of that run, `recover` lost no acknowledged push. |
 
+## The check at 5e4ebda
+
+It recorded 4.1 million pushes and 8.3 million pulls through about 3,700 faults, in 49 scenarios on one machine and two on seven VMs.
+No answer was wrong. Six scenarios got stuck.
+
+| what happened | the fix |
+|---|---|
+| With one replica a shard on three nodes, `drain` waited for ever for a catalog replica that had nowhere to go. | It refuses at once, and says why. |
+| On links too slow for the load, replicas did not catch up, and after `recover` a shard stayed at one. | In part: see [036](036-lagging-replicas.md). |
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |

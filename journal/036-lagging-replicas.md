@@ -26,10 +26,21 @@ written again whenever half the log's span has passed. So this was no matter of 
 
 On a quiet machine, three alternating runs showed no cost: 1,115 to 1,225 server ns a row against 1,076 to 1,424.
 
+**Two more, from the next outside check.** With more load on those links, copies started over hundreds of times.
+
+- A copier asked anew after two seconds, under a new nonce, so a parcel that took longer never counted. A repeated request now keeps
+  its nonce, and the patience follows the last parcel's time.
+- After `recover`, nothing slowed the sole voter. It outran its learners, and saved pushes on one disk until the load ended. It now
+  holds pushes back while its best learner is far behind and still moving. That scenario then healed in 14 to 19 s. My first bound
+  ignored the size of the log, and changed nothing there.
+
+Of the check's five scenarios that had not healed within 90 s, three did afterwards (one run each). In the other two a majority keeps
+up, and one or two replicas stay behind until the load falls.
+
 **A side effect.** A follower whose disk hangs is no longer sent entries, so it falls behind, and its node gives up leading after about
 0.4 s in place of 2. A planted bug in the slower rule went unnoticed because of it, and has a story of its own now.
 
-**Not built.** Slowing a leader down for a follower that is behind. It would let any replica catch up under any load, but one slow
+**Not built.** Slowing a leader that has a majority down for a follower that is behind. It would let any replica catch up under any load, but one slow
 node would then slow every worker. So a replica that cannot take the majority's pace still stays behind.
 
 **Guessed wrong.** That the cause was recent, in the log's cache or the checkpoints' deadlines. And, of the slow links, that a

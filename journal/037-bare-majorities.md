@@ -15,8 +15,8 @@ voters. Two stale marks from that time served old rows. I had written that this 
 | **Three voters recover one at a time** | Kept. Both witnesses must be proven themselves. |
 
 One at a time, the second node to leave a mark behind has already synced the first one's later life, so they find each other out.
-That leaves a mark from the very moment of the fourth promotion, after which two may recover together. Such a mark is not believed
-(`replica/regrowth.rs`).
+That leaves the very moment of the fourth promotion, after which two may recover together. At first a mark from then was not
+believed; the rule that replaced this is below (`replica/regrowth.rs`).
 
 **The price.** Two reboots at once, while a shard has three voters of five, take a second `recover`. `status` says so. An older story had
 let exactly that heal by itself on its way to something else, and was staged anew.
@@ -31,7 +31,12 @@ let exactly that heal by itself on its way to something else, and was staged ane
 | A disk from before a promotion heard of the new voter only from a leader, and without that disk there was none. It struck three replicas too, and was also the usual seed 80556. | Any member now tells it. |
 | Marks from before a *second* `recover` still serve the shard that it replaced. | Not mended. For a sole voter that is the price of getting over a crash, and was known. `docs/guarantees.md` now states it for five replicas too. |
 
-Those runs are now `embedps-sim --turnover`, and part of `make test`.
+Those runs are now `embedps-sim --turnover`, and part of `make test`. Their first 88,000 seeds found two more:
+
+| seed | | |
+|---|---|---|
+| 81202 | Two of three elected a leader while the fourth promotion was in their logs. Both went back to older disks, and since the others knew of four voters, they recovered together. The term was then used again. Nothing had been saved in it. | While that promotion is pending, an election takes three of the four. That also made the rule about marks needless. |
+| 54719 | A sole voter lost the entry that promoted a second, who had heard of it and did not hold it. The shard rightly refused, but `status` blamed the network. With a slightly newer disk it would have served. | A floor is never below the committed members, and `status` names `recover`. |
 
 ## A learner that does not know
 

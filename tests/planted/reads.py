@@ -124,7 +124,7 @@ BUGS = [
     Bug(
         "two-marks-of-five-vouch",
         "Two stale marks from just before a fourth voter's promotion are a majority of the three.",
-        [Edit(REGROWTH, "step[1] > step[0]", "@ && false")],
+        [Edit(REGROWTH, "!is_granted", "true || @")],
         story(
             "regrowth",
             "two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody",

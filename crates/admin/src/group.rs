@@ -114,6 +114,13 @@ impl<'a> Group<'a> {
             || (self.settings.is_bare_majority(voters) && recovering > 1)
     }
 
+    /// Whether all voters are there, and none has the entry that made them voters. A sole one has then lost it.
+    pub(crate) fn has_forgotten_its_members(&self) -> bool {
+        self.missing().is_empty()
+            && !self.in_phase(Phase::Recovering).is_empty()
+            && self.voters().all(|(_, it)| it.whole && it.last < self.members.position())
+    }
+
     /// A deposed leader may not know it yet, so the highest term decides.
     pub(crate) fn leader(&self) -> Option<&'a Address> {
         let leaders = self.voters().filter(|(_, replica)| replica.phase == Phase::Leading);

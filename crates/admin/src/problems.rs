@@ -79,6 +79,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
              back any node that is down; if that changes nothing, only `embedps recover` helps"
         );
     }
+    if group.has_forgotten_its_members() {
+        let nodes = listed(&group.in_phase(Phase::Recovering));
+        return format!(
+            "the disk of {nodes} is an old one, and it was the only replica. Only `embedps recover` helps"
+        );
+    }
     if !group.has_majority() {
         let needed = group.members.majority() - group.voters().count();
         return format!("no majority: {}", absence(&missing, needed, nodes));
@@ -103,6 +109,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             format!(
                 "no leader while checking the disk of {recovering}. If that lasts, check that the nodes can \
                  reach each other"
+            )
+        } else if !missing.is_empty() {
+            let missing = listed(&missing);
+            format!(
+                "no leader yet. If that lasts, check that the nodes can reach each other, and bring back the replica \
+                 on {missing}; only if that is impossible, run `embedps recover`"
             )
         } else {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()

@@ -10,7 +10,7 @@ use std::time::Duration;
 use embedps_table::{Table, TableId, TableSet, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, ReplicaId, ShardId};
+use crate::{Address, ClusterId, Position, ReplicaId, ShardId};
 
 /// Where a push must be before it is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,11 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// Of the entry that set them.
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+
     /// The voters, then the learners.
     pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.voters.iter().chain(&self.learners)

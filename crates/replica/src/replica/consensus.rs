@@ -55,6 +55,9 @@ impl Replica {
         if self.end_at_own_promotion(&mut message) && message.entries.is_empty() {
             return cx.cover("append dropped until the promotion is committed");
         }
+        if self.hold_lone_vote(cx, from, &message) {
+            return;
+        }
         let Some(raft) = self.engine.raft() else { return };
         let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
         match message.kind {
@@ -144,6 +147,10 @@ impl Replica {
         }
         for message in messages {
             if let Some(ours) = engine::to_wire(&message, self.log()) {
+                if let (RaftKind::PreVote | RaftKind::Vote, Some(fourth)) = (ours.kind, self.fourth_voter(cx))
+                {
+                    self.send_raft(cx, fourth, ours.clone());
+                }
                 self.send_raft(cx, ReplicaId(message.to), ours);
             }
         }
@@ -195,7 +202,7 @@ impl Replica {
     /// The replica that their entry removed may have been the only one to know it committed. And until it is
     /// applied, votes would be counted among the members before.
     pub(super) fn learn_commit_of_members(&mut self) {
-        self.learn_commit(Position { term: self.meta.members.term, index: self.meta.members.index });
+        self.learn_commit(self.meta.members.position());
     }
 
     /// The leader no longer has the entries up to `position`, which is committed.

@@ -11,7 +11,7 @@
 //!   may have answered a note that was under way since before its later life.
 //!
 //! Every majority has a voter with a sound disk, so the old disk is part of none. A restart with a mark asks nobody.
-//! [`super::regrowth`] has the exception.
+//! Just after `embedps recover` that takes more care: see [`super::regrowth`].
 
 use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::Lives;

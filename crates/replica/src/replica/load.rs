@@ -11,10 +11,10 @@ use super::engine::Engine;
 use super::journal::Journal;
 use super::log::Log;
 use super::state::State;
-use super::{Replica, Stage, regrowth};
+use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket, Trust};
+use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
 
 /// Pieces that may wait for the rows at once.
 const MAX_PIECES_IN_FLIGHT: usize = 2;
@@ -59,13 +59,10 @@ impl Replica {
     pub(crate) fn reopen(
         cx: &mut Context,
         shard: ShardId,
-        mut meta: Meta,
+        meta: Meta,
         outlines: &[Entry],
         checkpoint: Option<&CheckpointHead>,
     ) -> Self {
-        if !regrowth::is_mark_enough(cx, &meta, outlines) {
-            meta.trust = meta.trust.max(Trust::Unproven);
-        }
         let origin = meta.origin;
         let is_ours = |head: &&CheckpointHead| head.replica == meta.id && head.position >= origin.position();
         let checkpoint = checkpoint.filter(is_ours).filter(|_| !matches!(origin, Origin::Copy(_)));

@@ -48,7 +48,7 @@ mod vetting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Body, Lives, Note};
+use embedps_protocol::peer::{Body, Lives, Note, RaftMessage};
 use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Durability, Membership, Position, ReplicaId, ShardId, Time,
 };
@@ -104,6 +104,8 @@ pub(crate) struct Replica {
     election_ticks: usize,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
+    /// See [`regrowth`].
+    lone_vote: Option<(ReplicaId, RaftMessage)>,
     /// The sender of the last heartbeat.
     last_leader: Option<ReplicaId>,
     /// The highest term whose leader it has heard or been, and that leader.
@@ -168,6 +170,7 @@ impl Replica {
             takeover: None,
             election_ticks: cx.limits.election_ticks + 1,
             stand_in_term: None,
+            lone_vote: None,
             last_leader: None,
             newest_leader: None,
         }

@@ -126,7 +126,9 @@ impl Replica {
             .filter(|(id, witness)| witness.newest.rolled_back && self.meta.members.is_voter(**id));
         let too_forgetful = forgetful.count() + usize::from(own.rolled_back) >= self.meta.members.majority();
         let needed = recovery.witnesses.iter().filter(|(id, it)| !self.is_mere_learner(**id, &it.newest));
-        let floor = needed.map(|(_, witness)| witness.least).max().unwrap_or_default();
+        // A sole voter may have committed its members with no witness holding them.
+        let floor =
+            needed.map(|(_, witness)| witness.least).fold(self.meta.members.position(), Position::max);
 
         let to_ask: Vec<ReplicaId> = if recovery.floor.is_some() {
             recovery

@@ -7,26 +7,14 @@
 //!   replica is the rule does a sole voter go on by itself.
 //! - **Three of five.** Two of them can go on without the third, which then knows nothing of it. So they recover only
 //!   one at a time. Of two stale marks, one then knows the other's later life ([`super::lives`]).
+//! - **Three, and a fourth on the way.** Once any replica knows that promotion to be committed, two may recover together.
+//!   So two must not elect a leader by themselves either, in a term that both could forget.
 
-use embedps_protocol::peer::Testimony;
-use embedps_protocol::{Command, Entry};
+use embedps_protocol::ReplicaId;
+use embedps_protocol::peer::{RaftKind, RaftMessage, Testimony};
 
+use super::{Replica, engine};
 use crate::context::Context;
-use crate::disk::Meta;
-
-/// Whether a mark proves this disk current. `outlines` are its entries.
-///
-/// Not if it ends at the promotion of a fourth voter. With four, this replica and another may have recovered at the
-/// same time, and at their stale marks they would be a majority of the three again.
-pub(super) fn is_mark_enough(cx: &Context, meta: &Meta, outlines: &[Entry]) -> bool {
-    let later = outlines.iter().filter(|entry| entry.position.index > meta.members.index);
-    let later = later.filter_map(|entry| match &entry.command {
-        Command::Members { voters, .. } => Some(voters.len()),
-        _ => None,
-    });
-    let counts: Vec<_> = [meta.members.voters.len()].into_iter().chain(later).collect();
-    !counts.windows(2).any(|step| is_bare_majority(cx, step[0]) && step[1] > step[0])
-}
 
 /// Whether the asker, which would itself give the testimony `own`, can learn from these witnesses all that it has
 /// forgotten.
@@ -40,4 +28,34 @@ pub(super) fn can_vouch(cx: &Context, own: &Testimony, witnesses: &[&Testimony])
 
 fn is_bare_majority(cx: &Context, voters: usize) -> bool {
     cx.map.as_ref().is_some_and(|map| map.settings.is_bare_majority(voters))
+}
+
+impl Replica {
+    /// The learner whose promotion, in this log and not yet applied, ends a bare majority. It is asked for its vote too.
+    pub(super) fn fourth_voter(&self, cx: &Context) -> Option<ReplicaId> {
+        let members = &self.state.members;
+        let next = self.log().memberships.front().filter(|_| is_bare_majority(cx, members.voters.len()))?;
+        next.voters.iter().map(|voter| voter.id).find(|id| !members.is_voter(*id))
+    }
+
+    /// Keeps a vote from Raft until a second one has come, where Raft would be content with one. Returns whether it has.
+    pub(super) fn hold_lone_vote(&mut self, cx: &mut Context, from: ReplicaId, vote: &RaftMessage) -> bool {
+        let is_granted =
+            matches!(vote.kind, RaftKind::PreVoteResponse | RaftKind::VoteResponse) && !vote.reject;
+        if !is_granted || self.fourth_voter(cx).is_none() {
+            return false;
+        }
+        let is_its_peer = |(voter, held): &mut (ReplicaId, RaftMessage)| {
+            *voter != from && (held.kind, held.term) == (vote.kind, vote.term)
+        };
+        let Some((voter, held)) = self.lone_vote.take_if(is_its_peer) else {
+            cx.cover("vote held for a second one");
+            self.lone_vote = Some((from, vote.clone()));
+            return true;
+        };
+        if let Some(theirs) = self.engine.raft().and_then(|raft| engine::from_wire(voter, &held, raft)) {
+            self.step(cx, theirs, Vec::new());
+        }
+        false
+    }
 }

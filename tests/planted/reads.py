@@ -134,7 +134,7 @@ BUGS = [
     Bug(
         "absent-third-vouches",
         "Two old disks of five take the word of a third voter that was away while the group grew.",
-        [Edit(REGROWTH, "witness.unproven", "@ && false")],
+        [Edit(REGROWTH, "it.unproven", "@ && false")],
         story(
             "regrowth",
             "two_old_disks_of_five_do_not_serve_with_a_third_voter_that_missed_the_growth",

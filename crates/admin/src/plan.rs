@@ -6,12 +6,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_protocol::{Address, ClusterMap, NodeState, Op, Phase, Position, ReplicaId, ShardId};
 
 use crate::Reports;
 use crate::group::{Group, groups};
 use crate::text::{group_names, listed};
+
+/// The start of 2026. Indexes then stay below 2^53, which JSON and Prometheus hold exactly, for centuries.
+const CLOCK_ORIGIN: Duration = Duration::from_secs(1_767_225_600);
+/// More than any log grows.
+const INDEXES_PER_MS: u64 = 1000;
+/// A clock that is less than a second ahead of the log is a wrong one.
+const MIN_LEAD: u64 = 1000 * INDEXES_PER_MS;
+/// Without a clock, this is beyond what any silent replica may have reached.
+const BLIND_LEAD: u64 = 1 << 40;
 
 /// What `embedps recover` would do.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,9 +88,14 @@ impl RecoveryPlan {
 }
 
 impl Restart {
-    /// The request for [`Restart::node`]. Every retry must name the same `replica`.
-    pub fn op(&self, replica: ReplicaId, map: Arc<ClusterMap>) -> Op {
-        Op::Recover { shard: self.shard, replica, above: self.above, map }
+    /// The request for [`Restart::node`], which every retry must repeat. `unix_time` is the operator's wall clock.
+    ///
+    /// The new log must outrank every old one, even that of an earlier `recover` which only a disk that is away
+    /// knows of. So its index follows the clock, where that is ahead of all that the nodes report.
+    pub fn op(&self, replica: ReplicaId, map: Arc<ClusterMap>, unix_time: Duration) -> Op {
+        let by_clock = unix_time.saturating_sub(CLOCK_ORIGIN).as_millis() as u64 * INDEXES_PER_MS;
+        let index = if by_clock > self.above + MIN_LEAD { by_clock } else { self.above + BLIND_LEAD };
+        Op::Recover { shard: self.shard, replica, index, map }
     }
 
     fn consequence(&self) -> String {

@@ -1,7 +1,7 @@
 //! Watches the cluster, and carries out a [`RecoveryPlan`] once the operator has accepted it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ReplicaId, ShardId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -98,7 +98,8 @@ impl Admin {
         map: &Arc<ClusterMap>,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let op = restart.op(ReplicaId(embedps_net::random().max(1)), map.clone());
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let op = restart.op(ReplicaId(embedps_net::random().max(1)), map.clone(), unix_time);
         loop {
             let why = match self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await {
                 Ok(Ok(Answer::Done)) => return Ok(()),

@@ -17,7 +17,7 @@ pub(crate) fn input(input: &Input) {
         Input::Request(from, request) => match (&request.op, request.id) {
             (Op::Pull { shard, min_index, .. }, id) => trace!(%shard, min_index, "<- {from} #{id} Pull"),
             (Op::Push { shard, tag, .. }, id) => trace!(%shard, "<- {from} #{id} {tag:?}"),
-            (Op::Recover { shard, above, .. }, id) => trace!(%shard, above, "<- {from} #{id} Recover"),
+            (Op::Recover { shard, index, .. }, id) => trace!(%shard, index, "<- {from} #{id} Recover"),
             (op, id) => trace!("<- {from} #{id} {op:?}"),
         },
         Input::Frame(frame) => notes(&format!("<- {}", frame.from), frame),

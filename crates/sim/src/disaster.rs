@@ -1,5 +1,7 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
+use std::time::Duration;
+
 use embedps_admin::RecoveryPlan;
 use embedps_protocol::{Durability, ReplicaId, ShardId};
 use tracing::info;
@@ -10,6 +12,8 @@ use crate::{Weather, World};
 
 /// `embedps recover` looks this many times, a second apart, before it calls a majority lost.
 const SURVEYS: usize = 4;
+/// On the operator's clock.
+const UNIX_TIME_AT_START: Duration = Duration::from_secs(1_800_000_000);
 
 impl World {
     /// Takes the majority of one group, and of whichever others share its nodes. Then sees the cluster through.
@@ -128,7 +132,7 @@ impl World {
             if may_lose && shard != ShardId::CATALOG {
                 self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
             }
-            let op = restart.op(ReplicaId(self.dice.bits() | 1), map.clone());
+            let op = restart.op(ReplicaId(self.dice.bits() | 1), map.clone(), UNIX_TIME_AT_START + self.now);
             self.insist("recover", |_| Some(node), &op);
             self.count("disaster: group recovered");
         }

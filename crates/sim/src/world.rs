@@ -18,7 +18,7 @@ use crate::machine::{Input, Machine};
 use crate::network::Network;
 use crate::time::Agenda;
 use crate::witness::Witness;
-use crate::worker::{Worker, WorkerEvent};
+use crate::worker::{Signatures, Worker, WorkerEvent};
 use crate::{Host, Plan, Weather, trace};
 
 /// More events than this waiting, or run within [`STORM_WINDOW`], mean that something feeds on itself.
@@ -63,6 +63,7 @@ pub struct World {
     pub(crate) witness: Witness,
     /// The groups that the operator has started anew.
     pub(crate) recovered: BTreeSet<ShardId>,
+    pub(crate) signatures: Signatures,
     pub(crate) coverage: Coverage,
     /// The operator's latest request, and its response.
     pub(crate) question: (u64, Option<Response>),
@@ -86,6 +87,7 @@ impl World {
             ledger: Ledger::default(),
             witness: Witness::new(plan.settings),
             recovered: BTreeSet::new(),
+            signatures: Signatures::default(),
             coverage: Coverage::new(),
             question: (0, None),
             fingerprint: 0,

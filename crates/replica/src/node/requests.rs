@@ -16,8 +16,6 @@ use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
-/// A recovered group's log starts at a multiple of this: further on than the old group can have got.
-const RECOVERY_STRIDE: u64 = 1 << 40;
 
 impl Node {
     /// A client's request has arrived.
@@ -71,8 +69,8 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
             }
             Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
-            Op::Recover { shard, replica, above, map } => {
-                return Some(self.recover(shard, replica, above, map));
+            Op::Recover { shard, replica, index, map } => {
+                return Some(self.recover(shard, replica, index, map));
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
@@ -116,7 +114,7 @@ impl Node {
         &mut self,
         shard: ShardId,
         id: ReplicaId,
-        above: u64,
+        index: u64,
         map: Arc<ClusterMap>,
     ) -> Result<Answer, Decline> {
         let refuse =
@@ -128,10 +126,10 @@ impl Node {
             .as_ref()
             .and_then(|map| map.placement(shard))
             .map(|placement| placement.members.index);
-        let Some(listed) = listed.filter(|_| above < MAX_INDEX / 2 && id.0 != 0) else {
+        let Some(listed) = listed.filter(|_| (2..MAX_INDEX / 2).contains(&index) && id.0 != 0) else {
             return refuse("there is no such shard or position");
         };
-        let takeover = Takeover { id, index: (above / RECOVERY_STRIDE + 1) * RECOVERY_STRIDE };
+        let takeover = Takeover { id, index };
         self.bury(shard);
         let report =
             self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));

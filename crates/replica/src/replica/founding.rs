@@ -18,9 +18,6 @@ use crate::disk::{CheckpointHead, Origin};
 /// Where the log of every new cluster's groups starts.
 pub(crate) const FIRST_POSITION: Position = Position { term: 1, index: 1 };
 
-/// A recovered catalog skips this many table IDs, which its lost entries may have given out.
-const LOST_TABLE_IDS: u64 = 1 << 20;
-
 /// An operator's order to start the group anew from this replica alone.
 pub(crate) struct Takeover {
     pub(crate) id: ReplicaId,
@@ -109,7 +106,8 @@ impl Replica {
             self.state.map = newest.map(|map| {
                 let mut map = ClusterMap { version: index, ..ClusterMap::clone(map) };
                 map.catalog.members = members.clone();
-                map.tables.version = map.tables.version.saturating_add(LOST_TABLE_IDS);
+                // Lost entries may have given out table IDs.
+                map.tables.version = map.tables.version.max(index);
                 Arc::new(map)
             });
         }

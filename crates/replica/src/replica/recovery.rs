@@ -26,7 +26,8 @@ use embedps_protocol::{Address, Forgot, Member, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
-use super::{Replica, Stage, regrowth};
+use super::regrowth::{self, Heard};
+use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::Trust;
 
@@ -84,15 +85,20 @@ impl Recovery {
     }
 
     /// Whether all of `voters` have answered, and that is enough.
-    fn has_heard(&self, cx: &Context, own: &Testimony, voters: &[ReplicaId]) -> bool {
-        let heard: Option<Vec<_>> = voters.iter().map(|id| Some(&self.witnesses.get(id)?.newest)).collect();
+    fn has_heard(&self, cx: &Context, own: Heard, voters: &[ReplicaId]) -> bool {
+        let heard: Option<Vec<_>> =
+            voters.iter().map(|id| Some((*id, &self.witnesses.get(id)?.newest))).collect();
         // Even with one replica a group may have moved, and the catalog grown, so a sole voter listens for a while.
         heard.is_some_and(|heard| regrowth::can_vouch(cx, own, &heard))
             && (!voters.is_empty() || cx.now - self.began >= cx.election_timeout())
     }
 
-    fn may_lower_floor(&self, cx: &Context, own: &Testimony) -> bool {
-        regrowth::can_vouch(cx, own, &self.witnesses.values().map(|it| &it.newest).collect::<Vec<_>>())
+    fn may_lower_floor(&self, cx: &Context, own: Heard) -> bool {
+        regrowth::can_vouch(
+            cx,
+            own,
+            &self.witnesses.iter().map(|(id, it)| (*id, &it.newest)).collect::<Vec<_>>(),
+        )
     }
 }
 
@@ -117,7 +123,7 @@ impl Replica {
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
         let Some(mut recovery) = self.recovery.take_if(|it| it.contradicted_by.is_none()) else { return };
-        let own = self.testimony(self.meta.id);
+        let own = Testimony { unproven: true, ..self.testimony(self.meta.id) };
         let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.
         let forgetful = recovery
@@ -140,7 +146,9 @@ impl Replica {
         } else {
             self.other_voters(heard().max_by_key(|testimony| testimony.last).unwrap_or(&own))
         };
-        let may_enter = recovery.floor.is_none() && recovery.has_heard(cx, &own, &to_ask) && !too_forgetful;
+        let may_enter = recovery.floor.is_none()
+            && recovery.has_heard(cx, (self.meta.id, &own), &to_ask)
+            && !too_forgetful;
         // A life that never got this far may turn out to have had a higher number.
         if may_enter && recovery.life != Some(self.meta.lives.of(self.meta.id)) {
             (recovery.life, recovery.next_ask_at) = (Some(self.begin_life(cx)), cx.now);
@@ -153,7 +161,10 @@ impl Replica {
             self.meta.vote = Some(NOBODY);
             self.save_meta(cx);
             recovery.floor = Some(floor);
-        } else if recovery.floor.is_some() && !too_forgetful && recovery.may_lower_floor(cx, &own) {
+        } else if recovery.floor.is_some()
+            && !too_forgetful
+            && recovery.may_lower_floor(cx, (self.meta.id, &own))
+        {
             recovery.floor = Some(floor);
         }
 

@@ -16,14 +16,17 @@ use embedps_protocol::peer::{RaftKind, RaftMessage, Testimony};
 use super::{Replica, engine};
 use crate::context::Context;
 
-/// Whether the asker, which would itself give the testimony `own`, can learn from these witnesses all that it has
-/// forgotten.
-pub(super) fn can_vouch(cx: &Context, own: &Testimony, witnesses: &[&Testimony]) -> bool {
-    let committed = own.memberships.first().map_or(0, |members| members.index);
-    let mut memberships = witnesses.iter().chain([&own]).flat_map(|testimony| &testimony.memberships);
-    let is_bare = memberships.any(|it| it.index >= committed && is_bare_majority(cx, it.voters.len()));
+/// A replica, and what it says or would say.
+pub(super) type Heard<'a> = (ReplicaId, &'a Testimony);
+
+/// Whether the asker can learn from these witnesses all that it has forgotten.
+pub(super) fn can_vouch(cx: &Context, asker: Heard, witnesses: &[Heard]) -> bool {
+    let all = || witnesses.iter().chain([&asker]);
+    let committed = asker.1.memberships.first().map_or(0, |members| members.index);
+    let memberships = all().flat_map(|(_, testimony)| &testimony.memberships);
+    let mut bare = memberships.filter(|it| it.index >= committed && is_bare_majority(cx, it.voters.len()));
     cx.map.as_ref().is_some_and(|map| witnesses.len() >= map.settings.replicas as usize / 2)
-        && !(is_bare && witnesses.iter().any(|witness| witness.unproven))
+        && bare.all(|members| all().filter(|(id, it)| it.unproven && members.is_voter(*id)).count() <= 1)
 }
 
 fn is_bare_majority(cx: &Context, voters: usize) -> bool {

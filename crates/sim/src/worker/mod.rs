@@ -13,7 +13,7 @@ use embedps_protocol::{Address, Response, ShardId};
 use embedps_table::Table;
 use tracing::{info, trace};
 
-pub(crate) use self::steps::{ORACLE, TABLES};
+pub(crate) use self::steps::{ORACLE, Signatures, TABLES};
 use self::steps::{OpenPull, SCRATCH};
 pub(crate) use self::trials::MORTAL;
 use self::trials::Trials;

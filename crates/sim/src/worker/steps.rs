@@ -154,7 +154,7 @@ impl World {
             for (row, _) in values.chunks(2).zip(rows.available(SCRATCH)).filter(|(_, available)| *available)
             {
                 assert!(
-                    row[1] == row[0] * signature(table),
+                    row[1] == row[0] * self.signatures.of(table),
                     "a table holds another's pushes: table {id}, {row:?}"
                 );
             }
@@ -175,7 +175,7 @@ impl World {
         let scratch_ids = self.pick_ids(worker, &oracle_rows, 8, 4);
         let scratch = worker.tables[SCRATCH].as_ref().filter(|_| self.dice.chance(0.3));
         let scratch_values =
-            [-1.0, scratch.map_or(0.0, |table| -signature(table.id))].repeat(scratch_ids.len());
+            [-1.0, scratch.map_or(0.0, |table| -self.signatures.of(table.id))].repeat(scratch_ids.len());
         let mut gradients = vec![
             Gradients { table: worker.table(ORACLE), ids: &oracle_ids, values: &oracle_values },
             Gradients { table: worker.table(MODEL), ids: &model_ids, values: &model_values },
@@ -262,9 +262,13 @@ impl World {
     }
 }
 
-/// A number of the table's own, small enough for its sums to be exact. The ID is not: `recover` adds 2^20 to it.
-fn signature(TableId(id): TableId) -> f32 {
-    let (recoveries, rest) = (id >> 20, id % (1 << 20));
-    assert!(recoveries < 4, "two tables could have one signature: table {id}");
-    (rest * 4 + recoveries) as f32
+/// Gives each table a number of its own, small enough for its sums to be exact. After `recover`, its ID is not.
+#[derive(Default)]
+pub(crate) struct Signatures(BTreeMap<TableId, f32>);
+
+impl Signatures {
+    fn of(&mut self, table: TableId) -> f32 {
+        let next = self.0.len() as f32 + 1.0;
+        *self.0.entry(table).or_insert(next)
+    }
 }

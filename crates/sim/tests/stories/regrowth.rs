@@ -324,3 +324,39 @@ fn an_old_disk_from_when_it_was_alone_hears_of_the_second_voter_from_a_follower(
         },
     );
 }
+
+/// Two of five forget a `recover`, so that no node that is there knows its index. Then their disks from between come back.
+#[test]
+fn rebooted_disks_from_a_forgotten_recover_do_no_harm() {
+    let stage = |plan: &mut Plan| {
+        five_replicas(plan);
+        // Changes of the learning rate raise the map's version.
+        plan.workload.lifetimes = true;
+    };
+    tell(stage, |world| {
+        let before = [0, 1].map(|node| world.snapshot(node));
+        (1..5).for_each(|node| world.wipe(node));
+        world.expect_refusal();
+        world.recover();
+        world.run_for(ms(60_000));
+        world.start(1);
+        assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 2));
+        world.run_for(ms(2000));
+        let between = world.snapshot(0);
+        for (node, old) in before.into_iter().enumerate() {
+            world.roll_back(node, old);
+            world.power_off(node);
+        }
+        (0..5).for_each(|node| world.start(node));
+        [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+        world.recover();
+        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
+        world.settle();
+
+        world.roll_back(0, between);
+        world.power_off(0);
+        world.start(0);
+        world.run_for(ms(5000));
+        world.await_service(&[SHARD]);
+    });
+}

@@ -94,11 +94,11 @@ impl Proofs {
 
 impl Replica {
     /// The commit position, unless the replica may have known a later one before it started.
-    fn trusted_commit(&self) -> Option<Position> {
+    fn trusted_commit(&self, cx: &Context) -> Option<Position> {
         let Stage::Joined { started_at } = self.stage else { return None };
-        self.log()
-            .position(self.meta.commit)
-            .filter(|committed| *committed >= started_at && self.recovery.is_none())
+        self.log().position(self.meta.commit).filter(|committed| {
+            *committed >= started_at && self.recovery.is_none() && !self.awaits_three_votes(cx)
+        })
     }
 
     /// Whether this replica may answer a pull that arrived at `time`.
@@ -115,7 +115,7 @@ impl Replica {
     }
 
     pub(super) fn probe(&mut self, cx: &mut Context) {
-        let Some(committed) = self.trusted_commit() else { return };
+        let Some(committed) = self.trusted_commit(cx) else { return };
         let round = self.proofs.begin(cx.now, self.meta.id, committed.index);
         for member in self.meta.members.members().filter(|member| member.id != self.meta.id) {
             self.send(cx, member.id, Body::Probe { round });
@@ -128,7 +128,7 @@ impl Replica {
         let fit = self.proofs.cover(cx.now)
             && self.is_able(cx)
             && !(was_strained && self.state.members.is_voter(self.meta.id));
-        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(), fit });
+        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit });
     }
 
     pub(super) fn handle_echo(

@@ -41,6 +41,11 @@ impl Replica {
         next.voters.iter().map(|voter| voter.id).find(|id| !members.is_voter(*id))
     }
 
+    /// Two that cannot elect must not serve pulls either, or `recover` would take the group for alive.
+    pub(super) fn awaits_three_votes(&self, cx: &Context) -> bool {
+        self.fourth_voter(cx).is_some() && self.leader_hint(cx).is_none()
+    }
+
     /// Keeps a vote from Raft until a second one has come, where Raft would be content with one. Returns whether it has.
     pub(super) fn hold_lone_vote(&mut self, cx: &mut Context, from: ReplicaId, vote: &RaftMessage) -> bool {
         let is_granted =

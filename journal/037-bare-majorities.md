@@ -1,4 +1,4 @@
-# 037: Three voters of five, and a learner that does not know
+# 037: Old disks from a group that is growing
 
 [025](025-lives.md) left two cases open. One could give a wrong answer with a minority of old disks, and one could need `recover`
 where it should not. Each now has a story that failed first.
@@ -37,6 +37,19 @@ Those runs are now `embedps-sim --turnover`, and part of `make test`. Their firs
 |---|---|---|
 | 81202 | Two of three elected a leader while the fourth promotion was in their logs. Both went back to older disks, and since the others knew of four voters, they recovered together. The term was then used again. Nothing had been saved in it. | While that promotion is pending, an election takes three of the four. That also made the rule about marks needless. |
 | 54719 | A sole voter lost the entry that promoted a second, who had heard of it and did not hold it. The shard rightly refused, but `status` blamed the network. With a slightly newer disk it would have served. | A floor is never below the committed members, and `status` names `recover`. |
+
+The rule of three votes then stuck 22 seeds of 49,000, in two ways. The third voter and the fourth waited for each other to recover,
+so now only the three count as "one at a time". And two that could not elect still served pulls, so `recover` left them alone; now
+they do not.
+
+## A `recover` that nobody remembers
+
+A third reader let two of five go back to disks from before a `recover`. The next one then chose the same index and term, the next
+multiple of 2^40. When a rebooted disk from between the two returned, its map was the newest, and four sound replicas deleted themselves.
+
+No node can know of such a `recover`, so the order has to come from outside. The new index now follows the operator's wall clock, a
+thousand for each millisecond, and so do a recovered catalog's table IDs. A random index was no option: the forgotten one might be
+higher. If the clock is behind the log, the index jumps as before, and this protection is lost.
 
 ## A learner that does not know
 

@@ -96,10 +96,10 @@ BUGS = [
         [
             Edit(
                 SOURCE,
-                "peer.progress = if fetch.begun",
-                "peer.progress = if true { u64::MAX } else if fetch.begun",
+                "note_progress(if fetch.begun",
+                "note_progress(if true { u64::MAX } else if fetch.begun",
             ),
-            Edit(f"{REPLICA}/copy.rs", "if swamped ||", "@ cx.now < cx.next_piece_at ||"),
+            Edit(f"{REPLICA}/copy.rs", "|| swamped ||", "@ cx.now < cx.next_piece_at ||"),
         ],
         story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
     ),

@@ -51,6 +51,10 @@ No node can know of such a `recover`, so the order has to come from outside. The
 thousand for each millisecond, and so do a recovered catalog's table IDs. A random index was no option: the forgotten one might be
 higher. If the clock is behind the log, the index jumps as before, and this protection is lost.
 
+That fix had a bug of its own, which the next reader found. Two operators with one plan used to choose one index, and the second order was
+taken for a copy of the first. Now it outranked it, and could restart a healthy shard from a replica that was behind. An order now also says
+what its plan had seen, and a node that knows newer members refuses it.
+
 ## A learner that does not know
 
 A recovering voter waits until somebody's log is as long as the best that it has heard of. A learner could have the best log

@@ -95,7 +95,7 @@ impl Restart {
     pub fn op(&self, replica: ReplicaId, map: Arc<ClusterMap>, unix_time: Duration) -> Op {
         let by_clock = unix_time.saturating_sub(CLOCK_ORIGIN).as_millis() as u64 * INDEXES_PER_MS;
         let index = if by_clock > self.above + MIN_LEAD { by_clock } else { self.above + BLIND_LEAD };
-        Op::Recover { shard: self.shard, replica, index, map }
+        Op::Recover { shard: self.shard, replica, above: self.above, index, map }
     }
 
     fn consequence(&self) -> String {

@@ -200,7 +200,13 @@ impl<'a> Attack<'a> {
     fn recovery_order(&mut self) -> Option<Op> {
         let map = self.dice.pick(&self.cluster.machines)?.node.map()?.clone();
         let shard = if self.dice.one_in(2) { SHARD } else { ShardId::CATALOG };
-        let op = Op::Recover { shard, replica: forge(&mut self.dice)?, index: self.dice.number(), map };
+        let op = Op::Recover {
+            shard,
+            replica: forge(&mut self.dice)?,
+            above: self.dice.number(),
+            index: self.dice.number(),
+            map,
+        };
         let request = Request { cluster: None, id: 0, op };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
     }

@@ -79,9 +79,10 @@ pub enum Op {
     /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
     /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
     ///
-    /// `replica` is drawn by the asker and makes a retry harmless. `index` is where the group's log starts anew,
-    /// far beyond all before. `map` is the newest that any node holds.
-    Recover { shard: ShardId, replica: ReplicaId, index: u64, map: Arc<ClusterMap> },
+    /// `replica` is drawn by the asker and makes a retry harmless. `above` is the highest index of the group
+    /// that any node reported, and `index`, far beyond it, is where the log starts anew. `map` is the newest that any
+    /// node holds.
+    Recover { shard: ShardId, replica: ReplicaId, above: u64, index: u64, map: Arc<ClusterMap> },
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Refusal, ReplicaId,
-    Request, ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Refusal, Request,
+    ShardId, Time,
 };
 use embedps_table::TableSpec;
 
@@ -16,6 +16,8 @@ use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
+
+const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 
 impl Node {
     /// A client's request has arrived.
@@ -69,8 +71,8 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
             }
             Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
-            Op::Recover { shard, replica, index, map } => {
-                return Some(self.recover(shard, replica, index, map));
+            Op::Recover { shard, replica, above, index, map } => {
+                return Some(self.recover(shard, Takeover { id: replica, index }, above, map));
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
@@ -113,12 +115,13 @@ impl Node {
     fn recover(
         &mut self,
         shard: ShardId,
-        id: ReplicaId,
-        index: u64,
+        takeover: Takeover,
+        above: u64,
         map: Arc<ClusterMap>,
     ) -> Result<Answer, Decline> {
         let refuse =
             |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
+        let Takeover { id, index } = takeover;
         self.adopt_map(map);
         let listed = self
             .cx
@@ -126,10 +129,9 @@ impl Node {
             .as_ref()
             .and_then(|map| map.placement(shard))
             .map(|placement| placement.members.index);
-        let Some(listed) = listed.filter(|_| (2..MAX_INDEX / 2).contains(&index) && id.0 != 0) else {
+        let Some(listed) = listed.filter(|_| above < index && index < MAX_INDEX / 2 && id.0 != 0) else {
             return refuse("there is no such shard or position");
         };
-        let takeover = Takeover { id, index };
         self.bury(shard);
         let report =
             self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
@@ -138,16 +140,18 @@ impl Node {
                 return if report.fresh { Ok(Answer::Done) } else { Err(Decline::Behind) };
             }
             // A late copy of an order that has been carried out must not be carried out again.
-            _ if listed >= takeover.index => return Ok(Answer::Done),
-            Some((_, report)) if report.members.index.max(report.last.index) >= takeover.index => {
-                return refuse("it has been recovered since this plan was made; run `embedps recover` again");
+            _ if listed >= index => return Ok(Answer::Done),
+            // Another operator's order may have had a lower index.
+            _ if listed > above => return refuse(OUTDATED_PLAN),
+            Some((_, report)) if report.members.index > above || report.last.index >= index => {
+                return refuse(OUTDATED_PLAN);
             }
             Some((_, report)) if report.fresh => return refuse("it has a majority again"),
             Some((_, report)) if report.whole => {
                 self.with(shard, |replica, cx| replica.take_over(cx, takeover))
             }
             _ => {
-                let relic = self.checkpoints.get(&shard).filter(|head| head.position.index < takeover.index);
+                let relic = self.checkpoints.get(&shard).filter(|head| head.position.index < index);
                 self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, takeover));
                 self.touched.insert(shard);
             }

@@ -37,7 +37,7 @@ fn a_stale_mark_from_just_before_the_second_voter_does_not_lead_by_itself() {
     );
 }
 
-fn five_replicas(plan: &mut Plan) {
+pub(crate) fn five_replicas(plan: &mut Plan) {
     (plan.nodes, plan.settings.replicas, plan.settings.shards) = (5, 5, 1);
 }
 
@@ -58,6 +58,23 @@ fn regrow_on(world: &mut World, nodes: usize) {
 fn await_recovery(world: &mut World, node: usize) {
     let is_fresh = |world: &World, group| world.replica(node, group).is_some_and(|it| it.fresh);
     assert!(world.run_until(ms(5000), |world| is_fresh(world, SHARD) && is_fresh(world, ShardId::CATALOG)));
+}
+
+/// Returns when the leader of the shard has just proposed one.
+fn await_promotion(world: &mut World) {
+    let promotions = |world: &World| world.coverage().get("learner promoted").copied();
+    let end = |world: &World| world.replica(world.leader(SHARD).unwrap(), SHARD).unwrap().last;
+    // The catalog promotes too.
+    loop {
+        let (count, mut ends) = (promotions(world), [end(world); 2]);
+        assert!(world.run_until(ms(20_000), |world| {
+            ends = [ends[1], end(world)];
+            promotions(world) > count
+        }));
+        if ends[1] > ends[0] {
+            break;
+        }
+    }
 }
 
 /// Brings all five nodes in, and lets the shard save pushes that the disks of before do not have.
@@ -238,19 +255,7 @@ fn two_old_disks_of_five_do_not_serve_with_a_learner_that_missed_its_promotion()
     tell(five_replicas, |world| {
         regrow_on(world, 2);
         world.start(2);
-        let promotions = |world: &World| world.coverage().get("learner promoted").copied();
-        let end = |world: &World| world.replica(world.leader(SHARD).unwrap(), SHARD).unwrap().last;
-        // The catalog promotes too.
-        loop {
-            let (count, mut ends) = (promotions(world), [end(world); 2]);
-            assert!(world.run_until(ms(20_000), |world| {
-                ends = [ends[1], end(world)];
-                promotions(world) > count
-            }));
-            if ends[1] > ends[0] {
-                break;
-            }
-        }
+        await_promotion(world);
         let away = world.isolate(&[2]);
         world.await_moment(Moment::ChangingMembers, ms(1000)).unwrap();
         let old = [0, 1].map(|node| world.snapshot(node));
@@ -325,38 +330,23 @@ fn an_old_disk_from_when_it_was_alone_hears_of_the_second_voter_from_a_follower(
     );
 }
 
-/// Two of five forget a `recover`, so that no node that is there knows its index. Then their disks from between come back.
+/// The promotion may have been committed, so two are no majority. They must not pass for alive by serving pulls.
 #[test]
-fn rebooted_disks_from_a_forgotten_recover_do_no_harm() {
-    let stage = |plan: &mut Plan| {
-        five_replicas(plan);
-        // Changes of the learning rate raise the map's version.
-        plan.workload.lifetimes = true;
-    };
-    tell(stage, |world| {
-        let before = [0, 1].map(|node| world.snapshot(node));
-        (1..5).for_each(|node| world.wipe(node));
-        world.expect_refusal();
-        world.recover();
-        world.run_for(ms(60_000));
-        world.start(1);
-        assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 2));
-        world.run_for(ms(2000));
-        let between = world.snapshot(0);
-        for (node, old) in before.into_iter().enumerate() {
-            world.roll_back(node, old);
-            world.power_off(node);
-        }
-        (0..5).for_each(|node| world.start(node));
-        [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
-        world.recover();
-        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
-        world.settle();
-
-        world.roll_back(0, between);
-        world.power_off(0);
-        world.start(0);
+fn two_that_wait_for_a_third_vote_refuse_until_recover() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        world.start(3);
+        await_promotion(world);
+        world.await_moment(Moment::ChangingMembers, ms(1000)).unwrap();
+        let leader = world.leader(SHARD).unwrap();
+        world.power_off(leader);
+        world.wipe(3);
+        [leader, 3].into_iter().for_each(|node| world.start(node));
         world.run_for(ms(5000));
-        world.await_service(&[SHARD]);
+        world.expect_refusal_of(SHARD);
+        if world.leader(ShardId::CATALOG).is_none() {
+            world.expect_refusal_of(ShardId::CATALOG);
+        }
+        world.recover_without_loss();
     });
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Refusal, Request,
-    ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Position, Refusal,
+    Request, ShardId, Time,
 };
 use embedps_table::TableSpec;
 
@@ -128,10 +128,12 @@ impl Node {
             .map
             .as_ref()
             .and_then(|map| map.placement(shard))
-            .map(|placement| placement.members.index);
+            .map(|placement| placement.members.position());
         let Some(listed) = listed.filter(|_| above < index && index < MAX_INDEX / 2 && id.0 != 0) else {
             return refuse("there is no such shard or position");
         };
+        // It may have had a lower index. Ordinary changes that the plan did not see have an ordinary term.
+        let is_from_another_order = |members: Position| members.index.min(members.term) > above;
         self.bury(shard);
         let report =
             self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
@@ -140,10 +142,11 @@ impl Node {
                 return if report.fresh { Ok(Answer::Done) } else { Err(Decline::Behind) };
             }
             // A late copy of an order that has been carried out must not be carried out again.
-            _ if listed >= index => return Ok(Answer::Done),
-            // Another operator's order may have had a lower index.
-            _ if listed > above => return refuse(OUTDATED_PLAN),
-            Some((_, report)) if report.members.index > above || report.last.index >= index => {
+            _ if listed.index >= index => return Ok(Answer::Done),
+            _ if is_from_another_order(listed) => return refuse(OUTDATED_PLAN),
+            Some((_, report))
+                if is_from_another_order(report.members.position()) || report.last.index >= index =>
+            {
                 return refuse(OUTDATED_PLAN);
             }
             Some((_, report)) if report.fresh => return refuse("it has a majority again"),

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -80,6 +81,32 @@ def test_disks_fill_up(start_cluster: StartCluster, start_load: StartLoad, disks
         for filler in fillers:
             filler.unlink()
         ack.result(PATIENCE_S)
+    load.finish()
+
+
+@pytest.mark.isolated
+def test_a_node_that_keeps_restarting_on_a_full_disk_waits_for_room(
+    start_cluster: StartCluster, start_load: StartLoad, disks: dict[Node, Disk]
+) -> None:
+    cluster = start_cluster(prepare=lambda node: disks.update({node: Disk(node)}))
+    load, node = start_load(cluster), cluster.nodes[0]
+    filler = fill(disks[node].folder)
+    eventually(lambda: node.status()["disk_trouble"], "the node to report its disk")
+
+    def has_waited() -> bool:
+        return "waiting to start" in node.log.read_text()
+
+    def use_up_the_reserve() -> None:
+        while filler.exists() and not has_waited():
+            node.restart()
+
+    with ThreadPoolExecutor() as pool:
+        restarts = pool.submit(use_up_the_reserve)
+        try:
+            eventually(lambda: restarts.done() or has_waited(), "a start to find no room")
+        finally:
+            filler.unlink()
+        restarts.result()
     load.finish()
 
 

@@ -26,11 +26,12 @@ mod watch;
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use embedps_net::Credentials;
 use embedps_protocol::Address;
 use embedps_replica::{Config, Node};
-use embedps_store::Store;
+use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;
 
@@ -44,6 +45,9 @@ use crate::peers::Peers;
 use crate::rows::Rows;
 pub use crate::watch::EventRing;
 use crate::watch::Watch;
+
+/// How often a node that could not start on a full disk tries again.
+const ROOM_RETRY_PERIOD: Duration = Duration::from_secs(2);
 
 /// Beyond this the driver's one task is the limit, and more nodes use a machine better.
 const MAX_DEFAULT_THREADS: usize = 8;
@@ -124,7 +128,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
 }
 
 async fn run(options: Options, threads: usize) -> Result<(), Error> {
-    let signals = Signals::new().map_err(|error| Error::System("catch signals", error))?;
+    let mut signals = Signals::new().map_err(|error| Error::System("catch signals", error))?;
 
     // A bad address must fail before the folder is stamped with it. Until the store is open, though,
     // callers are better off refused than kept waiting.
@@ -140,13 +144,22 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
 
     let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
     let (inbox, inputs) = inbox::new(budget.inbox_bytes());
-    let disk_events = inbox.clone();
     let mut store_options = embedps_store::Options::default();
     if let Some(bytes) = options.log_limit_bytes {
         store_options.log_file_bytes = limits::log_file_bytes(bytes, store_options.log_file_bytes);
     }
-    let post = move |event| disk_events.post(Urgent::Store(event));
-    let (store, found) = Store::open(&options.data, &address, &store_options, post)?;
+    let (store, found) = loop {
+        let disk_events = inbox.clone();
+        let post = move |event| disk_events.post(Urgent::Store(event));
+        match Store::open(&options.data, &address, &store_options, post) {
+            // The log keeps room for a few starts on a full disk, and no more.
+            Err(OpenError::File(error)) if error.wants_room() => tracing::warn!("waiting to start: {error}"),
+            opened => break opened?,
+        }
+        if tokio::time::timeout(ROOM_RETRY_PERIOD, signals.next()).await.is_ok() {
+            return Ok(());
+        }
+    };
     let log_bytes = match options.log_limit_bytes {
         Some(bytes) => bytes,
         None => {

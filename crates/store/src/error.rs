@@ -62,7 +62,7 @@ impl FileError {
     }
 
     /// Whether the same step may be tried again once there is room.
-    pub(crate) fn wants_room(&self) -> bool {
+    pub fn wants_room(&self) -> bool {
         self.is_full() && !self.is_sync()
     }
 

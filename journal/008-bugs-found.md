@@ -101,6 +101,14 @@ No answer was wrong. Six scenarios got stuck.
 | With one replica a shard on three nodes, `drain` waited for ever for a catalog replica that had nowhere to go. | It refuses at once, and says why. |
 | On links too slow for the load, replicas did not catch up, and after `recover` a shard stayed at one. | In part: see [036](036-lagging-replicas.md). |
 
+The check was repeated twice after further fixes, with 22 more scenarios around `recover`; at bec2ba3 that was 73 scenarios, two of them
+on seven VMs, 5.3 million pushes and 5,562 faults. No answer was wrong. Three scenarios failed:
+
+| what happened | the fix |
+|---|---|
+| A node exited when it was restarted again and again on a full disk. The log keeps room for only a few starts. | It waits for room. |
+| In two, on links too slow for the load, replicas stayed behind until it ended. | None: see [036](036-lagging-replicas.md). |
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |

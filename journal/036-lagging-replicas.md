@@ -37,6 +37,10 @@ On a quiet machine, three alternating runs showed no cost: 1,115 to 1,225 server
 Of the check's five scenarios that had not healed within 90 s, three did afterwards (one run each). In the other two a majority keeps
 up, and one or two replicas stay behind until the load falls.
 
+**The price.** In memory mode, after a node was slowed for 3 s under 1.8 million rows a second, its replicas were back in 2.5 to 5.1 s, against
+0.8 to 2.2 before (bec2ba3 and 4cc8544 in turn, three runs each). After a cut it was 4.7 to 5.0 against 1.2 to 5.0, and after a pause the same.
+The cause was not traced; a slow follower is now sent less. In those nine runs each, the longest step wait was 17 to 34 ms, against 15 to 618.
+
 **A side effect.** A follower whose disk hangs is no longer sent entries, so it falls behind, and its node gives up leading after about
 0.4 s in place of 2. A planted bug in the slower rule went unnoticed because of it, and has a story of its own now.
 

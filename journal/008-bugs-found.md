@@ -109,6 +109,9 @@ on seven VMs, 5.3 million pushes and 5,562 faults. No answer was wrong. Three sc
 | A node exited when it was restarted again and again on a full disk. The log keeps room for only a few starts. | It waits for room. |
 | In two, on links too slow for the load, replicas stayed behind until it ended. | None: see [036](036-lagging-replicas.md). |
 
+At 2df76a8, on a machine with four times as much work as cores, 71 of 74 scenarios held, and no answer was wrong. Two failed on those slow
+links again. In the third, under very large pushes, `verify` gave up on two shards whose replicas were catching up.
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |
@@ -128,3 +131,4 @@ any of these runs.
 | f6c77c3 | One, 15305. The simulated operator insisted on giving up a node that had already left the map, which the real `recover` lets pass. The simulated one now does too, if the node is indeed gone (025). |
 | 58d8687 | One of 150,000, 139994. A follower that had lost its appends was sent nothing for 14 heartbeats ([036](036-lagging-replicas.md)). |
 | 3e0bb92 | One of 100,000, 80556. Two recovering voters waited for a removed one, and the only one who knew better did not lead ([037](037-bare-majorities.md)). |
+| bec2ba3 | None of 200,000, and none of 100,000 with `--turnover`. |

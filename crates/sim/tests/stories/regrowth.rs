@@ -1,7 +1,7 @@
 //! Old disks from just after `recover`, when a minority of the replicas were a majority of the voters.
 
 use embedps_protocol::{Phase, ShardId};
-use embedps_sim::{DiskHealth, Host, Moment, Plan, World, ms};
+use embedps_sim::{Cut, DiskHealth, Host, Moment, Plan, World, ms};
 
 use crate::{SHARD, recover_on_the_leader, tell};
 
@@ -226,26 +226,31 @@ fn two_stale_marks_of_five_from_when_there_were_four_voters_do_not_serve() {
     });
 }
 
+/// Nodes 0 and 1 grow the group while `away` cuts node 2 off. Then they reboot on their present disks, and reach only it.
+fn grow_and_forget_without_the_third(world: &mut World, away: Cut) {
+    let old = [0, 1].map(|node| world.snapshot(node));
+    (3..5).for_each(|node| world.start(node));
+    assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
+    world.await_service(&[SHARD]);
+    world.run_for(ms(1000));
+
+    world.isolate(&[0, 1, 2]);
+    for (node, old) in old.into_iter().enumerate() {
+        world.roll_back(node, old);
+        world.power_off(node);
+    }
+    world.mend(away);
+    (0..2).for_each(|node| world.start(node));
+    world.run_for(ms(5000));
+}
+
 /// Two of three voters can promote a fourth while the third is away, which then bears witness to three voters.
 #[test]
 fn two_old_disks_of_five_do_not_serve_with_a_third_voter_that_missed_the_growth() {
     tell(five_replicas, |world| {
         regrow_on(world, 3);
         let away = world.isolate(&[2]);
-        let old = [0, 1].map(|node| world.snapshot(node));
-        (3..5).for_each(|node| world.start(node));
-        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
-        world.await_service(&[SHARD]);
-        world.run_for(ms(1000));
-
-        world.isolate(&[0, 1, 2]);
-        for (node, old) in old.into_iter().enumerate() {
-            world.roll_back(node, old);
-            world.power_off(node);
-        }
-        world.mend(away);
-        (0..2).for_each(|node| world.start(node));
-        world.run_for(ms(5000));
+        grow_and_forget_without_the_third(world, away);
     });
 }
 
@@ -258,20 +263,7 @@ fn two_old_disks_of_five_do_not_serve_with_a_learner_that_missed_its_promotion()
         await_promotion(world);
         let away = world.isolate(&[2]);
         world.await_moment(Moment::ChangingMembers, ms(1000)).unwrap();
-        let old = [0, 1].map(|node| world.snapshot(node));
-        (3..5).for_each(|node| world.start(node));
-        assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
-        world.await_service(&[SHARD]);
-        world.run_for(ms(1000));
-
-        world.isolate(&[0, 1, 2]);
-        for (node, old) in old.into_iter().enumerate() {
-            world.roll_back(node, old);
-            world.power_off(node);
-        }
-        world.mend(away);
-        (0..2).for_each(|node| world.start(node));
-        world.run_for(ms(5000));
+        grow_and_forget_without_the_third(world, away);
     });
 }
 

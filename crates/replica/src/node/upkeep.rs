@@ -1,5 +1,7 @@
 //! Keeps the node's memory and its log on disk within their bounds, however long training runs.
 
+use std::cmp::Reverse;
+
 use super::Node;
 use super::deadlines::{Debt, pace};
 use crate::replica::Replica;
@@ -15,6 +17,10 @@ impl Node {
 
     pub(super) fn log_bytes(&self) -> u64 {
         self.replicas.values().map(|replica| replica.pinned_log_bytes(&self.cx)).max().unwrap_or(0)
+    }
+
+    fn cache_bytes(&self) -> usize {
+        self.replicas.values().map(Replica::cache_bytes).sum()
     }
 
     pub(super) fn keep_within_bounds(&mut self) {
@@ -35,8 +41,8 @@ impl Node {
             .max(2 * limits.min_checkpoint_log_bytes)
             .min(limits.log_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(limits.log_bytes / 16 * 15);
-        let cache_bytes: usize = self.replicas.values().map(Replica::cache_bytes).sum();
-        let cache_share = limits.log_cache_bytes as f64 / cache_bytes.max(1) as f64;
+        self.give_up_whole_caches(keep_log_bytes);
+        let cache_share = self.cx.limits.log_cache_bytes as f64 / self.cache_bytes().max(1) as f64;
 
         for replica in self.replicas.values_mut() {
             let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
@@ -58,6 +64,23 @@ impl Node {
         self.pace_checkpoints(span_bytes);
         // A round that starts late has to hurry. Small ones cost little either way.
         self.start_checkpoints((span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes));
+    }
+
+    /// In memory mode, a replica that lacks one evicted entry copies its whole shard. So as few shards as possible
+    /// give up their old entries. A follower's go sooner, since the leader has them too.
+    fn give_up_whole_caches(&mut self, keep_log_bytes: u64) {
+        let Some(mut excess_bytes) = self.cache_bytes().checked_sub(self.cx.limits.log_cache_bytes) else {
+            return;
+        };
+        let mut replicas: Vec<_> = self.replicas.values_mut().filter(|it| !it.is_durable()).collect();
+        replicas.sort_by_key(|it| Reverse(it.cache_bytes() / if it.is_leader() { 2 } else { 1 }));
+        for replica in replicas {
+            if excess_bytes > 0 {
+                let before_bytes = replica.cache_bytes();
+                replica.trim(&mut self.cx, 0, keep_log_bytes);
+                excess_bytes = excess_bytes.saturating_sub(before_bytes - replica.cache_bytes());
+            }
+        }
     }
 
     /// `after_bytes` must be more than all uncommitted entries, or writing some again would make the others due.

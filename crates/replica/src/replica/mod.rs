@@ -298,6 +298,10 @@ impl Replica {
         self.meta.id
     }
 
+    pub(crate) fn is_durable(&self) -> bool {
+        self.durable
+    }
+
     pub(crate) fn fate(&self) -> Option<Fate> {
         if let Stage::Gone(fate) = self.stage { Some(fate) } else { None }
     }

@@ -1,5 +1,6 @@
 //! A replica falls behind, or would if the log were handled badly.
 
+use embedps_protocol::Durability;
 use embedps_sim::{World, ms};
 
 use crate::{SHARD, cast, recover_on_the_leader, short_log, tell};
@@ -75,6 +76,25 @@ fn a_copy_goes_on_though_every_parcel_comes_later_than_expected() {
             world.run_for(ms(10_000));
             world.start(follower);
             assert!(world.run_until(ms(10_000), |world| world.report(follower).unwrap().counters.copies > 0));
+        },
+    );
+}
+
+#[test]
+fn a_cache_that_overflows_sends_only_some_shards_into_a_copy() {
+    tell(
+        |plan| {
+            (plan.settings.durability, plan.settings.shards) = (Durability::Memory, 12);
+            (plan.workload.step, plan.limits.log_cache_bytes) = (ms(20), 300 << 10);
+        },
+        |world| {
+            let [_, follower, _] = cast(world);
+            let cut = world.isolate(&[follower]);
+            world.run_for(ms(4000));
+            world.mend(cut);
+            world.run_for(ms(2000));
+            let copies = world.report(follower).unwrap().counters.copies;
+            assert!((1..=8).contains(&copies), "{copies} of 12 shards were copied");
         },
     );
 }

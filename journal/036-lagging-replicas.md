@@ -37,9 +37,24 @@ On a quiet machine, three alternating runs showed no cost: 1,115 to 1,225 server
 Of the check's five scenarios that had not healed within 90 s, three did afterwards (one run each). In the other two a majority keeps
 up, and one or two replicas stay behind until the load falls.
 
-**The price.** In memory mode, after a node was slowed for 3 s under 1.8 million rows a second, its replicas were back in 2.5 to 5.1 s, against
-0.8 to 2.2 before (bec2ba3 and 4cc8544 in turn, three runs each). After a cut it was 4.7 to 5.0 against 1.2 to 5.0, and after a pause the same.
-The cause was not traced; a slow follower is now sent less. In those nine runs each, the longest step wait was 17 to 34 ms, against 15 to 618.
+**The price** looked high. In memory mode, after a node was slowed for 3 s under 1.8 million rows a second, its replicas were back in 2.5 to 5.1 s,
+against 0.8 to 2.2 before (bec2ba3 and 4cc8544 in turn, three runs each). After a cut it was 4.7 to 5.0 against 1.2 to 5.0, and after a pause the same.
+In those nine runs each, the longest step wait was 17 to 34 ms, against 15 to 618.
+
+It did not repeat: slowed again, the node was back in 0.9 to 1.3 s, and in 0.7 to 1.2 with the old heartbeats patched in. But that test sits on a
+cliff. The 512 MiB of entries that a node keeps for others last about 3.1 s at that load, and a full cache took the oldest entries of *every* shard.
+On a machine with other work, 3 s of slowness cost no copy in twelve runs, and 3.3 s cost three or four, with either kind of heartbeat.
+The old kind had sent about 10 MB more of each shard by then, which is worth 0.2 s. That may have tipped the first runs; their copies were not recorded.
+
+Now as few shards as possible give up their entries, and a follower's go before a leader's (`node/upkeep.rs`). Three runs each, in turn, on a quiet machine:
+
+| 3 s of | copies: 6460609 | 08e5bbb | back after, s: 6460609 | 08e5bbb | longest step wait, ms: 6460609 | 08e5bbb |
+|---|---|---|---|---|---|---|
+| a cut | 2, 3, 2 | 1, 1, 0 | 4.6 to 5.5 | 1.4 to 2.6 | 14 to 29 | 14 to 28 |
+| slowness | none | none | 0.9 to 1.3 | 0.8 to 1.1 | 17 to 214 | 15 to 23 |
+
+Copies stay dear. A shard there holds over 500 MB and a node copies at most 400 MiB a second, so each costs 1.3 s or more. Lifting that bound and
+the pace of [033](033-copy-pace.md) gained little: four to six copies took 9.4 and 9.5 s, against 10.4 and 12.2 for five (with other work on the machine).
 
 **A side effect.** A follower whose disk hangs is no longer sent entries, so it falls behind, and its node gives up leading after about
 0.4 s in place of 2. A planted bug in the slower rule went unnoticed because of it, and has a story of its own now.

@@ -32,6 +32,8 @@ pub(super) struct Journal {
     /// Some indexes, each with the offset in the node's log at which it was written.
     offsets: VecDeque<(u64, u64)>,
     reading: Option<Ticket>,
+    /// The disk has given up the entries to here. Those that the log still has are all in memory.
+    trimmed: u64,
 }
 
 impl Journal {
@@ -137,14 +139,14 @@ impl Replica {
             return;
         }
         self.trim(cx, usize::MAX, 0);
-        if self.log().base().index == self.applied && !self.journal.awaits_sync() {
+        if self.base_on_disk() == self.applied && !self.journal.awaits_sync() {
             cx.cover("uncommitted entries written again");
             self.rewrite_entries(cx);
         }
     }
 
     fn rewrite_entries(&mut self, cx: &mut Context) {
-        let entries: Vec<Entry> = self.log().cached_after(self.log().base().index).cloned().collect();
+        let entries: Vec<Entry> = self.log().cached_after(self.base_on_disk()).cloned().collect();
         self.journal.offsets.clear();
         entries.into_iter().for_each(|entry| self.write_entry(cx, entry));
     }
@@ -228,7 +230,11 @@ impl Replica {
 
     /// How much of the node's log this replica keeps on the disk.
     pub(crate) fn pinned_log_bytes(&self, cx: &Context) -> u64 {
-        self.log_bytes_after(cx, self.log().base().index)
+        self.log_bytes_after(cx, self.base_on_disk())
+    }
+
+    fn base_on_disk(&self) -> u64 {
+        self.log().base().index.max(self.journal.trimmed)
     }
 
     pub(crate) fn uncommitted_log_bytes(&self) -> u64 {
@@ -270,17 +276,24 @@ impl Replica {
             return log.compact(log.cached_from() - 1);
         }
         let unneeded = if self.pinned_log_bytes(cx) > keep_log_bytes { not_new } else { all_have };
-        let through = self.checkpoints.covered().min(unneeded);
-        if through > self.log().base().index {
-            self.engine.log_mut().compact(through);
-            let offsets = &mut self.journal.offsets;
-            if through == self.engine.log().last().index {
-                offsets.clear();
-            }
-            while offsets.get(1).is_some_and(|(from, _)| *from <= through + 1) {
-                offsets.pop_front();
-            }
-            cx.log(LogOp::Trim { shard: self.shard, through });
+        self.trim_disk(cx, self.checkpoints.covered().min(unneeded));
+        // A small disk is no reason to send a replica into a copy while the entries that it lacks fit in memory.
+        let log = self.engine.log_mut();
+        log.compact(self.journal.trimmed.min(answering_have.max(log.cached_from() - 1)));
+    }
+
+    fn trim_disk(&mut self, cx: &mut Context, through: u64) {
+        if through <= self.base_on_disk() {
+            return;
         }
+        self.journal.trimmed = through;
+        let offsets = &mut self.journal.offsets;
+        if through == self.engine.log().last().index {
+            offsets.clear();
+        }
+        while offsets.get(1).is_some_and(|(from, _)| *from <= through + 1) {
+            offsets.pop_front();
+        }
+        cx.log(LogOp::Trim { shard: self.shard, through });
     }
 }

@@ -15,11 +15,9 @@ use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
+use super::stragglers::Stragglers;
 use super::throttle::{Disk, Throttle};
 use crate::context::{Asker, Context};
-
-/// A sole voter leads its best learner by at most this fraction of a parcel, and of its share of the log.
-const LEADS_PER_BOUND: usize = 16;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -42,6 +40,7 @@ pub(super) struct Leader {
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     pub(super) tables: Option<TableSet>,
     pub(super) throttle: Throttle,
+    pub(super) stragglers: Stragglers,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Option<Aging>,
@@ -51,6 +50,7 @@ struct Pending {
     index: u64,
     asker: Asker,
     cost_bytes: usize,
+    admitted: Time,
 }
 
 impl Leader {
@@ -65,6 +65,7 @@ impl Leader {
             next_sequences: BTreeMap::new(),
             tables: None,
             throttle: Throttle::default(),
+            stragglers: Stragglers::default(),
             last_handover: now,
             aging: None,
         }
@@ -179,8 +180,10 @@ impl Replica {
                     // A repeat has left its rows behind, and must not take the place of a new push.
                     let cost_bytes = REQUEST_COST_BYTES + payload.len();
                     let index = self.propose(cx, command, payload);
-                    self.leader_mut().throttle.admitted(cost_bytes);
-                    self.leader_mut().unapplied.push_back(Pending { index, asker, cost_bytes });
+                    let leader = self.leader_mut();
+                    leader.throttle.admitted(cost_bytes);
+                    leader.stragglers.admitted(cost_bytes);
+                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += 1;
@@ -198,25 +201,7 @@ impl Replica {
                 .leader
                 .as_ref()
                 .is_some_and(|leader| !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, disk))
-            && !self.is_outrunning_its_learners(cx)
-    }
-
-    /// Nothing else slows a sole voter down. After `recover` it could take pushes faster than any copy follows, and
-    /// go on saving them on one disk for ever. A learner that has stopped holds nothing up.
-    fn is_outrunning_its_learners(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
-        if members.voters.len() > 1 || cx.map.as_ref().is_none_or(|map| map.settings.replicas == 1) {
-            return false;
-        }
-        let learners = members.learners.iter().filter_map(|learner| self.peers.get(learner.id));
-        let moving = learners.filter(|peer| {
-            peer.heard_within(cx.election_timeout(), cx.now)
-                && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.peer_patience)
-        });
-        let lag_bytes = moving.map(|peer| self.log().cached_bytes_after(peer.progress)).min();
-        let log_share_bytes = cx.limits.log_bytes as usize / cx.replicas.max(1);
-        lag_bytes
-            .is_some_and(|bytes| bytes > cx.limits.replication_bytes.min(log_share_bytes) / LEADS_PER_BOUND)
+            && !self.waits_for_stragglers(cx)
     }
 
     pub(super) fn disk(&self, cx: &Context) -> Disk {
@@ -256,6 +241,12 @@ impl Replica {
                 Outcome::Other(answer) => Ok(answer),
             };
             leader.throttle.answered(pending.cost_bytes);
+            leader.stragglers.answered(
+                &cx.limits,
+                pending.cost_bytes,
+                cx.now - pending.admitted,
+                disk.sync_time,
+            );
             self.respond(cx, pending.asker, result);
         }
     }

@@ -42,6 +42,7 @@ mod row_work;
 mod sessions;
 mod source;
 mod state;
+mod stragglers;
 mod throttle;
 mod vetting;
 
@@ -204,6 +205,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
+        self.watch_stragglers(cx);
         self.tick_raft(cx);
         if self.is_probe_due(cx) {
             self.probe(cx);

@@ -12,7 +12,7 @@ use embedps_protocol::{ReplicaId, SessionId, Time};
 use crate::Limits;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
-const SYNCS_PER_ENTRY: u32 = 3;
+pub(super) const SYNCS_PER_ENTRY: u32 = 3;
 /// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
 const USUAL_SYNC_TICKS: u32 = 2;
 /// Beyond this even the working bytes are too many.

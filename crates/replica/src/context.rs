@@ -11,6 +11,7 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::receipts::Receipts;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
@@ -58,6 +59,7 @@ pub(crate) struct Context {
     pub(crate) strained: bool,
     /// When that was last so.
     pub(crate) last_strained: Option<Time>,
+    pub(crate) congestion: Congestion,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
@@ -102,6 +104,7 @@ impl Context {
             log_full: false,
             strained: false,
             last_strained: None,
+            congestion: Congestion::default(),
             checkpoint_credit_bytes: 0,
             replicas: 0,
             next_piece_at: now,

@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod config;
+mod congestion;
 mod context;
 pub mod disk;
 mod io;

@@ -232,6 +232,7 @@ impl Node {
             self.touched.insert(*shard);
         }
         self.keep_within_bounds();
+        self.wait_for_stragglers();
         self.tend_cluster();
         self.announce();
     }

@@ -15,8 +15,7 @@ use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
-use super::stragglers::Stragglers;
-use super::throttle::{Disk, Throttle};
+use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
 use crate::context::{Asker, Context};
 
 /// What a client wants in the log.
@@ -40,7 +39,8 @@ pub(super) struct Leader {
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     pub(super) tables: Option<TableSet>,
     pub(super) throttle: Throttle,
-    pub(super) stragglers: Stragglers,
+    /// What it may still admit in this tick, while its node slows down for [`super::stragglers`].
+    pub(super) allowance_bytes: Option<f64>,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Option<Aging>,
@@ -65,7 +65,7 @@ impl Leader {
             next_sequences: BTreeMap::new(),
             tables: None,
             throttle: Throttle::default(),
-            stragglers: Stragglers::default(),
+            allowance_bytes: None,
             last_handover: now,
             aging: None,
         }
@@ -182,7 +182,7 @@ impl Replica {
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.throttle.admitted(cost_bytes);
-                    leader.stragglers.admitted(cost_bytes);
+                    leader.allowance_bytes = leader.allowance_bytes.map(|bytes| bytes - cost_bytes as f64);
                     leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now });
                 }
                 Err(decline) => {
@@ -201,7 +201,8 @@ impl Replica {
                 .leader
                 .as_ref()
                 .is_some_and(|leader| !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, disk))
-            && !self.waits_for_stragglers(cx)
+            && !self.has_spent_its_allowance()
+            && !self.is_outrunning_its_learners(cx)
     }
 
     pub(super) fn disk(&self, cx: &Context) -> Disk {
@@ -241,12 +242,8 @@ impl Replica {
                 Outcome::Other(answer) => Ok(answer),
             };
             leader.throttle.answered(pending.cost_bytes);
-            leader.stragglers.answered(
-                &cx.limits,
-                pending.cost_bytes,
-                cx.now - pending.admitted,
-                disk.sync_time,
-            );
+            let delay = (cx.now - pending.admitted).saturating_sub(disk.sync_time * SYNCS_PER_ENTRY);
+            cx.congestion.answered(&cx.limits, pending.cost_bytes, delay);
             self.respond(cx, pending.asker, result);
         }
     }

@@ -205,7 +205,6 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
-        self.watch_stragglers(cx);
         self.tick_raft(cx);
         if self.is_probe_due(cx) {
             self.probe(cx);

@@ -1,182 +1,94 @@
 //! When a leader holds pushes back for replicas that are behind.
 //!
-//! As a rule it never does: a majority is enough, and one slow node must not slow the workers. Two exceptions
-//! keep a shard from running for ever without a spare replica.
-//!
-//! - A **sole voter** has nothing else to slow it down, so it stays close to its best learner.
-//! - A **congested leader**, whose own link is the limit, would give all of it to the majority. So for a spell it
-//!   admits less whenever a follower is behind that it could bring level that way. It keeps at least half its pace,
-//!   and a follower too slow to gain on that is not waited for.
+//! As a rule it never does: a majority is enough, and one slow node must not slow the workers. There are two
+//! exceptions, without which a shard could run for ever with no replica to spare: a sole voter, and a node whose
+//! link is the limit ([`crate::congestion`]).
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use embedps_protocol::{ReplicaId, Time};
+use embedps_protocol::Time;
 
 use super::Replica;
-use super::throttle::SYNCS_PER_ENTRY;
-use crate::Limits;
+use super::peers::{Peer, Standing};
 use crate::context::Context;
 
 /// A sole voter leads its best learner by at most this fraction of a parcel, and of its share of the log.
 const LEADS_PER_BOUND: usize = 16;
-/// An entry is late if the majority takes this much longer over it than the disk explains.
-const LATE_TICKS: u32 = 2;
-/// A leader is congested if most bytes were late in this many periods in a row. A fault makes only one late.
-const CONGESTED_PERIODS: u32 = 2;
-const SPELL_PERIODS: u32 = 15;
-/// A follower this far behind cannot serve, and starts a spell. In a spell, half as far counts.
+/// A replica this far behind cannot serve. In a spell, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;
-/// Of the pace before the spell: what the leader keeps, and what a follower must reach to be waited for.
-const LEAST_PACE: f64 = 0.5;
-const FOLLOWER_PACE: f64 = 0.6;
+/// A straggler that has not gained for this many times `peer_patience` is too slow to be helped.
+const GAIN_PATIENCES: u32 = 2;
 
-/// A leader's record of its followers' pace and its own, in periods of `peer_patience`.
-#[derive(Default)]
-pub(super) struct Stragglers {
-    period_began: Time,
-    /// Of the entries answered in this period.
-    answered_bytes: usize,
-    late_bytes: usize,
-    /// How many periods in a row were late, and the most bytes answered in one of them.
-    congested: (u32, usize),
-    followers: BTreeMap<ReplicaId, Follower>,
-    spell: Option<Spell>,
-}
-
-#[derive(Default)]
-struct Follower {
-    matched: u64,
-    /// In this period.
-    confirmed_bytes: usize,
-    is_within_reach: bool,
-}
-
-struct Spell {
-    periods_left: u32,
-    /// In a period before the spell.
-    pace_bytes: usize,
-    /// What may still be admitted in this tick. `None` while nobody is waited for.
-    credit_bytes: Option<f64>,
-}
-
-/// What a leader sees of a follower at a tick.
-struct Sighting {
-    id: ReplicaId,
-    matched: u64,
-    confirmed_bytes: usize,
-    behind_ticks: usize,
-}
-
-impl Stragglers {
-    pub(super) fn admitted(&mut self, bytes: usize) {
-        if let Some(Spell { credit_bytes: Some(credit_bytes), .. }) = &mut self.spell {
-            *credit_bytes -= bytes as f64;
-        }
-    }
-
-    pub(super) fn answered(&mut self, limits: &Limits, bytes: usize, took: Duration, sync_time: Duration) {
-        self.answered_bytes += bytes;
-        if took > limits.tick * LATE_TICKS + sync_time * SYNCS_PER_ENTRY {
-            self.late_bytes += bytes;
-        }
-    }
-
-    fn has_room(&self) -> bool {
-        self.spell.as_ref().and_then(|spell| spell.credit_bytes).is_none_or(|bytes| bytes > 0.0)
-    }
-
-    /// `present` are the followers that answer.
-    fn tick(&mut self, now: Time, limits: &Limits, present: &[Sighting]) {
-        self.followers.retain(|id, _| present.iter().any(|seen| seen.id == *id));
-        for seen in present {
-            let follower = self.followers.entry(seen.id).or_default();
-            follower.matched = seen.matched;
-            follower.confirmed_bytes += seen.confirmed_bytes;
-        }
-        if now - self.period_began >= limits.peer_patience {
-            self.period_began = now;
-            self.end_period(present);
-        }
-        let waits = self.is_anyone_behind(present, BEHIND_TICKS / 2);
-        if let Some(spell) = &mut self.spell {
-            let share = LEAST_PACE * limits.tick.div_duration_f64(limits.peer_patience);
-            let debt_bytes = spell.credit_bytes.unwrap_or(0.0).min(0.0);
-            spell.credit_bytes = waits.then_some(debt_bytes + spell.pace_bytes as f64 * share);
-        }
-    }
-
-    fn end_period(&mut self, present: &[Sighting]) {
-        let answered_bytes = std::mem::take(&mut self.answered_bytes);
-        let was_late = std::mem::take(&mut self.late_bytes) > answered_bytes / 2 && self.spell.is_none();
-        let (periods, most_bytes) = self.congested;
-        self.congested =
-            if was_late { (periods.saturating_add(1), most_bytes.max(answered_bytes)) } else { (0, 0) };
-
-        let pace_bytes = self.spell.as_ref().map_or(self.congested.1, |spell| spell.pace_bytes);
-        for follower in self.followers.values_mut() {
-            let confirmed_bytes = std::mem::take(&mut follower.confirmed_bytes);
-            follower.is_within_reach = confirmed_bytes as f64 > pace_bytes as f64 * FOLLOWER_PACE;
-        }
-        let periods_left = match &self.spell {
-            Some(spell) => spell.periods_left - 1,
-            None if self.congested.0 >= CONGESTED_PERIODS && self.is_anyone_behind(present, BEHIND_TICKS) => {
-                SPELL_PERIODS
-            }
-            None => 0,
-        };
-        self.spell = (periods_left > 0).then_some(Spell { periods_left, pace_bytes, credit_bytes: None });
-    }
-
-    fn is_anyone_behind(&self, present: &[Sighting], ticks: usize) -> bool {
-        present.iter().any(|seen| seen.behind_ticks >= ticks && self.followers[&seen.id].is_within_reach)
-    }
+/// The closest that a peer has come in this spell, since it was last level.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Closest {
+    lag_entries: u64,
+    at: Time,
 }
 
 impl Replica {
-    /// The leader's turn at each tick.
-    pub(super) fn watch_stragglers(&mut self, cx: &mut Context) {
-        let Some(leader) = &self.leader else { return };
-        let others = self.state.members.members().map(|member| member.id).filter(|id| *id != self.meta.id);
-        let sighting = |id| {
-            let matched = self.matched(id);
-            let before = leader.stragglers.followers.get(&id).map_or(matched, |follower| follower.matched);
-            Sighting {
-                id,
-                matched,
-                // One that is further behind than the cache reaches seems to stand still, and is not waited for.
-                confirmed_bytes: self.log().cached_bytes_between(before, matched),
-                behind_ticks: self.applied_lately.iter().filter(|applied| **applied > matched).count(),
+    /// Whether a replica that this one feeds is far behind, and still moves.
+    pub(crate) fn has_straggler(&self, cx: &Context) -> bool {
+        let mut peers = self.state.members.members().filter_map(|member| self.peers.get(member.id));
+        peers.any(|peer| self.behind_ticks(cx, peer) >= BEHIND_TICKS && is_moving(cx, peer))
+    }
+
+    /// Whether a replica that this one feeds is behind, and worth waiting for. Called at each tick of a spell.
+    pub(crate) fn follow_stragglers(&mut self, cx: &Context, spell_began: Time) -> bool {
+        let mut is_worth_waiting = false;
+        for id in self.state.members.members().map(|member| member.id) {
+            let is_behind =
+                self.peers.get(id).is_some_and(|it| self.behind_ticks(cx, it) >= BEHIND_TICKS / 2);
+            let Some(peer) = self.peers.get_mut(id) else { continue };
+            let lag_entries = if is_behind { self.applied.saturating_sub(peer.progress) } else { u64::MAX };
+            if !is_behind || lag_entries < peer.closest.lag_entries || peer.closest.at < spell_began {
+                peer.closest = Closest { lag_entries, at: cx.now };
             }
+            is_worth_waiting |=
+                is_behind && cx.now - peer.closest.at < cx.limits.peer_patience * GAIN_PATIENCES;
+        }
+        is_worth_waiting
+    }
+
+    /// 0 for a peer that is silent, or that another replica feeds.
+    fn behind_ticks(&self, cx: &Context, peer: &Peer) -> usize {
+        let is_fed = match peer.standing {
+            Standing::InGroup => self.leader.is_some() && peer.heard_within(cx.election_timeout(), cx.now),
+            Standing::Away => {
+                peer.fetched.is_some_and(|at| cx.now - at < cx.limits.peer_patience * GAIN_PATIENCES)
+            }
+            Standing::Lost => false,
         };
-        let present: Vec<_> = others.filter(|id| self.is_present(cx, *id)).map(sighting).collect();
-        let stragglers = &mut self.leader_mut().stragglers;
-        stragglers.tick(cx.now, &cx.limits, &present);
-        if stragglers.spell.as_ref().is_some_and(|spell| spell.credit_bytes.is_some()) {
-            cx.cover("congested leader waits for a follower");
+        self.applied_lately.iter().filter(|applied| is_fed && **applied > peer.progress).count()
+    }
+
+    /// Lets a leader admit this much more until the next tick, or any amount.
+    pub(crate) fn allow(&mut self, bytes: Option<f64>) {
+        if let Some(leader) = &mut self.leader {
+            let debt_bytes = leader.allowance_bytes.unwrap_or(0.0).min(0.0);
+            leader.allowance_bytes = bytes.map(|bytes| bytes + debt_bytes);
         }
     }
 
-    pub(super) fn waits_for_stragglers(&self, cx: &Context) -> bool {
-        self.leader.as_ref().is_some_and(|leader| !leader.stragglers.has_room())
-            || self.is_outrunning_its_learners(cx)
+    pub(crate) fn has_spent_its_allowance(&self) -> bool {
+        self.leader.as_ref().and_then(|leader| leader.allowance_bytes).is_some_and(|bytes| bytes <= 0.0)
     }
 
     /// After `recover` a sole voter could take pushes faster than any copy follows, and go on saving them on one
     /// disk for ever. A learner that has stopped holds nothing up.
-    fn is_outrunning_its_learners(&self, cx: &Context) -> bool {
+    pub(super) fn is_outrunning_its_learners(&self, cx: &Context) -> bool {
         let members = &self.state.members;
         if members.voters.len() > 1 || cx.map.as_ref().is_none_or(|map| map.settings.replicas == 1) {
             return false;
         }
         let learners = members.learners.iter().filter_map(|learner| self.peers.get(learner.id));
-        let moving = learners.filter(|peer| {
-            peer.heard_within(cx.election_timeout(), cx.now)
-                && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.peer_patience)
-        });
+        let moving = learners.filter(|peer| is_moving(cx, peer));
         let lag_bytes = moving.map(|peer| self.log().cached_bytes_after(peer.progress)).min();
         let log_share_bytes = cx.limits.log_bytes as usize / cx.replicas.max(1);
         lag_bytes
             .is_some_and(|bytes| bytes > cx.limits.replication_bytes.min(log_share_bytes) / LEADS_PER_BOUND)
     }
+}
+
+fn is_moving(cx: &Context, peer: &Peer) -> bool {
+    peer.heard_within(cx.election_timeout(), cx.now)
+        && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.peer_patience)
 }

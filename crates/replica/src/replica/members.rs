@@ -83,7 +83,7 @@ impl Replica {
     /// Returns whether entries were cut off.
     pub(super) fn end_at_own_promotion(&self, message: &mut RaftMessage) -> bool {
         let id = self.meta.id;
-        if self.state.members.is_voter(id) {
+        if message.entries.is_empty() || self.state.members.is_voter(id) {
             return false;
         }
         let held = self.log().memberships.iter().filter(|members| members.is_voter(id)).map(|it| it.index);

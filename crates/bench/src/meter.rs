@@ -1,6 +1,6 @@
 //! What the servers used in the timed window, from their own counters, so that it works on any cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{Address, Counters, NodeReport, ShardId};
@@ -32,6 +32,8 @@ pub(crate) struct ServerUse {
     pub(crate) restarts: u64,
     pub(crate) full_recoveries: u64,
     pub(crate) copies: u64,
+    /// Those that missed the first reading or the last, so that the totals are too low.
+    pub(crate) partly_read_nodes: usize,
     /// The most that any reading found.
     pub(crate) peak_log_bytes: u64,
     /// At each reading, of the nodes that answered.
@@ -51,6 +53,9 @@ pub(crate) struct ServerUse {
 #[derive(Default)]
 struct Meter {
     nodes: BTreeMap<Address, Node>,
+    /// Those that have been in the map, and those of them that were read at the start and at the end.
+    known: BTreeSet<Address>,
+    wholly_read: BTreeSet<Address>,
     total: ServerUse,
 }
 
@@ -67,11 +72,17 @@ pub(crate) fn measure(cluster: &Cluster, job: &Job, clock: &Clock) -> ServerUse 
     let mut next = job.opens();
     loop {
         clock.sleep_until(next);
-        // A reading that fails loses nothing: the next one covers its time too.
+        // A reading that fails on the way loses nothing: the next one covers its time too.
+        let mut answered = BTreeSet::new();
         if let Ok(survey) = cluster.runtime.block_on(cluster.admin.survey()) {
+            meter.known.extend(survey.map.nodes.keys().cloned());
+            answered.extend(survey.reports.keys().cloned());
             meter.read(survey.reports);
         }
-        if next == job.closes() {
+        if next == job.opens() {
+            meter.wholly_read = answered;
+        } else if next == job.closes() {
+            meter.wholly_read.retain(|node| answered.contains(node));
             return meter.finish();
         }
         next = clock.now() + MIN_READING_PERIOD.max(READING_PERIOD_PER_NODE * meter.nodes.len() as u32);
@@ -115,6 +126,7 @@ impl Meter {
 
     fn finish(self) -> ServerUse {
         let mut total = self.total;
+        total.partly_read_nodes = self.known.difference(&self.wholly_read).count();
         for Node { last, cpu_ns, rows, checkpoints } in self.nodes.into_values() {
             total.cpu_ns.push(cpu_ns);
             total.rows.push(rows);

@@ -160,6 +160,10 @@ impl Report {
     fn write_costs(&self, f: &mut Formatter<'_>, speed: &Speed) -> fmt::Result {
         let (cost, servers) = (&speed.per_row, &self.servers);
         row!(f, "CPU a row", "servers {:.0} ns, client {:.0} ns", cost.server_cpu_ns, cost.client_cpu_ns)?;
+        if servers.partly_read_nodes > 0 {
+            let nodes = servers.partly_read_nodes;
+            row!(f, "  TOO LOW", "the servers' costs lack part of the window on {nodes} of the nodes")?;
+        }
         if let Some(limit) = &self.limit {
             let times = cost.server_cpu_ns / limit.server_cpu_ns;
             row!(f, "floor", "{:.0} ns a row; the servers used {times:.2} times that", limit.server_cpu_ns)?;

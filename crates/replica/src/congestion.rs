@@ -17,28 +17,44 @@ const LATE_TICKS: u32 = 2;
 const LATE_PERIODS: u32 = 2;
 /// A spell ends even if it is still needed. Slowing down hides whether the congestion is still there.
 const SPELL_PERIODS: u32 = 15;
-/// A node keeps this fraction of the pace that it had before the spell.
-const SLOWDOWN: usize = 3;
+/// An entry is swift if it travels at this many times the pace before the spell. If most are, it was a fault's, and the spell ends.
+const SWIFT_PACES: f64 = 8.0;
+
+pub(crate) fn spell_length(limits: &Limits) -> Duration {
+    limits.peer_patience * SPELL_PERIODS
+}
 
 /// Counts in periods of [`Limits::peer_patience`].
 #[derive(Default)]
 pub(crate) struct Congestion {
     period_began: Time,
-    /// Of the entries answered in this period.
-    answered_bytes: usize,
-    late_bytes: usize,
+    answered: Answered,
+    /// Whether the last period had pushes at their full pace, and was not late.
+    was_calm: bool,
     /// How many periods in a row were late, and the most that was answered in one of them.
     late_periods: u32,
     pace_bytes: usize,
     spell_began: Option<Time>,
 }
 
+/// The entries of one period.
+#[derive(Default)]
+struct Answered {
+    bytes: usize,
+    late_bytes: usize,
+    swift_bytes: usize,
+}
+
 impl Congestion {
-    /// `delay` is the time from the log to the answer, less that of the disks.
+    /// `delay` is the time from the log to the answer, less what this node's disk explains.
     pub(crate) fn answered(&mut self, limits: &Limits, bytes: usize, delay: Duration) {
-        self.answered_bytes += bytes;
+        let periods = delay.max(limits.tick / 4).div_duration_f64(limits.peer_patience);
+        self.answered.bytes += bytes;
         if delay > limits.tick * LATE_TICKS {
-            self.late_bytes += bytes;
+            self.answered.late_bytes += bytes;
+        }
+        if bytes as f64 / periods > self.pace_bytes as f64 * SWIFT_PACES {
+            self.answered.swift_bytes += bytes;
         }
     }
 
@@ -47,17 +63,19 @@ impl Congestion {
             return;
         }
         self.period_began = now;
-        let answered_bytes = std::mem::take(&mut self.answered_bytes);
-        let was_late = std::mem::take(&mut self.late_bytes) > answered_bytes / 2;
+        let Answered { bytes, late_bytes, swift_bytes } = std::mem::take(&mut self.answered);
         if self.spell_began.is_some() {
-            self.spell_began.take_if(|began| now - *began >= limits.peer_patience * SPELL_PERIODS);
-        } else if was_late {
-            let earlier_bytes = if self.late_periods > 0 { self.pace_bytes } else { 0 };
-            self.pace_bytes = answered_bytes.max(earlier_bytes);
-            self.late_periods = self.late_periods.saturating_add(1);
+            self.spell_began.take_if(|began| swift_bytes > bytes / 2 || now - *began >= spell_length(limits));
+        } else if late_bytes > bytes / 2 {
+            self.pace_bytes = bytes.max(if self.late_periods > 0 { self.pace_bytes } else { 0 });
+            (self.late_periods, self.was_calm) = (self.late_periods.saturating_add(1), false);
         } else {
-            self.late_periods = 0;
+            (self.late_periods, self.was_calm) = (0, bytes > 0);
         }
+    }
+
+    pub(crate) fn is_absent(&self) -> bool {
+        self.was_calm
     }
 
     pub(crate) fn is_lasting(&self) -> bool {
@@ -72,8 +90,9 @@ impl Congestion {
         self.spell_began
     }
 
-    /// What the node's leaders may admit in a tick while it slows down.
-    pub(crate) fn allowance_bytes(&self, limits: &Limits) -> f64 {
-        (self.pace_bytes / SLOWDOWN) as f64 * limits.tick.div_duration_f64(limits.peer_patience)
+    /// What the node's leaders may admit in a tick while it slows down. The pace may be that of one follower with the
+    /// link to itself. So a share for each of a shard's `copies` feeds all the followers, and leaves one to gain with.
+    pub(crate) fn allowance_bytes(&self, limits: &Limits, copies: usize) -> f64 {
+        (self.pace_bytes / copies) as f64 * limits.tick.div_duration_f64(limits.peer_patience)
     }
 }

@@ -206,6 +206,18 @@ impl World {
         cut
     }
 
+    /// Lets only so many bytes of entries and copies a second go from one node to the other.
+    pub fn narrow(&mut self, from: usize, to: usize, bytes_per_s: f64) {
+        info!("FAULT: n{from} sends n{to} at most {bytes_per_s} bytes a second");
+        self.network.narrow(Host::Node(from), Some(Host::Node(to)), bytes_per_s);
+    }
+
+    /// The same, for all the others together.
+    pub fn narrow_uplink(&mut self, node: usize, bytes_per_s: f64) {
+        info!("FAULT: n{node} sends at most {bytes_per_s} bytes a second");
+        self.network.narrow(Host::Node(node), None, bytes_per_s);
+    }
+
     /// Ends a partition.
     pub fn mend(&mut self, cut: Cut) {
         info!("MENDS {cut:?}");

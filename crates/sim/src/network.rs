@@ -97,9 +97,31 @@ pub(crate) struct Network {
     cuts_made: u64,
     /// When the last message that kept its place arrives.
     lane_tails: BTreeMap<(Host, Host, Lane), Duration>,
+    /// Of the ways that carry only so many bytes of entries and copies a second: that number, and when they are
+    /// next idle. A way leads to one host, or to all.
+    narrow: BTreeMap<(Host, Option<Host>), (f64, Duration)>,
 }
 
 impl Network {
+    pub(crate) fn narrow(&mut self, from: Host, to: Option<Host>, bytes_per_s: f64) {
+        self.narrow.insert((from, to), (bytes_per_s, Duration::ZERO));
+    }
+
+    /// When a message sent now has left its host.
+    pub(crate) fn departure(
+        &mut self,
+        now: Duration,
+        (from, to, lane): (Host, Host, Lane),
+        bytes: impl FnOnce() -> usize,
+    ) -> Duration {
+        let way = (from, Some(to).filter(|_| self.narrow.contains_key(&(from, Some(to)))));
+        let Some((bytes_per_s, idle_at)) = self.narrow.get_mut(&way).filter(|_| lane != Lane::Control) else {
+            return now;
+        };
+        *idle_at = now.max(*idle_at) + Duration::from_secs_f64(bytes() as f64 / *bytes_per_s);
+        *idle_at
+    }
+
     pub(crate) fn cut(&mut self, links: BTreeSet<(Host, Host)>, ends: Option<Duration>) -> Cut {
         self.cuts_made += 1;
         self.partitions.insert(Cut(self.cuts_made), Partition { links, ends });
@@ -112,6 +134,7 @@ impl Network {
 
     pub(crate) fn mend_all(&mut self) {
         self.partitions.clear();
+        self.narrow.clear();
     }
 
     /// When every lane has delivered what it holds now.

@@ -175,8 +175,9 @@ impl World {
         mut message: M,
         arrival: impl Fn(M) -> Event,
     ) {
-        let Some((arrives, again)) = self.network.route(self.now, route, &self.weather, &mut self.dice)
-        else {
+        let leaves =
+            self.network.departure(self.now, route, || codec::encode(message.clone()).to_bytes().len());
+        let Some((arrives, again)) = self.network.route(leaves, route, &self.weather, &mut self.dice) else {
             tracing::trace!("(what was just sent to {} is lost)", route.1);
             return;
         };

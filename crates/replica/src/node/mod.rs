@@ -8,6 +8,7 @@ mod pacing;
 mod relay;
 mod requests;
 mod steward;
+mod stragglers;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -83,26 +83,6 @@ impl Node {
         }
     }
 
-    /// See [`crate::congestion`].
-    pub(super) fn wait_for_stragglers(&mut self) {
-        let (cx, replicas) = (&mut self.cx, &mut self.replicas);
-        cx.congestion.tick(cx.now, &cx.limits);
-        if cx.congestion.is_lasting() && replicas.values().any(|replica| replica.has_straggler(cx)) {
-            tracing::warn!("congested; taking fewer pushes for a while, so that other replicas can catch up");
-            cx.congestion.begin_spell(cx.now);
-        }
-        let mut waits = false;
-        if let Some(began) = cx.congestion.spell_began() {
-            replicas.values_mut().for_each(|replica| waits |= replica.follow_stragglers(cx, began));
-        }
-        let allowance_bytes = waits.then(|| {
-            cx.cover("congested node waits for a straggler");
-            let claimants = replicas.values().filter(|replica| replica.has_spent_its_allowance()).count();
-            cx.congestion.allowance_bytes(&cx.limits) / claimants.max(1) as f64
-        });
-        replicas.values_mut().for_each(|replica| replica.allow(allowance_bytes));
-    }
-
     /// `after_bytes` must be more than all uncommitted entries, or writing some again would make the others due.
     fn carry_uncommitted_forward(&mut self, after_bytes: u64) {
         let old =

@@ -72,6 +72,7 @@ use self::recovery::Recovery;
 use self::row_work::RowWork;
 use self::source::Source;
 use self::state::State;
+pub(crate) use self::stragglers::Need;
 use crate::RowResult;
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
-use super::stragglers::Closest;
+use super::stragglers::Chase;
 
 /// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
 const MAX_STRANGERS: usize = 16;
@@ -34,9 +34,7 @@ pub(super) struct Peer {
     pub(super) progress: u64,
     /// When that last changed.
     pub(super) progressed: Option<Time>,
-    /// When it last asked this replica for a part of its copy.
-    pub(super) fetched: Option<Time>,
-    pub(super) closest: Closest,
+    pub(super) chase: Chase,
     /// It has synced the log up to here, and knows that much to be committed.
     pub(super) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
@@ -89,8 +87,7 @@ impl Peers {
             stuck_since: None,
             progress: 0,
             progressed: None,
-            fetched: None,
-            closest: Closest::default(),
+            chase: Chase::default(),
             knows: 0,
             told: 0,
             asked: None,

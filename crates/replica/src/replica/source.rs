@@ -33,7 +33,6 @@ impl Replica {
     pub(super) fn handle_fetch(&mut self, cx: &Context, from: ReplicaId, fetch: Fetch) {
         if let Some(peer) = self.peers.get_mut(from) {
             peer.note_progress(if fetch.begun { fetch.committed.index } else { self.applied }, cx.now);
-            peer.fetched = Some(cx.now);
         }
         // With the leader gone, the copier may be the only one who knows it.
         self.learn_commit(fetch.committed);

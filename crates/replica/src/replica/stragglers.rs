@@ -8,56 +8,73 @@ use embedps_protocol::Time;
 
 use super::Replica;
 use super::peers::{Peer, Standing};
+use crate::congestion::spell_length;
 use crate::context::Context;
 
 /// A sole voter leads its best learner by at most this fraction of a parcel, and of its share of the log.
 const LEADS_PER_BOUND: usize = 16;
 /// A replica this far behind cannot serve. In a spell, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;
-/// A straggler that has not gained for this many times `peer_patience` is too slow to be helped.
+/// A straggler that has not gained for this many times `peer_patience` is not waited for.
 const GAIN_PATIENCES: u32 = 2;
 
-/// The closest that a peer has come in this spell, since it was last level.
+/// How a peer is doing at catching up.
+#[derive(Default)]
+pub(super) struct Chase {
+    /// The closest that it has come since it was level, or since the spell began, and when.
+    lag_entries: Option<u64>,
+    gained_at: Time,
+    fed_at: Time,
+    /// When it last failed to gain on a node that was not congested. Then the fault is its own.
+    slow_at: Option<Time>,
+}
+
+/// What a replica's stragglers ask of its node.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Closest {
-    lag_entries: u64,
-    at: Time,
+pub(crate) struct Need {
+    pub(crate) begin_spell: bool,
+    pub(crate) slow_down: bool,
 }
 
 impl Replica {
-    /// Whether a replica that this one feeds is far behind, and still moves.
-    pub(crate) fn has_straggler(&self, cx: &Context) -> bool {
-        let mut peers = self.state.members.members().filter_map(|member| self.peers.get(member.id));
-        peers.any(|peer| self.behind_ticks(cx, peer) >= BEHIND_TICKS && is_moving(cx, peer))
-    }
-
-    /// Whether a replica that this one feeds is behind, and worth waiting for. Called at each tick of a spell.
-    pub(crate) fn follow_stragglers(&mut self, cx: &Context, spell_began: Time) -> bool {
-        let mut is_worth_waiting = false;
-        for id in self.state.members.members().map(|member| member.id) {
-            let is_behind =
-                self.peers.get(id).is_some_and(|it| self.behind_ticks(cx, it) >= BEHIND_TICKS / 2);
-            let Some(peer) = self.peers.get_mut(id) else { continue };
-            let lag_entries = if is_behind { self.applied.saturating_sub(peer.progress) } else { u64::MAX };
-            if !is_behind || lag_entries < peer.closest.lag_entries || peer.closest.at < spell_began {
-                peer.closest = Closest { lag_entries, at: cx.now };
+    /// Looks at the replicas that this one feeds, at each tick.
+    pub(crate) fn follow_stragglers(&mut self, cx: &Context, need: &mut Need) {
+        let (grace, spell_began) = (cx.limits.peer_patience * GAIN_PATIENCES, cx.congestion.spell_began());
+        for member in self.state.members.members() {
+            let Some(peer) = self.peers.get_mut(member.id) else { continue };
+            let is_fed = match peer.standing {
+                Standing::InGroup => {
+                    self.leader.is_some() && peer.heard_within(cx.election_timeout(), cx.now)
+                }
+                // Only the source of a copy hears of its progress.
+                Standing::Away => peer.progressed.is_some_and(|at| cx.now - at < grace),
+                Standing::Lost => false,
+            };
+            if !is_fed {
+                continue;
             }
-            is_worth_waiting |=
-                is_behind && cx.now - peer.closest.at < cx.limits.peer_patience * GAIN_PATIENCES;
+            let behind_ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
+            let is_behind = behind_ticks >= BEHIND_TICKS / 2;
+            let lag_entries = is_behind.then(|| self.applied.saturating_sub(peer.progress));
+            let is_far_and_moving = behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);
+
+            let chase = &mut peer.chase;
+            // A short silence begins no new chase, or each pause would earn a new wait.
+            let is_new = cx.now - std::mem::replace(&mut chase.fed_at, cx.now) > grace
+                || chase.lag_entries.is_none()
+                || Some(chase.gained_at) < spell_began;
+            if is_new || !is_behind || lag_entries < chase.lag_entries {
+                (chase.lag_entries, chase.gained_at) = (lag_entries, cx.now);
+            }
+            let is_gaining = cx.now - chase.gained_at < grace;
+            if !is_gaining && cx.congestion.is_absent() {
+                chase.slow_at = Some(cx.now);
+            }
+            if chase.slow_at.is_none_or(|at| cx.now - at > spell_length(&cx.limits)) {
+                need.begin_spell |= is_far_and_moving;
+                need.slow_down |= is_behind && is_gaining;
+            }
         }
-        is_worth_waiting
-    }
-
-    /// 0 for a peer that is silent, or that another replica feeds.
-    fn behind_ticks(&self, cx: &Context, peer: &Peer) -> usize {
-        let is_fed = match peer.standing {
-            Standing::InGroup => self.leader.is_some() && peer.heard_within(cx.election_timeout(), cx.now),
-            Standing::Away => {
-                peer.fetched.is_some_and(|at| cx.now - at < cx.limits.peer_patience * GAIN_PATIENCES)
-            }
-            Standing::Lost => false,
-        };
-        self.applied_lately.iter().filter(|applied| is_fed && **applied > peer.progress).count()
     }
 
     /// Lets a leader admit this much more until the next tick, or any amount.

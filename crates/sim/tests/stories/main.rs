@@ -11,6 +11,7 @@ mod old_disks;
 mod placement;
 mod regrowth;
 mod restarts;
+mod stragglers;
 mod two_recovers;
 
 use std::time::Duration;

@@ -1,0 +1,170 @@
+//! Links too narrow for the load, and who waits for whom.
+
+use std::time::Duration;
+
+use embedps_sim::{Plan, World, ms};
+
+use crate::{SHARD, cast, short_log, tell};
+
+/// The workers of [`busy`] push about three times this.
+const NARROW_BYTES_PER_S: f64 = 20e3;
+const WAITS: &str = "congested node waits for a straggler";
+
+fn busy(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+    (plan.limits.working_push_bytes, plan.limits.replication_bytes) = (4 << 10, 16 << 10);
+}
+
+/// How many entries the leader applies in this time.
+fn entries_in(world: &mut World, span: Duration) -> u64 {
+    let applied = |world: &World| world.replica(cast(world)[0], SHARD).unwrap().applied;
+    let before = applied(world);
+    world.run_for(span);
+    applied(world) - before
+}
+
+#[test]
+fn a_congested_leader_lets_a_follower_with_half_the_bandwidth_catch_up() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
+        let is_fresh = |world: &World| world.replica(slow, SHARD).unwrap().fresh;
+        world.run_for(ms(3000));
+        assert!(!is_fresh(world), "the story needs a straggler");
+        assert!(
+            world.run_until(ms(30_000), is_fresh),
+            "it gains a sixth of the pace, so one spell is enough"
+        );
+        assert_eq!(world.leader(SHARD), Some(leader));
+    });
+}
+
+#[test]
+fn a_congested_leader_soon_stops_waiting_for_a_follower_that_does_not_gain() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S / 10.0);
+        world.run_for(ms(1000));
+        let in_three_seconds = entries_in(world, ms(3000));
+        assert!(entries_in(world, ms(60_000)) > in_three_seconds * 20 * 8 / 10);
+        assert!(world.coverage().contains_key(WAITS));
+    });
+}
+
+#[test]
+fn a_leader_that_is_not_congested_waits_for_no_follower() {
+    tell(busy, |world| {
+        let [leader, _, slow] = cast(world);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S * 2.0);
+        world.run_for(ms(15_000));
+        assert!(!world.replica(slow, SHARD).unwrap().fresh, "the story needs a straggler");
+        assert!(!world.coverage().contains_key(WAITS));
+    });
+}
+
+#[test]
+fn a_follower_that_answers_is_sent_from_memory_what_a_small_disk_has_dropped() {
+    tell(
+        |plan| {
+            short_log(plan);
+            busy(plan);
+            plan.limits.log_cache_bytes = 16 << 20;
+        },
+        |world| {
+            let [leader, _, slow] = cast(world);
+            world.narrow(leader, slow, NARROW_BYTES_PER_S);
+            world.run_for(ms(5000));
+            let [ahead, behind] = [leader, slow].map(|node| world.replica(node, SHARD).unwrap().applied);
+            assert!(ahead > behind + 300, "the story needs more lag than the disk's log holds");
+            world.mend_all();
+            assert!(world.run_until(ms(5000), |world| world.replica(slow, SHARD).unwrap().fresh));
+            assert_eq!(world.report(slow).unwrap().counters.copies, 0);
+        },
+    );
+}
+
+#[test]
+fn the_pace_of_a_brownout_does_not_outlast_it() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S);
+        world.run_for(ms(10_000));
+        let usual = entries_in(world, ms(5000));
+        world.narrow(leader, fast, NARROW_BYTES_PER_S / 10.0);
+        world.run_for(ms(6000));
+        world.narrow(leader, fast, f64::INFINITY);
+        world.run_for(ms(5000));
+        let afterwards = entries_in(world, ms(5000));
+        assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
+    });
+}
+
+#[test]
+fn a_follower_that_does_not_gain_earns_no_new_wait_by_pausing() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S / 10.0);
+        world.run_for(ms(1000));
+        let in_three_seconds = entries_in(world, ms(3000));
+        let mut in_a_minute = 0;
+        for _ in 0..15 {
+            in_a_minute += entries_in(world, ms(3400));
+            world.pause(slow);
+            in_a_minute += entries_in(world, ms(600));
+            world.resume(slow);
+        }
+        assert!(in_a_minute > in_three_seconds * 20 * 8 / 10, "{in_a_minute}, {in_three_seconds}");
+    });
+}
+
+#[test]
+fn a_follower_that_was_too_slow_before_the_congestion_is_not_waited_for() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
+        world.run_for(ms(10_000));
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.run_for(ms(15_000));
+        assert!(!world.coverage().contains_key(WAITS));
+        world.run_for(ms(25_000));
+        assert!(world.coverage().contains_key(WAITS), "if the congestion lasts, it gets another chance");
+    });
+}
+
+/// The source of a copy is a follower, whose link is taken up by the shards that it leads.
+#[test]
+fn a_congested_node_slows_its_own_shards_for_a_copy_of_another() {
+    tell(
+        |plan| {
+            busy(plan);
+            (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
+        },
+        |world| {
+            let [a, b, copier] = cast(world);
+            world.wipe(copier);
+            world.run_for(ms(1000));
+            [a, b].into_iter().for_each(|node| world.narrow_uplink(node, NARROW_BYTES_PER_S * 2.0));
+            world.start(copier);
+            assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
+        },
+    );
+}
+
+#[test]
+fn the_pace_of_a_brownout_is_not_kept_for_a_follower_that_returned_during_it() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.crash(slow);
+        let usual = entries_in(world, ms(10_000));
+        world.narrow(leader, fast, NARROW_BYTES_PER_S / 10.0);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S);
+        world.start(slow);
+        assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
+        world.narrow(leader, fast, f64::INFINITY);
+        world.run_for(ms(5000));
+        assert!(entries_in(world, ms(10_000)) > usual / 3);
+    });
+}

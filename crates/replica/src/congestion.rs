@@ -15,6 +15,8 @@ use crate::Limits;
 const LATE_TICKS: u32 = 2;
 /// A node is congested if most bytes were late in this many periods in a row. A fault makes only one late.
 const LATE_PERIODS: u32 = 2;
+/// It is clearly not congested if less than this fraction was late.
+const CALM_SHARE: usize = 16;
 /// A spell ends even if it is still needed. Slowing down hides whether the congestion is still there.
 const SPELL_PERIODS: u32 = 15;
 /// An entry is swift if it travels at this many times the pace before the spell. If most are, it was a fault's, and the spell ends.
@@ -29,7 +31,7 @@ pub(crate) fn spell_length(limits: &Limits) -> Duration {
 pub(crate) struct Congestion {
     period_began: Time,
     answered: Answered,
-    /// Whether the last period had pushes at their full pace, and was not late.
+    /// Whether the last period had pushes at their full pace, and few of them late.
     was_calm: bool,
     /// How many periods in a row were late, and the most that was answered in one of them.
     late_periods: u32,
@@ -70,7 +72,7 @@ impl Congestion {
             self.pace_bytes = bytes.max(if self.late_periods > 0 { self.pace_bytes } else { 0 });
             (self.late_periods, self.was_calm) = (self.late_periods.saturating_add(1), false);
         } else {
-            (self.late_periods, self.was_calm) = (0, bytes > 0);
+            (self.late_periods, self.was_calm) = (0, late_bytes < bytes / CALM_SHARE);
         }
     }
 

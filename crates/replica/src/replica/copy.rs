@@ -142,6 +142,10 @@ impl Replica {
         match parcel {
             Some(parcel) => {
                 copy.refusers.clear();
+                // A source this slow may not keep up with the shard, and only the leader can slow that down.
+                if copy.parcel_time > cx.limits.peer_patience / 2 {
+                    copy.source = self.last_leader.or(copy.source);
+                }
                 if self.unpack(cx, *parcel).is_none() {
                     self.restart_copy(cx);
                 }

@@ -148,6 +148,8 @@ fn a_congested_node_slows_its_own_shards_for_a_copy_of_another() {
             world.run_for(ms(1000));
             [a, b].into_iter().for_each(|node| world.narrow_uplink(node, NARROW_BYTES_PER_S * 2.0));
             world.start(copier);
+            assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
+            assert!(world.shards().into_iter().all(|shard| !world.replica(copier, shard).unwrap().whole));
             assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
         },
     );
@@ -166,5 +168,17 @@ fn the_pace_of_a_brownout_is_not_kept_for_a_follower_that_returned_during_it() {
         world.narrow(leader, fast, f64::INFINITY);
         world.run_for(ms(5000));
         assert!(entries_in(world, ms(10_000)) > usual / 3);
+    });
+}
+
+#[test]
+fn a_copy_turns_to_the_leader_when_its_source_cannot_keep_up_with_the_shard() {
+    tell(busy, |world| {
+        let [_, source, copier] = cast(world);
+        world.wipe(copier);
+        world.run_for(ms(1000));
+        world.narrow_uplink(source, NARROW_BYTES_PER_S / 2.0);
+        world.start(copier);
+        assert!(world.run_until(ms(20_000), |world| world.replica(copier, SHARD).is_some_and(|it| it.fresh)));
     });
 }

@@ -76,6 +76,10 @@ impl Congestion {
         }
     }
 
+    pub(crate) fn is_new_period(&self, now: Time) -> bool {
+        self.period_began == now
+    }
+
     pub(crate) fn is_absent(&self) -> bool {
         self.was_calm
     }

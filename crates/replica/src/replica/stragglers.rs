@@ -15,64 +15,64 @@ use crate::context::Context;
 const LEADS_PER_BOUND: usize = 16;
 /// A replica this far behind cannot serve. In a spell, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;
-/// A straggler that has not gained for this many times `peer_patience` is not waited for.
-const GAIN_PATIENCES: u32 = 2;
+/// A straggler that has not gained in this many periods in a row is not waited for.
+const MAX_VAIN_PERIODS: u32 = 2;
 
-/// How a peer is doing at catching up.
+/// How a peer is doing at catching up, over the periods of [`crate::congestion`].
 #[derive(Default)]
 pub(super) struct Chase {
-    /// The closest that it has come since it was level, or since the spell began, and when.
+    /// At the end of the last period, unless it has been level since.
     lag_entries: Option<u64>,
-    gained_at: Time,
-    fed_at: Time,
+    vain_periods: u32,
+    /// Each spell gives it a new chance.
+    spell_began: Option<Time>,
     /// When it last failed to gain on a node that was not congested. Then the fault is its own.
     slow_at: Option<Time>,
 }
 
-/// What a replica's stragglers ask of its node.
-#[derive(Clone, Copy, Default)]
+/// What a node's stragglers ask of it.
+#[derive(Default)]
 pub(crate) struct Need {
     pub(crate) begin_spell: bool,
     pub(crate) slow_down: bool,
 }
 
+impl Chase {
+    /// `lag_entries` is `None` if the peer is level. Returns whether the congestion may be to blame.
+    fn tick(&mut self, cx: &Context, lag_entries: Option<u64>) -> bool {
+        if std::mem::replace(&mut self.spell_began, cx.congestion.spell_began()) != self.spell_began {
+            self.vain_periods = 0;
+        }
+        if lag_entries.is_none() || cx.congestion.is_new_period(cx.now) {
+            let is_vain = self.lag_entries.is_some() && lag_entries >= self.lag_entries;
+            self.vain_periods = if is_vain { self.vain_periods.saturating_add(1) } else { 0 };
+            self.lag_entries = lag_entries;
+        }
+        if self.vain_periods >= MAX_VAIN_PERIODS && cx.congestion.is_absent() {
+            self.slow_at = Some(cx.now);
+        }
+        self.slow_at.is_none_or(|at| cx.now - at > spell_length(&cx.limits))
+    }
+}
+
 impl Replica {
     /// Looks at the replicas that this one feeds, at each tick.
     pub(crate) fn follow_stragglers(&mut self, cx: &Context, need: &mut Need) {
-        let (grace, spell_began) = (cx.limits.peer_patience * GAIN_PATIENCES, cx.congestion.spell_began());
-        for member in self.state.members.members() {
-            let Some(peer) = self.peers.get_mut(member.id) else { continue };
-            let is_fed = match peer.standing {
-                Standing::InGroup => {
-                    self.leader.is_some() && peer.heard_within(cx.election_timeout(), cx.now)
-                }
-                // Only the source of a copy hears of its progress.
-                Standing::Away => peer.progressed.is_some_and(|at| cx.now - at < grace),
-                Standing::Lost => false,
-            };
-            if !is_fed {
-                continue;
+        let is_fed = |peer: &&mut Peer| match peer.standing {
+            Standing::InGroup => self.leader.is_some() && peer.heard_within(cx.election_timeout(), cx.now),
+            // Only the source of a copy hears of its progress.
+            Standing::Away => {
+                peer.progressed.is_some_and(|at| cx.now - at < cx.limits.peer_patience * MAX_VAIN_PERIODS)
             }
+            Standing::Lost => false,
+        };
+        for member in self.state.members.members() {
+            let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let behind_ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
-            let lag_entries = is_behind.then(|| self.applied.saturating_sub(peer.progress));
-            let is_far_and_moving = behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);
-
-            let chase = &mut peer.chase;
-            // A short silence begins no new chase, or each pause would earn a new wait.
-            let is_new = cx.now - std::mem::replace(&mut chase.fed_at, cx.now) > grace
-                || chase.lag_entries.is_none()
-                || Some(chase.gained_at) < spell_began;
-            if is_new || !is_behind || lag_entries < chase.lag_entries {
-                (chase.lag_entries, chase.gained_at) = (lag_entries, cx.now);
-            }
-            let is_gaining = cx.now - chase.gained_at < grace;
-            if !is_gaining && cx.congestion.is_absent() {
-                chase.slow_at = Some(cx.now);
-            }
-            if chase.slow_at.is_none_or(|at| cx.now - at > spell_length(&cx.limits)) {
-                need.begin_spell |= is_far_and_moving;
-                need.slow_down |= is_behind && is_gaining;
+            if peer.chase.tick(cx, is_behind.then(|| self.applied.saturating_sub(peer.progress))) {
+                need.begin_spell |= behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);
+                need.slow_down |= is_behind && peer.chase.vain_periods < MAX_VAIN_PERIODS;
             }
         }
     }

@@ -60,7 +60,7 @@ the pace of [033](033-copy-pace.md) gained little: four to six copies took 9.4 a
 0.4 s in place of 2. A planted bug in the slower rule went unnoticed because of it, and has a story of its own now.
 
 **Not built.** Slowing a leader that has a majority down for a follower that is behind. It would let any replica catch up under any load, but one slow
-node would then slow every worker. So a replica that cannot take the majority's pace still stays behind.
+node would then slow every worker. A congested node now does so within bounds ([038](038-congestion.md)).
 
 **Guessed wrong.** That the cause was recent, in the log's cache or the checkpoints' deadlines. And, of the slow links, that a
 saturated leader simply had nothing left to give: it was sending copies.

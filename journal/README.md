@@ -15,6 +15,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [025: A stale mark is found out by the lives that every note carries](025-lives.md)
 - [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
 - [037: Old disks from a group that is growing](037-bare-majorities.md)
+- [038: A congested node waits for stragglers](038-congestion.md)
 
 ## Speed
 

@@ -5,6 +5,7 @@
 //! that it leads whenever a replica that it feeds is behind and gaining. A node that is not congested never
 //! does: there the straggler itself is slow, and must not slow the workers.
 
+use std::mem::take;
 use std::time::Duration;
 
 use embedps_protocol::Time;
@@ -15,12 +16,12 @@ use crate::Limits;
 const LATE_TICKS: u32 = 2;
 /// A node is congested if most bytes were late in this many periods in a row. A fault makes only one late.
 const LATE_PERIODS: u32 = 2;
-/// It is clearly not congested if less than this fraction was late.
+/// A period is calm if less than this fraction was late.
 const CALM_SHARE: usize = 16;
-/// A spell ends even if it is still needed. Slowing down hides whether the congestion is still there.
+/// A spell ends with a calm period, or after this many, to measure the pace anew.
 const SPELL_PERIODS: u32 = 15;
-/// An entry is swift if it travels at this many times the pace before the spell. If most are, it was a fault's, and the spell ends.
-const SWIFT_PACES: f64 = 8.0;
+/// Pushes are let in by the lump. At an even pace none would be late, and every period would seem calm.
+const TICKS_PER_LUMP: u32 = 16;
 
 pub(crate) fn spell_length(limits: &Limits) -> Duration {
     limits.peer_patience * SPELL_PERIODS
@@ -30,8 +31,9 @@ pub(crate) fn spell_length(limits: &Limits) -> Duration {
 #[derive(Default)]
 pub(crate) struct Congestion {
     period_began: Time,
-    answered: Answered,
-    /// Whether the last period had pushes at their full pace, and few of them late.
+    /// Of the entries answered in this period.
+    answered_bytes: usize,
+    late_bytes: usize,
     was_calm: bool,
     /// How many periods in a row were late, and the most that was answered in one of them.
     late_periods: u32,
@@ -39,24 +41,12 @@ pub(crate) struct Congestion {
     spell_began: Option<Time>,
 }
 
-/// The entries of one period.
-#[derive(Default)]
-struct Answered {
-    bytes: usize,
-    late_bytes: usize,
-    swift_bytes: usize,
-}
-
 impl Congestion {
     /// `delay` is the time from the log to the answer, less what this node's disk explains.
     pub(crate) fn answered(&mut self, limits: &Limits, bytes: usize, delay: Duration) {
-        let periods = delay.max(limits.tick / 4).div_duration_f64(limits.peer_patience);
-        self.answered.bytes += bytes;
+        self.answered_bytes += bytes;
         if delay > limits.tick * LATE_TICKS {
-            self.answered.late_bytes += bytes;
-        }
-        if bytes as f64 / periods > self.pace_bytes as f64 * SWIFT_PACES {
-            self.answered.swift_bytes += bytes;
+            self.late_bytes += bytes;
         }
     }
 
@@ -65,14 +55,15 @@ impl Congestion {
             return;
         }
         self.period_began = now;
-        let Answered { bytes, late_bytes, swift_bytes } = std::mem::take(&mut self.answered);
+        let (bytes, late_bytes) = (take(&mut self.answered_bytes), take(&mut self.late_bytes));
+        self.was_calm = late_bytes < bytes / CALM_SHARE;
         if self.spell_began.is_some() {
-            self.spell_began.take_if(|began| swift_bytes > bytes / 2 || now - *began >= spell_length(limits));
+            self.spell_began.take_if(|began| self.was_calm || now - *began >= spell_length(limits));
         } else if late_bytes > bytes / 2 {
             self.pace_bytes = bytes.max(if self.late_periods > 0 { self.pace_bytes } else { 0 });
-            (self.late_periods, self.was_calm) = (self.late_periods.saturating_add(1), false);
+            self.late_periods = self.late_periods.saturating_add(1);
         } else {
-            (self.late_periods, self.was_calm) = (0, late_bytes < bytes / CALM_SHARE);
+            self.late_periods = 0;
         }
     }
 
@@ -96,9 +87,12 @@ impl Congestion {
         self.spell_began
     }
 
-    /// What the node's leaders may admit in a tick while it slows down. The pace may be that of one follower with the
-    /// link to itself. So a share for each of a shard's `copies` feeds all the followers, and leaves one to gain with.
-    pub(crate) fn allowance_bytes(&self, limits: &Limits, copies: usize) -> f64 {
-        (self.pace_bytes / copies) as f64 * limits.tick.div_duration_f64(limits.peer_patience)
+    /// What the node's leaders may admit while it slows down, if a lump is due at this tick.
+    ///
+    /// The pace may be that of one follower with the link to itself. So a share for each of a shard's `copies`
+    /// feeds all the followers, and leaves one to gain with.
+    pub(crate) fn lump_bytes(&self, limits: &Limits, ticks: u64, copies: usize) -> Option<f64> {
+        let periods = (limits.tick * TICKS_PER_LUMP).div_duration_f64(limits.peer_patience);
+        ticks.is_multiple_of(TICKS_PER_LUMP.into()).then(|| (self.pace_bytes / copies) as f64 * periods)
     }
 }

@@ -13,12 +13,13 @@ impl Node {
             tracing::warn!("congested; taking fewer pushes for a while, so that other replicas can catch up");
             cx.congestion.begin_spell(cx.now);
         }
-        let allowance_bytes = (need.slow_down && cx.congestion.spell_began().is_some()).then(|| {
+        let slows_down = need.slow_down && cx.congestion.spell_began().is_some();
+        replicas.values_mut().for_each(|replica| replica.ration(slows_down));
+        let copies = cx.map.as_ref().map_or(1, |map| map.settings.replicas as usize);
+        if slows_down && let Some(bytes) = cx.congestion.lump_bytes(&cx.limits, cx.ticks, copies) {
             cx.cover("congested node waits for a straggler");
-            let copies = cx.map.as_ref().map_or(1, |map| map.settings.replicas as usize);
             let claimants = replicas.values().filter(|replica| replica.has_spent_its_allowance()).count();
-            cx.congestion.allowance_bytes(&cx.limits, copies) / claimants.max(1) as f64
-        });
-        replicas.values_mut().for_each(|replica| replica.allow(allowance_bytes));
+            replicas.values_mut().for_each(|replica| replica.allow(bytes / claimants.max(1) as f64));
+        }
     }
 }

@@ -18,7 +18,7 @@ use embedps_table::Cursor;
 use super::engine::{Engine, MAX_INDEX};
 use super::load::Intake;
 use super::log::Log;
-use super::peers::Standing;
+use super::peers::{Peer, Standing};
 use super::state::State;
 use super::{Replica, Stage};
 use crate::context::Context;
@@ -26,6 +26,9 @@ use crate::disk::{Meta, Origin};
 
 /// However long the last parcel took, another source is asked after this many times the usual patience.
 const MAX_PATIENCES: u32 = 8;
+/// After this many slow parcels in a row, a source is left. One may be chance, and a leader needs time to slow down.
+const SLOW_PARCELS_OF_FOLLOWER: u32 = 2;
+const SLOW_PARCELS_OF_LEADER: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Copy {
@@ -35,6 +38,7 @@ pub(super) struct Copy {
     request: Option<Request>,
     /// How long the last parcel took to come.
     parcel_time: Duration,
+    slow_parcels: u32,
     next_request_at: Time,
     /// The sources that have said no since the last parcel.
     refusers: Vec<ReplicaId>,
@@ -50,6 +54,22 @@ struct Request {
     nonce: u64,
     first_sent: Time,
     last_sent: Time,
+}
+
+impl Copy {
+    /// A slow follower may not keep up with the shard, and only the leader can slow that down.
+    fn leave_slow_source(&mut self, cx: &Context, meta: &Meta, source: ReplicaId, leader: Option<ReplicaId>) {
+        let is_slow = self.parcel_time > cx.limits.peer_patience / 2 && leader.is_some();
+        self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
+        let (enough, next) = if leader == Some(source) {
+            (SLOW_PARCELS_OF_LEADER, next_source(meta, leader))
+        } else {
+            (SLOW_PARCELS_OF_FOLLOWER, leader)
+        };
+        if self.slow_parcels >= enough {
+            (self.source, self.slow_parcels) = (next, 0);
+        }
+    }
 }
 
 impl Replica {
@@ -142,10 +162,9 @@ impl Replica {
         match parcel {
             Some(parcel) => {
                 copy.refusers.clear();
-                // A source this slow may not keep up with the shard, and only the leader can slow that down.
-                if copy.parcel_time > cx.limits.peer_patience / 2 {
-                    copy.source = self.last_leader.or(copy.source);
-                }
+                let is_heard = |peer: &Peer| peer.heard_within(cx.election_timeout(), cx.now);
+                let leader = self.last_leader.filter(|id| self.peers.get(*id).is_some_and(is_heard));
+                copy.leave_slow_source(cx, &self.meta, from, leader);
                 if self.unpack(cx, *parcel).is_none() {
                     self.restart_copy(cx);
                 }

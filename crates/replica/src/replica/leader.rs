@@ -39,7 +39,7 @@ pub(super) struct Leader {
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     pub(super) tables: Option<TableSet>,
     pub(super) throttle: Throttle,
-    /// What it may still admit in this tick, while its node slows down for [`super::stragglers`].
+    /// What it may still admit, while its node slows down for [`super::stragglers`].
     pub(super) allowance_bytes: Option<f64>,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,

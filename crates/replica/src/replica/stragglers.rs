@@ -77,11 +77,17 @@ impl Replica {
         }
     }
 
-    /// Lets a leader admit this much more until the next tick, or any amount.
-    pub(crate) fn allow(&mut self, bytes: Option<f64>) {
+    /// Says whether a leader may admit only what it is [allowed](Self::allow).
+    pub(crate) fn ration(&mut self, is_rationed: bool) {
         if let Some(leader) = &mut self.leader {
-            let debt_bytes = leader.allowance_bytes.unwrap_or(0.0).min(0.0);
-            leader.allowance_bytes = bytes.map(|bytes| bytes + debt_bytes);
+            leader.allowance_bytes = is_rationed.then(|| leader.allowance_bytes.unwrap_or(0.0));
+        }
+    }
+
+    /// A debt is carried over, and what was left unused is not.
+    pub(crate) fn allow(&mut self, bytes: f64) {
+        if let Some(left_bytes) = self.leader.as_mut().and_then(|leader| leader.allowance_bytes.as_mut()) {
+            *left_bytes = left_bytes.min(0.0) + bytes;
         }
     }
 

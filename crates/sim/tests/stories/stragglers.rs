@@ -116,6 +116,7 @@ fn a_follower_that_does_not_gain_earns_no_new_wait_by_pausing() {
             in_a_minute += entries_in(world, ms(600));
             world.resume(slow);
         }
+        assert!(world.coverage().contains_key(WAITS));
         assert!(in_a_minute > in_three_seconds * 20 * 8 / 10, "{in_a_minute}, {in_three_seconds}");
     });
 }
@@ -180,5 +181,104 @@ fn a_copy_turns_to_the_leader_when_its_source_cannot_keep_up_with_the_shard() {
         world.narrow_uplink(source, NARROW_BYTES_PER_S / 2.0);
         world.start(copier);
         assert!(world.run_until(ms(20_000), |world| world.replica(copier, SHARD).is_some_and(|it| it.fresh)));
+    });
+}
+
+/// Each link to the copier carries less than the shards' own pace.
+#[test]
+fn copies_end_though_every_link_is_too_narrow_for_the_load() {
+    tell(
+        |plan| {
+            busy(plan);
+            (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
+        },
+        |world| {
+            let [a, b, copier] = cast(world);
+            world.wipe(copier);
+            world.run_for(ms(1000));
+            for (from, to) in [(a, b), (b, a)] {
+                world.narrow(from, to, NARROW_BYTES_PER_S);
+                world.narrow(from, copier, NARROW_BYTES_PER_S / 1.5);
+            }
+            world.start(copier);
+            assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
+        },
+    );
+}
+
+/// Sends a voter into a copy of some seconds, and returns the [`cast`] once that is under way.
+fn begin_a_copy_in_place(world: &mut World) -> [usize; 3] {
+    let nodes @ [_, _, copier] = cast(world);
+    let cut = world.isolate(&[copier]);
+    world.run_for(ms(8000));
+    world.mend(cut);
+    assert!(world.run_until(ms(5000), |world| !world.replica(copier, SHARD).unwrap().whole));
+    world.run_for(ms(200));
+    nodes
+}
+
+fn long_copy(plan: &mut Plan) {
+    busy(plan);
+    plan.workload.model_rows = 5000;
+    (plan.limits.log_cache_bytes, plan.limits.copy_bytes_per_s) = (300 << 10, 20_000);
+}
+
+fn hiccup(world: &mut World, node: usize) {
+    world.pause(node);
+    world.run_for(ms(1200));
+    world.resume(node);
+}
+
+fn assert_copy_ends(world: &mut World, copier: usize) {
+    assert!(world.run_until(ms(30_000), |world| world.replica(copier, SHARD).unwrap().whole));
+}
+
+/// The shard has no majority until the copy ends, so no new leader takes the dead one's place.
+#[test]
+fn a_copy_does_not_keep_turning_to_a_dead_leader() {
+    tell(
+        |plan| {
+            long_copy(plan);
+            short_log(plan);
+        },
+        |world| {
+            let [leader, source, copier] = begin_a_copy_in_place(world);
+            world.crash(leader);
+            hiccup(world, source);
+            assert_copy_ends(world, copier);
+        },
+    );
+}
+
+#[test]
+fn one_late_parcel_does_not_tie_a_copy_to_a_leader_with_a_narrow_link() {
+    tell(long_copy, |world| {
+        let [leader, source, copier] = cast(world);
+        world.run_for(ms(8000));
+        world.wipe(copier);
+        world.start(copier);
+        world.narrow(leader, copier, NARROW_BYTES_PER_S);
+        world.run_for(ms(2000));
+        assert!(!world.replica(copier, SHARD).unwrap().whole, "the story needs a copy under way");
+        hiccup(world, source);
+        assert_copy_ends(world, copier);
+    });
+}
+
+/// So many entries pass in the brownout that no single one is much of its pace.
+#[test]
+fn the_pace_of_a_mild_brownout_is_not_kept_either() {
+    tell(busy, |world| {
+        let [leader, fast, slow] = cast(world);
+        world.crash(slow);
+        let usual = entries_in(world, ms(10_000));
+        world.narrow(leader, fast, NARROW_BYTES_PER_S);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S);
+        world.start(slow);
+        assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
+        world.narrow(leader, fast, f64::INFINITY);
+        world.run_for(ms(5000));
+        let afterwards = entries_in(world, ms(10_000));
+        assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
     });
 }

@@ -67,6 +67,7 @@ impl Replica {
                 return cx.cover("vote withheld below the floor");
             }
             RaftKind::TimeoutNow if !self.may_stand(cx) => return,
+            RaftKind::TimeoutNow => self.note_giving_way(cx, from),
             // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
                 if message.commit.term == message.term

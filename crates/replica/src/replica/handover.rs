@@ -9,6 +9,10 @@ use raft::eraftpb::{Message, MessageType};
 use super::Replica;
 use crate::context::Context;
 
+/// A slow node may keep up as a follower and not as a leader, and each try holds up its pushes. So one that gave way
+/// is not handed the lead for this many times `peer_patience`.
+const RETRY_PATIENCES: u32 = 15;
+
 impl Replica {
     /// If so, it logs why.
     pub(super) fn must_give_way(&self, cx: &mut Context) -> bool {
@@ -26,6 +30,14 @@ impl Replica {
             return true;
         }
         false
+    }
+
+    /// The leader has told this replica to stand.
+    pub(super) fn note_giving_way(&mut self, cx: &Context, leader: ReplicaId) {
+        let preferred = self.target(cx).first();
+        if let Some(peer) = self.peers.get_mut(leader).filter(|peer| Some(&peer.node) == preferred) {
+            peer.gave_way = Some(cx.now);
+        }
     }
 
     pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
@@ -51,6 +63,7 @@ impl Replica {
         let (patience, peer) = (cx.limits.peer_patience / 2, self.peers.get(best.id)?);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
             && cx.now - peer.fit_since? >= patience
+            && peer.gave_way.is_none_or(|at| cx.now - at >= cx.limits.peer_patience * RETRY_PATIENCES)
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);

@@ -34,7 +34,7 @@ impl Replica {
         let was_heard =
             peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
         if peer.heard.is_some() && !peer.heard_within(cx.election_timeout(), cx.now) {
-            peer.returned = Some(cx.now);
+            (peer.returned, peer.gave_way) = (Some(cx.now), None);
         }
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
         peer.absent = matches!(body, Body::Absent);
@@ -59,7 +59,7 @@ impl Replica {
             _ => peer.standing,
         };
         if peer.standing != Standing::InGroup {
-            peer.fit_since = None;
+            (peer.fit_since, peer.gave_way) = (None, None);
         }
         if !self.meta.members.contains(from)
             && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)

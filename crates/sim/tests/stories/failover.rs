@@ -131,6 +131,27 @@ fn a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard() {
 }
 
 #[test]
+fn a_leader_that_gave_way_gets_the_lead_back_late_and_one_that_was_stopped_soon() {
+    tell(
+        |_| (),
+        |world| {
+            let [leader, ..] = cast(world);
+            let leads = |world: &World| world.leader(SHARD) == Some(leader);
+            world.set_disk(leader, DiskHealth::Hung);
+            assert!(world.run_until(ms(5000), |world| !leads(world)));
+            world.set_disk(leader, DiskHealth::Sound);
+            assert!(!world.run_until(ms(20_000), leads));
+            assert!(world.run_until(ms(20_000), leads));
+
+            world.stop(leader);
+            assert!(world.run_until(ms(5000), |world| !world.running().contains(&leader)));
+            world.start(leader);
+            assert!(world.run_until(ms(10_000), leads));
+        },
+    );
+}
+
+#[test]
 fn pushes_wait_while_every_disk_is_full() {
     tell(
         |_| (),

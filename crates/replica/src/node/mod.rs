@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod discovery;
+mod freezes;
 mod init;
 mod maps;
 mod pacing;
@@ -20,6 +21,7 @@ use embedps_protocol::peer::{Body, Frame, Lane, Lives, Note};
 use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
 
 use self::discovery::Discovery;
+use self::freezes::Freezes;
 use self::maps::Maps;
 use self::pacing::Pacing;
 use self::steward::Steward;
@@ -43,6 +45,7 @@ pub struct Node {
     zone: String,
     started: Time,
     next_tick: Time,
+    freezes: Freezes,
     log_offset_at_tick: u64,
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
@@ -74,6 +77,7 @@ impl Node {
             zone: config.zone,
             started: now,
             next_tick: now,
+            freezes: Freezes::default(),
             log_offset_at_tick: found.log_bytes,
             touched: replicas.keys().copied().collect(),
             replicas,
@@ -199,6 +203,7 @@ impl Node {
         if now >= self.next_tick {
             // Ticks missed in a pause are not made up for: the others' messages are still in the sockets.
             let late = now - self.next_tick >= self.cx.limits.tick;
+            self.freezes.note(now, now - self.next_tick, &self.cx.limits);
             self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
             self.tick();
         }

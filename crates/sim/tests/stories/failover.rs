@@ -152,6 +152,23 @@ fn a_leader_that_gave_way_gets_the_lead_back_late_and_one_that_was_stopped_soon(
 }
 
 #[test]
+fn a_leader_that_keeps_freezing_too_briefly_for_an_election_gives_way() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [leader, ..] = cast(world);
+            for _ in 0..4 {
+                world.pause(leader);
+                world.run_for(ms(250));
+                world.resume(leader);
+                world.run_for(ms(30));
+            }
+            assert!(world.leader(SHARD).is_some_and(|node| node != leader));
+        },
+    );
+}
+
+#[test]
 fn pushes_wait_while_every_disk_is_full() {
     tell(
         |_| (),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use embedps_protocol::Durability;
 use embedps_sim::{Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
@@ -281,4 +282,28 @@ fn the_pace_of_a_mild_brownout_is_not_kept_either() {
         let afterwards = entries_in(world, ms(10_000));
         assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
     });
+}
+
+#[test]
+fn a_copy_that_is_far_behind_starts_over_when_that_is_cheaper() {
+    tell(
+        |plan| {
+            busy(plan);
+            plan.settings.durability = Durability::Memory;
+        },
+        |world| {
+            let [leader, source, copier] = cast(world);
+            world.crash(copier);
+            [leader, source]
+                .into_iter()
+                .for_each(|node| world.narrow(node, copier, NARROW_BYTES_PER_S / 4.0));
+            world.start(copier);
+            world.run_for(ms(60_000));
+            assert!(
+                !world.replica(copier, SHARD).unwrap().whole,
+                "the story needs a copy that cannot keep up"
+            );
+            assert!(world.coverage().contains_key("copy starts over"));
+        },
+    );
 }

@@ -60,13 +60,16 @@ impl Copy {
     /// A slow follower may not keep up with the shard, and only the leader can slow that down.
     fn leave_slow_source(&mut self, cx: &Context, meta: &Meta, source: ReplicaId, leader: Option<ReplicaId>) {
         let is_slow = self.parcel_time > cx.limits.peer_patience / 2 && leader.is_some();
-        self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
+        // A quick parcel that leaves it behind may only have been a small one.
+        if is_slow || self.level {
+            self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
+        }
         let (enough, next) = if leader == Some(source) {
             (SLOW_PARCELS_OF_LEADER, next_source(meta, leader))
         } else {
             (SLOW_PARCELS_OF_FOLLOWER, leader)
         };
-        if self.slow_parcels >= enough {
+        if is_slow && self.slow_parcels >= enough {
             (self.source, self.slow_parcels) = (next, 0);
         }
     }

@@ -133,3 +133,4 @@ any of these runs.
 | 3e0bb92 | One of 100,000, 80556. Two recovering voters waited for a removed one, and the only one who knew better did not lead ([037](037-bare-majorities.md)). |
 | bec2ba3 | None of 200,000, and none of 100,000 with `--turnover`. |
 | 3171ac2 | 34 of 60,000. Copies that had turned to a dead leader did not end ([038](038-congestion.md)). |
+| 5655d72 | None of 200,000, and none of 100,000 with `--turnover`. |

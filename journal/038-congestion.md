@@ -34,6 +34,10 @@ a follower that fell 0.4 s behind was sent into a copy, 19 times in 20 s, though
 Entries now stay there for a replica that answers, after the disk has dropped them. With that scenario on two cores, there were then 95 and 98
 copies, against 165 and 173. The failure of `verify` itself came back in none of the four runs.
 
+**A copy on a link of its own that is too slow.** The next outside check found one that stood at 19% for 90 s after the load had stopped. It was
+working through far more entries than the shard had rows, in parcels of 16 MiB that outlasted its patience and were sent again. A slow copier now gets
+1 MiB at a time, and starts over when that is cheaper (`replica/source.rs`). It then took 7 to 29 s.
+
 **Measured** in network namespaces on one machine that had other work. The two scenarios rebuild a node, or regrow five after `recover`,
 while nodes are killed and cut off.
 
@@ -47,6 +51,7 @@ while nodes are killed and cut off.
 - While congested, a node gives up as much as two thirds of its pushes, or four fifths, and they wait up to 0.4 s for their lump.
 - A slow follower that meets lasting congestion costs that for 4 s in every 34.
 - Distance looks like congestion, from a round trip of 25 ms.
+- On 64 overloaded machines, servers with this skipped 39% more steps, but as many more before any spell ([the runs](../benchmarks/results/machines/README.md)).
 - Between spells the stragglers fall behind again, so `status` goes back and forth. The cure is still more bandwidth.
 
 **Guessed wrong.** That a saturated leader has a queue of pushes to show for it; the workers were waiting for their acknowledgements instead.

@@ -18,3 +18,6 @@ full, leadership would go round and round. It needs the others' delay on the wir
 **The price.** After a passing strain, leaders stay unevenly spread for 30 s.
 
 **Guessed wrong.** The outside check blamed the third case on 038's slowing down. The program from before it keeps the lead just the same.
+
+**A second reader** then showed, with stories, that both changes could hold up a `drain`: for 30 s, or for as long as every node kept freezing. A leader
+that is leaving now heeds neither. One that is stopping among freezing peers still costs an election.

@@ -161,9 +161,9 @@ impl Replica {
     ) {
         let Stage::Copying(copy) = &mut self.stage else { return };
         let Some(request) = copy.request.take_if(|request| request.nonce == nonce) else { return };
-        (copy.next_request_at, copy.parcel_time) = (cx.now, cx.now - request.first_sent);
         match parcel {
             Some(parcel) => {
+                (copy.next_request_at, copy.parcel_time) = (cx.now, cx.now - request.first_sent);
                 copy.refusers.clear();
                 let is_heard = |peer: &Peer| peer.heard_within(cx.election_timeout(), cx.now);
                 let leader = self.last_leader.filter(|id| self.peers.get(*id).is_some_and(is_heard));

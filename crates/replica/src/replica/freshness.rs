@@ -125,9 +125,11 @@ impl Replica {
     pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
         // When all nodes are overloaded, each catches up now and then. That must not pass leadership round and round.
         let was_strained = cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience);
+        // But a leader that is being moved away needs an heir, and does not come back.
+        let is_leaving = self.peers.get(from).is_some_and(|peer| self.is_leaving(cx, &peer.node));
         let fit = self.proofs.cover(cx.now)
             && self.is_able(cx)
-            && !(was_strained && self.state.members.is_voter(self.meta.id));
+            && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
         self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit });
     }
 

@@ -61,13 +61,21 @@ impl Replica {
         // A handover holds up pushes for a moment, so it waits until both sides have been steady. After a cut,
         // some of the heir's connections come back up to two seconds later than ours to it.
         let (patience, peer) = (cx.limits.peer_patience / 2, self.peers.get(best.id)?);
+        let may_retry =
+            peer.gave_way.is_none_or(|at| cx.now - at >= cx.limits.peer_patience * RETRY_PATIENCES);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
             && cx.now - peer.fit_since? >= patience
-            && peer.gave_way.is_none_or(|at| cx.now - at >= cx.limits.peer_patience * RETRY_PATIENCES)
+            && (may_retry || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
         (steady && better && rank(&cx.address) > 0).then_some(best.id)
+    }
+
+    /// Whether the catalog wants the shard off that node.
+    pub(super) fn is_leaving(&self, cx: &Context, node: &Address) -> bool {
+        let target = self.target(cx);
+        !target.is_empty() && !target.contains(node)
     }
 
     fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {

@@ -5,6 +5,7 @@
 
 mod disasters;
 mod failover;
+mod freezes;
 mod lagging;
 mod members;
 mod old_disks;

@@ -307,3 +307,26 @@ fn a_copy_that_is_far_behind_starts_over_when_that_is_cheaper() {
         },
     );
 }
+
+/// Pushes end with the majority, so the last source finds any long backlog stale.
+#[test]
+fn a_voter_whose_only_source_makes_it_start_over_restores_the_majority() {
+    tell(
+        |plan| {
+            long_copy(plan);
+            (plan.workload.model_rows, plan.limits.copy_bytes_per_s) = (400, 5000);
+            (plan.limits.log_bytes, plan.limits.min_checkpoint_log_bytes) = (32 << 10, 4 << 10);
+            plan.limits.checkpoint_period = ms(300);
+        },
+        |world| {
+            let [leader, source, copier] = begin_a_copy_in_place(world);
+            [leader, source]
+                .into_iter()
+                .for_each(|node| world.narrow(node, copier, NARROW_BYTES_PER_S / 4.0));
+            world.run_for(ms(3000));
+            world.crash(leader);
+            assert_copy_ends(world, copier);
+            world.await_service(&[SHARD]);
+        },
+    );
+}

@@ -112,6 +112,18 @@ on seven VMs, 5.3 million pushes and 5,562 faults. No answer was wrong. Three sc
 At 2df76a8, on a machine with four times as much work as cores, 71 of 74 scenarios held, and no answer was wrong. Two failed on those slow
 links again. In the third, under very large pushes, `verify` gave up on two shards whose replicas were catching up.
 
+## The checks at e83a660 and 240745b
+
+Two fresh checkers recorded 7.9 and 7.3 million pushes under 6,544 and 5,944 faults, on one machine and on seven one-core VMs. Neither found a
+wrong answer or a lost update. The first one's findings led to fixes in [038](038-congestion.md) and [039](039-slow-leaders.md). At 240745b, these stand:
+
+| what happened | |
+|---|---|
+| Behind a leader's link of 3 Mbit/s a worker's push blocked for up to 9.4 s, and with nodes that kept freezing for 2.3 s. Four scenarios failed. | Not mended ([039](039-slow-leaders.md)). |
+| In one of them 54 pushes were also turned away with no fault active, on a machine with four or five times more work than cores. | Not explained. It may be 038's slowing down. |
+| A probe expected `close` to report doubt, and it reported, truthfully, a refusal. | The probe is too narrow. Its replacement is weaker in another way, so both are kept. |
+| A window fills after one second on a slow link, where the docs said two. | The docs say so. |
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |
@@ -134,3 +146,4 @@ any of these runs.
 | bec2ba3 | None of 200,000, and none of 100,000 with `--turnover`. |
 | 3171ac2 | 34 of 60,000. Copies that had turned to a dead leader did not end ([038](038-congestion.md)). |
 | 5655d72 | None of 200,000, and none of 100,000 with `--turnover`. |
+| 240745b | None of 100,000, and none of 40,000 with `--turnover`. |

@@ -16,6 +16,11 @@ fn busy(plan: &mut Plan) {
     (plan.limits.working_push_bytes, plan.limits.replication_bytes) = (4 << 10, 16 << 10);
 }
 
+fn three_busy_shards(plan: &mut Plan) {
+    busy(plan);
+    (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
+}
+
 /// How many entries the leader applies in this time.
 fn entries_in(world: &mut World, span: Duration) -> u64 {
     let applied = |world: &World| world.replica(cast(world)[0], SHARD).unwrap().applied;
@@ -139,38 +144,35 @@ fn a_follower_that_was_too_slow_before_the_congestion_is_not_waited_for() {
 /// The source of a copy is a follower, whose link is taken up by the shards that it leads.
 #[test]
 fn a_congested_node_slows_its_own_shards_for_a_copy_of_another() {
-    tell(
-        |plan| {
-            busy(plan);
-            (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
-        },
-        |world| {
-            let [a, b, copier] = cast(world);
-            world.wipe(copier);
-            world.run_for(ms(1000));
-            [a, b].into_iter().for_each(|node| world.narrow_uplink(node, NARROW_BYTES_PER_S * 2.0));
-            world.start(copier);
-            assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
-            assert!(world.shards().into_iter().all(|shard| !world.replica(copier, shard).unwrap().whole));
-            assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
-        },
-    );
+    tell(three_busy_shards, |world| {
+        let [a, b, copier] = cast(world);
+        world.wipe(copier);
+        world.run_for(ms(1000));
+        [a, b].into_iter().for_each(|node| world.narrow_uplink(node, NARROW_BYTES_PER_S * 2.0));
+        world.start(copier);
+        assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
+        assert!(world.shards().into_iter().all(|shard| !world.replica(copier, shard).unwrap().whole));
+        assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
+    });
 }
 
 #[test]
 fn the_pace_of_a_brownout_is_not_kept_for_a_follower_that_returned_during_it() {
-    tell(busy, |world| {
-        let [leader, fast, slow] = cast(world);
-        world.crash(slow);
-        let usual = entries_in(world, ms(10_000));
-        world.narrow(leader, fast, NARROW_BYTES_PER_S / 10.0);
-        world.narrow(leader, slow, NARROW_BYTES_PER_S);
-        world.start(slow);
-        assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
-        world.narrow(leader, fast, f64::INFINITY);
-        world.run_for(ms(5000));
-        assert!(entries_in(world, ms(10_000)) > usual / 3);
-    });
+    for brownout_bytes_per_s in [NARROW_BYTES_PER_S / 10.0, NARROW_BYTES_PER_S] {
+        tell(busy, |world| {
+            let [leader, fast, slow] = cast(world);
+            world.crash(slow);
+            let usual = entries_in(world, ms(10_000));
+            world.narrow(leader, fast, brownout_bytes_per_s);
+            world.narrow(leader, slow, NARROW_BYTES_PER_S);
+            world.start(slow);
+            assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
+            world.narrow(leader, fast, f64::INFINITY);
+            world.run_for(ms(5000));
+            let afterwards = entries_in(world, ms(10_000));
+            assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
+        });
+    }
 }
 
 #[test]
@@ -188,23 +190,17 @@ fn a_copy_turns_to_the_leader_when_its_source_cannot_keep_up_with_the_shard() {
 /// Each link to the copier carries less than the shards' own pace.
 #[test]
 fn copies_end_though_every_link_is_too_narrow_for_the_load() {
-    tell(
-        |plan| {
-            busy(plan);
-            (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
-        },
-        |world| {
-            let [a, b, copier] = cast(world);
-            world.wipe(copier);
-            world.run_for(ms(1000));
-            for (from, to) in [(a, b), (b, a)] {
-                world.narrow(from, to, NARROW_BYTES_PER_S);
-                world.narrow(from, copier, NARROW_BYTES_PER_S / 1.5);
-            }
-            world.start(copier);
-            assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
-        },
-    );
+    tell(three_busy_shards, |world| {
+        let [a, b, copier] = cast(world);
+        world.wipe(copier);
+        world.run_for(ms(1000));
+        for (from, to) in [(a, b), (b, a)] {
+            world.narrow(from, to, NARROW_BYTES_PER_S);
+            world.narrow(from, copier, NARROW_BYTES_PER_S / 1.5);
+        }
+        world.start(copier);
+        assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
+    });
 }
 
 /// Sends a voter into a copy of some seconds, and returns the [`cast`] once that is under way.
@@ -263,24 +259,6 @@ fn one_late_parcel_does_not_tie_a_copy_to_a_leader_with_a_narrow_link() {
         assert!(!world.replica(copier, SHARD).unwrap().whole, "the story needs a copy under way");
         hiccup(world, source);
         assert_copy_ends(world, copier);
-    });
-}
-
-/// So many entries pass in the brownout that no single one is much of its pace.
-#[test]
-fn the_pace_of_a_mild_brownout_is_not_kept_either() {
-    tell(busy, |world| {
-        let [leader, fast, slow] = cast(world);
-        world.crash(slow);
-        let usual = entries_in(world, ms(10_000));
-        world.narrow(leader, fast, NARROW_BYTES_PER_S);
-        world.narrow(leader, slow, NARROW_BYTES_PER_S);
-        world.start(slow);
-        assert!(world.run_until(ms(10_000), |world| world.coverage().contains_key(WAITS)));
-        world.narrow(leader, fast, f64::INFINITY);
-        world.run_for(ms(5000));
-        let afterwards = entries_in(world, ms(10_000));
-        assert!(afterwards > usual / 3, "{afterwards} entries, against {usual} before");
     });
 }
 

@@ -22,12 +22,16 @@ use crate::context::Context;
 
 /// How long a proof lasts. The 2% held back cover a clock that runs slow.
 const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
+/// So many rounds in a row without a proof are more than a freeze or a lost packet explains.
+const MAX_VAIN_ROUNDS: usize = 6;
 
 pub(super) struct Proofs {
     next_round: u64,
     /// Those that could still extend the lease, oldest first.
     rounds: VecDeque<Round>,
     lease_end: Option<Time>,
+    /// Those that have run out since the last proof.
+    vain_rounds: usize,
 }
 
 struct Round {
@@ -46,12 +50,12 @@ impl Round {
 
 impl Proofs {
     pub(super) fn new(first_round: u64) -> Self {
-        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None }
+        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None, vain_rounds: 0 }
     }
 
     pub(super) fn clear(&mut self) {
         self.rounds.clear();
-        self.lease_end = None;
+        (self.lease_end, self.vain_rounds) = (None, 0);
     }
 
     /// Whether the rows hold every push acknowledged more than 200 ms before `time`.
@@ -65,7 +69,9 @@ impl Proofs {
     }
 
     fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
-        self.rounds.retain(|round| now - round.asked_at < LEASE);
+        while self.rounds.pop_front_if(|round| now - round.asked_at >= LEASE).is_some() {
+            self.vain_rounds += 1;
+        }
         let number = self.next_round;
         self.next_round = number.wrapping_add(1);
         self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
@@ -86,7 +92,7 @@ impl Proofs {
             members.is_majority(|id| round.answer_of(id).is_some_and(|commit| commit <= applied))
         });
         if let Some(at) = proven {
-            self.lease_end = Some(self.rounds[at].asked_at + LEASE);
+            (self.lease_end, self.vain_rounds) = (Some(self.rounds[at].asked_at + LEASE), 0);
             self.rounds.drain(..=at);
         }
     }
@@ -107,11 +113,23 @@ impl Replica {
     }
 
     /// Whether a majority has answered, but it has not applied for so long what they know that it cannot serve.
+    /// Entries that have not come are its own fault only if its leader is well.
     pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
-        let answered = |round: &Round| members.is_majority(|id| round.answer_of(id).is_some());
+        let (members, last_index) = (&self.state.members, self.log().last().index);
+        let leader = self.engine.raft().map(|raft| ReplicaId(raft.leader_id));
+        let leader = leader.filter(|id| self.peers.get(*id).is_some_and(|peer| peer.fit_since.is_some()));
+        let answered = |round: &Round| {
+            let is_fed = leader.is_some_and(|id| round.answer_of(id).is_some());
+            members.is_majority(|id| round.answer_of(id).is_some_and(|commit| is_fed || commit <= last_index))
+        };
         let oldest = self.proofs.rounds.iter().find(|round| answered(round));
         members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
+    }
+
+    /// Whether it keeps failing to prove itself, while another voter says that it can. With all links slow, none can.
+    pub(super) fn is_out_of_touch(&self, cx: &Context) -> bool {
+        let is_heard = |id| self.peers.get(id).is_some_and(|peer| peer.heard_within(LEASE, cx.now));
+        self.proofs.vain_rounds >= MAX_VAIN_ROUNDS && self.fit_voters(cx).any(|voter| is_heard(voter.id))
     }
 
     pub(super) fn probe(&mut self, cx: &mut Context) {

@@ -66,8 +66,15 @@ impl Replica {
             {
                 return cx.cover("vote withheld below the floor");
             }
-            RaftKind::TimeoutNow if !self.may_stand(cx) => return,
-            RaftKind::TimeoutNow => self.note_giving_way(cx, from),
+            RaftKind::TimeoutNow if !self.is_eligible(cx) => return,
+            RaftKind::TimeoutNow => {
+                self.note_giving_way(cx, from);
+                // Under load, the last entries are often still on their way to the disk.
+                if !self.may_stand(cx) {
+                    self.stand_in_term = Some(message.term);
+                    return;
+                }
+            }
             // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
                 if message.commit.term == message.term
@@ -84,7 +91,12 @@ impl Replica {
             }
             _ => {}
         }
+        let timer = self.timer_despite(cx, from, &message);
         self.step(cx, theirs, message.entries);
+        if let Some((raft, ticks)) = self.engine.raft_mut().zip(timer) {
+            cx.cover("tardy leader does not restart the timer");
+            raft.election_elapsed = ticks;
+        }
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.meet_rival(cx, from, message.position);
         }
@@ -293,13 +305,15 @@ impl Replica {
         }
     }
 
-    /// A candidate must have reached its floor, and must count votes under the newest committed members.
     pub(super) fn may_stand(&self, cx: &Context) -> bool {
-        let log = self.log();
+        self.is_eligible(cx) && self.log().synced == self.log().last().index
+    }
+
+    /// A candidate must have reached its floor, and must count votes under the newest committed members.
+    fn is_eligible(&self, cx: &Context) -> bool {
         self.state.members.is_voter(self.meta.id)
             && self.recovery.is_none()
-            && log.synced == log.last().index
-            && log.memberships.front().is_none_or(|members| members.index > self.meta.commit)
+            && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
             && self.is_able(cx)
     }
 

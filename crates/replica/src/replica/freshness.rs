@@ -22,16 +22,12 @@ use crate::context::Context;
 
 /// How long a proof lasts. The 2% held back cover a clock that runs slow.
 const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
-/// So many rounds in a row without a proof are more than a freeze or a lost packet explains.
-const MAX_VAIN_ROUNDS: usize = 6;
 
 pub(super) struct Proofs {
     next_round: u64,
     /// Those that could still extend the lease, oldest first.
     rounds: VecDeque<Round>,
     lease_end: Option<Time>,
-    /// Those that have run out since the last proof.
-    vain_rounds: usize,
 }
 
 struct Round {
@@ -50,12 +46,12 @@ impl Round {
 
 impl Proofs {
     pub(super) fn new(first_round: u64) -> Self {
-        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None, vain_rounds: 0 }
+        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None }
     }
 
     pub(super) fn clear(&mut self) {
         self.rounds.clear();
-        (self.lease_end, self.vain_rounds) = (None, 0);
+        self.lease_end = None;
     }
 
     /// Whether the rows hold every push acknowledged more than 200 ms before `time`.
@@ -68,10 +64,12 @@ impl Proofs {
         self.lease_end.map(|end| (now + LEASE) - end)
     }
 
+    pub(super) fn rounds_since(&self, round: u64) -> u64 {
+        self.next_round.wrapping_sub(round).wrapping_sub(1)
+    }
+
     fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
-        while self.rounds.pop_front_if(|round| now - round.asked_at >= LEASE).is_some() {
-            self.vain_rounds += 1;
-        }
+        self.rounds.retain(|round| now - round.asked_at < LEASE);
         let number = self.next_round;
         self.next_round = number.wrapping_add(1);
         self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
@@ -92,7 +90,7 @@ impl Proofs {
             members.is_majority(|id| round.answer_of(id).is_some_and(|commit| commit <= applied))
         });
         if let Some(at) = proven {
-            (self.lease_end, self.vain_rounds) = (Some(self.rounds[at].asked_at + LEASE), 0);
+            self.lease_end = Some(self.rounds[at].asked_at + LEASE);
             self.rounds.drain(..=at);
         }
     }
@@ -113,7 +111,7 @@ impl Replica {
     }
 
     /// Whether a majority has answered, but it has not applied for so long what they know that it cannot serve.
-    /// Entries that have not come are its own fault only if its leader is well.
+    /// Entries that have not come are its own node's fault only if its leader is well.
     pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
         let (members, last_index) = (&self.state.members, self.log().last().index);
         let leader = self.engine.raft().map(|raft| ReplicaId(raft.leader_id));
@@ -124,12 +122,6 @@ impl Replica {
         };
         let oldest = self.proofs.rounds.iter().find(|round| answered(round));
         members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
-    }
-
-    /// Whether it keeps failing to prove itself, while another voter says that it can. With all links slow, none can.
-    pub(super) fn is_out_of_touch(&self, cx: &Context) -> bool {
-        let is_heard = |id| self.peers.get(id).is_some_and(|peer| peer.heard_within(LEASE, cx.now));
-        self.proofs.vain_rounds >= MAX_VAIN_ROUNDS && self.fit_voters(cx).any(|voter| is_heard(voter.id))
     }
 
     pub(super) fn probe(&mut self, cx: &mut Context) {
@@ -160,6 +152,7 @@ impl Replica {
         fit: bool,
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
+        peer.echoed_round = Some(round);
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
         if let Some(committed) = committed {
             peer.note_progress(committed.index, cx.now);

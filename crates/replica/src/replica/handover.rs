@@ -21,18 +21,9 @@ impl Replica {
             cx.cover("leader gives way to its disk");
             return true;
         }
-        let voters = &self.state.members.voters;
-        // With these, the group can do without this replica. Of two voters, the other can at least lead.
-        let enough = (voters.len() / 2 + 1).min(voters.len() - 1).max(1);
-        let others =
-            voters.iter().filter_map(|voter| self.peers.get(voter.id).filter(|_| voter.id != self.meta.id));
-        if self.is_out_of_touch(cx)
-            && others.filter(|peer| peer.heard_within(cx.limits.peer_patience, cx.now)).count() >= enough
-        {
-            tracing::info!(shard = %self.shard, "this node's link does not keep up; giving up leadership");
-            cx.cover("leader gives way to its link");
-            return true;
-        }
+        // A majority, so that the group can do without this replica. Of two voters, the other can at least lead.
+        let voters = self.state.members.voters.len();
+        let enough = if voters == 2 { 1 } else { voters / 2 + 1 };
         if cx.strained && self.shard != ShardId::CATALOG && self.fit_voters(cx).count() >= enough {
             tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
             cx.cover("leader gives way under strain");
@@ -87,7 +78,7 @@ impl Replica {
         !target.is_empty() && !target.contains(node)
     }
 
-    pub(super) fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
+    fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
         self.state
             .members
             .voters

@@ -43,6 +43,7 @@ mod sessions;
 mod source;
 mod state;
 mod stragglers;
+mod tardiness;
 mod throttle;
 mod vetting;
 

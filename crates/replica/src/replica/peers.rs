@@ -26,6 +26,8 @@ pub(super) struct Peer {
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     pub(super) reappeared: bool,
     pub(super) out_of_memory: bool,
+    /// The probe that it last answered.
+    pub(super) echoed_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// When it last gave up leading though it is preferred, unless it has been away since.
@@ -85,6 +87,7 @@ impl Peers {
             absent_since: None,
             reappeared: false,
             out_of_memory: false,
+            echoed_round: None,
             fit_since: None,
             gave_way: None,
             stuck_since: None,

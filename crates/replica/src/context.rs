@@ -55,7 +55,9 @@ pub(crate) struct Context {
     pub(crate) out_of_memory: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
-    /// Some replica has fallen behind its group, or the process keeps freezing, so the node is too slow or too busy to lead.
+    /// The process keeps being frozen.
+    pub(crate) freezing: bool,
+    /// That, or some replica has fallen behind its group, so the node is too slow or too busy to lead.
     pub(crate) strained: bool,
     /// When that was last so.
     pub(crate) last_strained: Option<Time>,
@@ -102,6 +104,7 @@ impl Context {
             stopping: false,
             out_of_memory: false,
             log_full: false,
+            freezing: false,
             strained: false,
             last_strained: None,
             congestion: Congestion::default(),

@@ -218,6 +218,13 @@ impl World {
         self.network.narrow(Host::Node(node), None, bytes_per_s);
     }
 
+    /// Makes every message between the two nodes take so much longer, either way.
+    pub fn delay(&mut self, a: usize, b: usize, span: Duration) {
+        info!("FAULT: messages between n{a} and n{b} take {span:?} longer");
+        self.network.delay(Host::Node(a), Host::Node(b), span);
+        self.network.delay(Host::Node(b), Host::Node(a), span);
+    }
+
     /// Ends a partition.
     pub fn mend(&mut self, cut: Cut) {
         info!("MENDS {cut:?}");

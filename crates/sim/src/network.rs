@@ -100,11 +100,17 @@ pub(crate) struct Network {
     /// Of the ways that carry only so many bytes of entries and copies a second: that number, and when they are
     /// next idle. A way leads to one host, or to all.
     narrow: BTreeMap<(Host, Option<Host>), (f64, Duration)>,
+    /// What every message takes on top, from a sender to a receiver.
+    delays: BTreeMap<(Host, Host), Duration>,
 }
 
 impl Network {
     pub(crate) fn narrow(&mut self, from: Host, to: Option<Host>, bytes_per_s: f64) {
         self.narrow.insert((from, to), (bytes_per_s, Duration::ZERO));
+    }
+
+    pub(crate) fn delay(&mut self, from: Host, to: Host, span: Duration) {
+        self.delays.insert((from, to), span);
     }
 
     /// When a message sent now has left its host.
@@ -135,6 +141,7 @@ impl Network {
     pub(crate) fn mend_all(&mut self) {
         self.partitions.clear();
         self.narrow.clear();
+        self.delays.clear();
     }
 
     /// When every lane has delivered what it holds now.
@@ -161,7 +168,8 @@ impl Network {
         if dice.chance(weather.loss) {
             return None;
         }
-        let mut arrives = leaves + dice.latency(weather.delay);
+        let mut arrives =
+            leaves + dice.latency(weather.delay) + self.delays.get(&(from, to)).copied().unwrap_or_default();
         if dice.chance(weather.stall) {
             arrives += dice.span(ms(50)..=ms(4000));
         }

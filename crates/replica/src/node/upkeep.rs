@@ -56,8 +56,9 @@ impl Node {
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }
-        self.cx.strained = self.freezes.are_frequent(self.cx.now, &self.cx.limits)
-            || self.replicas.values().any(|replica| replica.is_lagging(&self.cx));
+        self.cx.freezing = self.freezes.are_frequent(self.cx.now, &self.cx.limits);
+        self.cx.strained =
+            self.cx.freezing || self.replicas.values().any(|replica| replica.is_lagging(&self.cx));
         if self.cx.strained {
             self.cx.last_strained = Some(self.cx.now);
         }

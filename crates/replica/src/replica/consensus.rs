@@ -66,6 +66,10 @@ impl Replica {
             {
                 return cx.cover("vote withheld below the floor");
             }
+            // The heir may lose, and this replica lead in its place.
+            RaftKind::Vote if message.handover && raft.leader_id != from.0 => {
+                self.note_giving_way(cx, ReplicaId(raft.leader_id));
+            }
             RaftKind::TimeoutNow if !self.is_eligible(cx) => return,
             RaftKind::TimeoutNow => {
                 self.note_giving_way(cx, from);
@@ -96,6 +100,7 @@ impl Replica {
         if let Some((raft, ticks)) = self.engine.raft_mut().zip(timer) {
             cx.cover("tardy leader does not restart the timer");
             raft.election_elapsed = ticks;
+            self.note_giving_way(cx, from);
         }
         if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
             self.meet_rival(cx, from, message.position);

@@ -114,10 +114,10 @@ impl Replica {
     /// Entries that have not come are its own node's fault only if its leader is well.
     pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
         let (members, last_index) = (&self.state.members, self.log().last().index);
-        let leader = self.engine.raft().map(|raft| ReplicaId(raft.leader_id));
-        let leader = leader.filter(|id| self.peers.get(*id).is_some_and(|peer| peer.fit_since.is_some()));
+        let leader = self.engine.raft().and_then(|raft| self.peers.get(ReplicaId(raft.leader_id)));
+        let is_fed =
+            leader.is_some_and(|peer| peer.fit_since.is_some() && peer.heard_within(LEASE / 2, cx.now));
         let answered = |round: &Round| {
-            let is_fed = leader.is_some_and(|id| round.answer_of(id).is_some());
             members.is_majority(|id| round.answer_of(id).is_some_and(|commit| is_fed || commit <= last_index))
         };
         let oldest = self.proofs.rounds.iter().find(|round| answered(round));

@@ -21,9 +21,9 @@ impl Replica {
             cx.cover("leader gives way to its disk");
             return true;
         }
-        // A majority, so that the group can do without this replica. Of two voters, the other can at least lead.
+        // A busy node may be no worse than its peers, so it asks for a majority that can do without it.
         let voters = self.state.members.voters.len();
-        let enough = if voters == 2 { 1 } else { voters / 2 + 1 };
+        let enough = if cx.freezing || voters == 2 { 1 } else { voters / 2 + 1 };
         if cx.strained && self.shard != ShardId::CATALOG && self.fit_voters(cx).count() >= enough {
             tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
             cx.cover("leader gives way under strain");
@@ -32,7 +32,7 @@ impl Replica {
         false
     }
 
-    /// The leader has told this replica to stand.
+    /// The leader has told this replica or another to stand, or is [tardy](super::tardiness).
     pub(super) fn note_giving_way(&mut self, cx: &Context, leader: ReplicaId) {
         let preferred = self.target(cx).first();
         if let Some(peer) = self.peers.get_mut(leader).filter(|peer| Some(&peer.node) == preferred) {

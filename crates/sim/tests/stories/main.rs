@@ -12,6 +12,7 @@ mod old_disks;
 mod placement;
 mod regrowth;
 mod restarts;
+mod slow_leaders;
 mod stragglers;
 mod two_recovers;
 

@@ -1,0 +1,121 @@
+//! Leaders that are never silent for an election timeout, and yet too slow to lead.
+
+use std::time::Duration;
+
+use embedps_sim::{Plan, World, ms};
+
+use crate::{SHARD, cast, tell};
+
+/// One way. No probe is answered in time, and no gap is long enough for an election.
+const CHOKED: Duration = ms(150);
+const GIVES_WAY: &str = "leader gives way under strain";
+
+fn one_shard(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+}
+
+fn five_replicas(plan: &mut Plan) {
+    one_shard(plan);
+    (plan.nodes, plan.settings.replicas) = (5, 5);
+}
+
+fn choke(world: &mut World, node: usize, delay: Duration) {
+    world.running().into_iter().filter(|it| *it != node).for_each(|other| world.delay(node, other, delay));
+}
+
+fn elections(world: &World) -> u64 {
+    world.running().into_iter().map(|node| world.report(node).unwrap().counters.elections_won).sum()
+}
+
+/// Requires that none of the nodes leads after a second, nor in the next ten.
+fn assert_replaced(world: &mut World, slow: &[usize]) {
+    let is_sound = |world: &World| world.leader(SHARD).is_some_and(|node| !slow.contains(&node));
+    world.run_for(ms(1000));
+    assert!(is_sound(world) && !world.run_until(ms(10_000), |world| !is_sound(world)));
+}
+
+#[test]
+fn a_leader_behind_a_choked_link_is_replaced() {
+    tell(one_shard, |world| {
+        let [leader, ..] = cast(world);
+        choke(world, leader, CHOKED);
+        assert_replaced(world, &[leader]);
+    });
+}
+
+#[test]
+fn a_choked_leader_of_five_is_replaced_though_a_follower_is_choked_too() {
+    tell(five_replicas, |world| {
+        let leader = world.leader(SHARD).unwrap();
+        let slow = [leader, (leader + 1) % 5];
+        slow.into_iter().for_each(|node| choke(world, node, CHOKED));
+        assert_replaced(world, &slow);
+    });
+}
+
+#[test]
+fn a_leader_stays_when_every_link_is_choked() {
+    tell(one_shard, |world| {
+        let before = elections(world);
+        world.running().into_iter().for_each(|node| choke(world, node, CHOKED));
+        world.run_for(ms(20_000));
+        assert_eq!(elections(world), before);
+    });
+}
+
+#[test]
+fn one_follower_with_a_choked_link_to_the_leader_cannot_depose_it() {
+    tell(one_shard, |world| {
+        let ([leader, follower, _], before) = (cast(world), elections(world));
+        world.delay(leader, follower, CHOKED);
+        world.run_for(ms(20_000));
+        assert_eq!(elections(world), before);
+    });
+}
+
+#[test]
+fn a_choked_leader_is_not_handed_the_lead_as_soon_as_it_keeps_up() {
+    tell(one_shard, |world| {
+        let [leader, ..] = cast(world);
+        choke(world, leader, CHOKED);
+        world.run_for(ms(2000));
+        choke(world, leader, Duration::ZERO);
+        assert_replaced(world, &[leader]);
+        assert!(world.run_until(ms(30_000), |world| world.leader(SHARD) == Some(leader)));
+    });
+}
+
+/// The follower hears from the other one of entries that its leader never sent it.
+#[test]
+fn a_follower_that_its_leader_left_short_keeps_the_shards_that_it_leads() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.step) = (3, ms(10)),
+        |world| {
+            let [leader, short, _] = cast(world);
+            world.narrow(leader, short, 1.0);
+            world.run_for(ms(50));
+            world.pause(leader);
+            world.run_for(ms(2000));
+            assert!(!world.coverage().contains_key(GIVES_WAY));
+        },
+    );
+}
+
+#[test]
+fn a_freezing_leader_gives_way_though_a_follower_freezes_with_it() {
+    for stage in [one_shard, five_replicas] {
+        tell(stage, |world| {
+            let leader = world.leader(SHARD).unwrap();
+            let slow = [leader, *world.voters(SHARD).iter().find(|node| **node != leader).unwrap()];
+            for _ in 0..8 {
+                slow.into_iter().for_each(|node| world.pause(node));
+                world.run_for(ms(130));
+                slow.into_iter().for_each(|node| world.resume(node));
+                world.run_for(ms(30));
+            }
+            assert!(
+                world.run_until(ms(200), |world| world.leader(SHARD).is_some_and(|it| !slow.contains(&it)))
+            );
+        });
+    }
+}

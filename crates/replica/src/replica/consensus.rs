@@ -75,6 +75,7 @@ impl Replica {
                 self.note_giving_way(cx, from);
                 // Under load, the last entries are often still on their way to the disk.
                 if !self.may_stand(cx) {
+                    cx.cover("heir stands once its log is synced");
                     self.stand_in_term = Some(message.term);
                     return;
                 }
@@ -96,6 +97,9 @@ impl Replica {
             _ => {}
         }
         let timer = self.timer_despite(cx, from, &message);
+        if timer.is_some() && self.awaits_trial_votes(cx) {
+            return cx.cover("tardy leader does not end a trial vote");
+        }
         self.step(cx, theirs, message.entries);
         if let Some((raft, ticks)) = self.engine.raft_mut().zip(timer) {
             cx.cover("tardy leader does not restart the timer");

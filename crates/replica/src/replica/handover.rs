@@ -21,15 +21,22 @@ impl Replica {
             cx.cover("leader gives way to its disk");
             return true;
         }
-        // A busy node may be no worse than its peers, so it asks for a majority that can do without it.
-        let voters = self.state.members.voters.len();
-        let enough = if cx.freezing || voters == 2 { 1 } else { voters / 2 + 1 };
-        if cx.strained && self.shard != ShardId::CATALOG && self.fit_voters(cx).count() >= enough {
+        if cx.strained && self.shard != ShardId::CATALOG && self.is_dispensable(cx) {
             tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
             cx.cover("leader gives way under strain");
             return true;
         }
         false
+    }
+
+    /// A node that is only busy may be no worse than its peers, so it takes a majority of fit voters. For one that
+    /// keeps freezing one heir will do, if that can win without this replica's vote.
+    fn is_dispensable(&self, cx: &Context) -> bool {
+        let members = &self.state.members;
+        let is_outvoted = members.is_majority(|id| id != self.meta.id && self.is_present(cx, id));
+        let voters = members.voters.len();
+        let enough = if (cx.freezing && is_outvoted) || voters == 2 { 1 } else { voters / 2 + 1 };
+        self.fit_voters(cx).count() >= enough
     }
 
     /// The leader has told this replica or another to stand, or is [tardy](super::tardiness).

@@ -2,8 +2,8 @@
 //!
 //! Over a choked link, a leader's entries and heartbeats trickle in for as long as it has any, and each would
 //! restart the election timer. So its messages leave that timer alone while it is *tardy*: it does not answer probes
-//! in time, and a majority without it do. With all links slow, nobody is. Only a timer is changed, so nothing here
-//! bears on safety.
+//! in time, and a majority without it do. With all links slow, nobody is. Only a timer is changed and some messages
+//! are dropped, so nothing here bears on safety.
 
 use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::{RaftKind, RaftMessage};
@@ -31,6 +31,13 @@ impl Replica {
             // The message ends this replica's trial vote. It must still be free to support another's.
             StateRole::PreCandidate => cx.limits.election_ticks,
             _ => raft.election_elapsed.max(prompt_rounds),
+        })
+    }
+
+    /// Whether a prompt voter may still answer the trial vote, which any message from the leader would end.
+    pub(super) fn awaits_trial_votes(&self, cx: &Context) -> bool {
+        self.engine.raft().is_some_and(|raft| {
+            raft.state == StateRole::PreCandidate && raft.election_elapsed < cx.limits.election_ticks / 2
         })
     }
 

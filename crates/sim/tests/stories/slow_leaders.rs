@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{DiskHealth, Plan, World, ms};
 
 use crate::{SHARD, cast, tell};
 
@@ -118,4 +118,75 @@ fn a_freezing_leader_gives_way_though_a_follower_freezes_with_it() {
             );
         });
     }
+}
+
+/// Entries come so often that there is no gap as long as a trial vote between the followers.
+#[test]
+fn a_choked_leader_is_replaced_though_its_entries_keep_interrupting_the_trial_vote() {
+    tell(one_shard, |world| {
+        let [leader, b, c] = cast(world);
+        world.delay(b, c, ms(30));
+        choke(world, leader, CHOKED);
+        let since = world.now();
+        world.run_until(ms(20_000), |world| world.leader(SHARD).is_some_and(|it| it != leader));
+        let took = world.now() - since;
+        assert!(took < ms(1500), "the leader stayed for {took:?}");
+    });
+}
+
+/// The heir needs the leader's vote, and does not get it while entries are on their way.
+#[test]
+fn a_freezing_leader_with_one_follower_left_does_not_leave_its_shard_without_a_leader() {
+    tell(one_shard, |world| {
+        let [leader, heir, dead] = cast(world);
+        world.delay(leader, heir, ms(3));
+        world.crash(dead);
+        world.run_for(ms(1000));
+        let (before, mut leaderless) = (elections(world), Duration::ZERO);
+        for _ in 0..20 {
+            world.pause(leader);
+            world.run_for(ms(130));
+            world.resume(leader);
+            for _ in 0..37 {
+                world.run_for(ms(10));
+                leaderless += ms(10) * u32::from(world.leader(SHARD).is_none());
+            }
+        }
+        let held = elections(world) - before;
+        assert!(leaderless < ms(200), "{held} elections, and no leader for {leaderless:?}");
+    });
+}
+
+/// It falls behind in the shards that it follows. Its disk alone would make it give way only after two seconds.
+#[test]
+fn a_leader_of_five_that_falls_behind_gives_way_though_a_follower_is_dead() {
+    let five_shards = |plan: &mut Plan| {
+        five_replicas(plan);
+        plan.settings.shards = 5;
+    };
+    tell(five_shards, |world| {
+        let leader = world.leader(SHARD).unwrap();
+        world.crash((leader + 1) % 5);
+        world.run_for(ms(1000));
+        world.set_disk(leader, DiskHealth::Hung);
+        assert!(world.run_until(ms(1000), |world| world.coverage().contains_key(GIVES_WAY)));
+    });
+}
+
+#[test]
+fn an_heir_that_is_still_syncing_stands_as_soon_as_it_has() {
+    tell(one_shard, |world| {
+        let [leader, followers @ ..] = cast(world);
+        for _ in 0..2 {
+            world.run_for(ms(100));
+            world.pause(leader);
+            world.run_for(ms(130));
+            world.resume(leader);
+            followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Hung));
+        }
+        world.run_for(ms(30));
+        assert!(world.coverage().contains_key("heir stands once its log is synced"));
+        followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+        assert!(world.run_until(ms(200), |world| world.leader(SHARD).is_some_and(|it| it != leader)));
+    });
 }

@@ -10,6 +10,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::Route;
+use super::swamp::Trouble;
 use super::{CallId, Output, Stats};
 use crate::Limits;
 
@@ -27,6 +28,7 @@ pub(super) struct Context {
     pub map: MapState,
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
+    pub trouble: Option<Trouble>,
     /// For the next pull that is gathered.
     pub next_place: u32,
     last_serial: u64,
@@ -46,6 +48,7 @@ impl Context {
             map: MapState::new(seeds),
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
+            trouble: None,
             next_place: seed as u32,
             last_serial: 0,
             next_wake_all: now,

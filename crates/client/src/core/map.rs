@@ -54,7 +54,7 @@ impl MapState {
 impl Context {
     /// Asks some node for its map soon. Whoever still suspects the map afterwards calls this again.
     pub(super) fn doubt_map(&mut self) {
-        if !std::mem::replace(&mut self.map.wanted, true) {
+        if !self.is_swamped() && !std::mem::replace(&mut self.map.wanted, true) {
             self.wake(Task::Map);
         }
     }
@@ -76,14 +76,19 @@ impl Context {
         if self.now < self.map.not_before {
             return Some(self.map.not_before);
         }
-        // Silent nodes are drawn too: after a long outage they may be the only ones left.
-        let known: Vec<_> = map.nodes.keys().chain(&self.map.seeds).collect();
-        let drawn = known.choose_multiple(&mut self.rng, 2).min_by_key(|node| self.nodes.is_doubted(node));
-        let node = self.map.shown.take().map(|(_, node)| node).or(drawn.map(|node| (*node).clone()))?;
+        let drawn = self.draw_node();
+        let node = self.map.shown.take().map(|(_, node)| node).or(drawn)?;
         self.send(&node, Topic::Map, 0, Op::Map { have: self.map.have() });
         self.map.wanted = false;
         self.map.not_before = self.jittered(2 * self.limits.map_period);
         None
+    }
+
+    /// Silent nodes are drawn too, though less often: after a long outage they may be the only ones left.
+    pub(super) fn draw_node(&mut self) -> Option<Address> {
+        let known: Vec<_> = self.map.current.as_ref()?.nodes.keys().chain(&self.map.seeds).collect();
+        let drawn = known.choose_multiple(&mut self.rng, 2).min_by_key(|node| self.nodes.is_doubted(node));
+        drawn.map(|node| (*node).clone())
     }
 
     /// In the order given: at once after a failure until all have been tried, and then after pauses.

@@ -12,6 +12,7 @@ mod nodes;
 mod pull;
 mod push;
 mod routes;
+mod swamp;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -209,7 +210,7 @@ impl Core {
             Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
             Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
-            Topic::Probe(_) => cx.nodes.probe_answered(from, attempt),
+            Topic::Probe(_) => cx.probe_answered(from, attempt),
             Topic::Close(_) => {}
         }
     }
@@ -217,8 +218,8 @@ impl Core {
     /// Takes in that a connection broke or could not be made, which saves waiting for its requests to time out.
     pub fn handle_disconnect(&mut self, now: Time, node: &Address, reason: &str) {
         self.cx.now = now;
-        if !self.closed && self.cx.nodes.disconnected(now, node, reason) {
-            self.cx.wake_all();
+        if !self.closed {
+            self.cx.disconnected(node, reason);
         }
     }
 

@@ -28,6 +28,8 @@ struct Node {
     /// Its probes are numbered: the last one sent, and the last one answered.
     probe_sent: Attempt,
     probe_answered: Attempt,
+    /// One probe at a time is timed: its number, and when it was sent.
+    timed: Option<(Attempt, Time)>,
     /// Since when it has been probed without a break, and in vain.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
@@ -75,10 +77,6 @@ impl Nodes {
         std::mem::take(&mut node.missed)
     }
 
-    pub(super) fn probe_answered(&mut self, address: &Address, number: Attempt) {
-        self.node(address).probe_answered = number;
-    }
-
     pub(super) fn mark(&self, address: &Address) -> Mark {
         Mark(self.0.get(address).map_or(0, |node| node.probe_sent))
     }
@@ -86,14 +84,6 @@ impl Nodes {
     /// Whether it has answered a probe that was sent after the mark.
     pub(super) fn has_read(&self, address: &Address, mark: Mark) -> bool {
         self.0.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
-    }
-
-    /// Says whether that is news.
-    pub(super) fn disconnected(&mut self, now: Time, address: &Address, reason: &str) -> bool {
-        let node = self.node(address);
-        node.connection = node.connection.wrapping_add(1);
-        node.probed_since.get_or_insert(now);
-        node.failure.replace(reason.to_owned()).is_none()
     }
 
     pub(super) fn connection(&self, address: &Address) -> u32 {
@@ -154,6 +144,26 @@ impl Nodes {
 }
 
 impl Context {
+    pub(super) fn probe_answered(&mut self, address: &Address, number: Attempt) {
+        let node = self.nodes.node(address);
+        node.probe_answered = number;
+        if let Some((_, sent)) = node.timed.take_if(|(timed, _)| number.wrapping_sub(*timed) as i16 >= 0) {
+            self.note_round_trip(self.now - sent);
+        }
+    }
+
+    pub(super) fn disconnected(&mut self, address: &Address, reason: &str) {
+        let node = self.nodes.node(address);
+        node.connection = node.connection.wrapping_add(1);
+        node.probed_since.get_or_insert(self.now);
+        let (had_failed, timed) = (node.failure.replace(reason.to_owned()).is_some(), node.timed.take());
+        match timed {
+            _ if !had_failed => self.wake_all(),
+            Some((_, sent)) => self.note_round_trip(self.now - sent),
+            None => {}
+        }
+    }
+
     /// Whether its connection has failed, or it has ignored a probe for `patience`. If so it is probed again,
     /// and its answer will wake every task.
     pub(super) fn is_silent(&mut self, address: &Address, shard: ShardId, patience: Duration) -> bool {
@@ -168,6 +178,10 @@ impl Context {
 
     /// Probes the node, unless that was done just now. The pace slows as the silence lasts.
     pub(super) fn probe(&mut self, address: &Address, shard: ShardId) {
+        self.note_trouble(shard);
+        if self.is_swamped() && self.nodes.is_doubted(address) {
+            return;
+        }
         let (now, limits, node) = (self.now, &self.limits, self.nodes.node(address));
         let silence = now - node.probed_since.unwrap_or(now);
         // On a connection that stands, the last probe is most likely still waiting its turn.
@@ -187,6 +201,7 @@ impl Context {
         let node = self.nodes.node(address);
         let number = node.probe_sent.wrapping_add(1);
         node.probe_sent = number;
+        node.timed.get_or_insert((number, self.now));
         self.send(address, Topic::Probe(shard), number, Op::FindLeader { shard });
     }
 }

@@ -186,6 +186,7 @@ impl Pulls {
                 for copy in &part.copies[..=at] {
                     cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
                 }
+                cx.note_round_trip(cx.now - part.copies[at].at);
                 self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
                 cx.route(shard).unavailable_at = None;
                 self.remove(cx, serial);
@@ -300,7 +301,8 @@ impl Part {
         let mut free = cx.replicas(shard);
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
         free.retain(|node| !cx.is_silent(node, shard, patience));
-        let may_send = live.is_empty() || budget.hedges >= 1.0;
+        let may_send =
+            self.copies.is_empty() || (!cx.is_swamped() && (live.is_empty() || budget.hedges >= 1.0));
         match self.cheapest(cx, free).filter(|_| may_send) {
             Some(node) => {
                 if !live.is_empty() {

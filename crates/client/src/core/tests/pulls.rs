@@ -205,3 +205,47 @@ fn a_shard_that_answers_only_probes_is_waited_for_once() {
         assert_eq!(story.pulled().len(), 1);
     }
 }
+
+#[test]
+fn a_client_that_nobody_answers_asks_one_node_at_a_time_until_one_does() {
+    let shards: Vec<_> = (0..30).collect();
+    let mut story = Story::new(30, Limits::default());
+    story.running.clear();
+    story.pull(&shards, Skip::Nothing, FOREVER);
+    story.push(&shards, Skip::Nothing).unwrap();
+    story.wait_ms(10_000);
+    (story.swallowed, story.sent) = Default::default();
+    story.wait_ms(20_000);
+    assert!((10..=20).contains(&story.swallowed.len()), "{} questions", story.swallowed.len());
+    story.expect::<0>();
+
+    story.running = NODES.to_vec();
+    story.serve(2500, row());
+    assert_eq!(story.pulled(), []);
+}
+
+#[test]
+fn late_answers_bring_no_more_copies_of_a_pull() {
+    let mut story = Story::new(1, Limits::default());
+    story.running.clear();
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    story.wait_ms(3000);
+    story.take();
+    // What was sent in the first moments is answered only now.
+    for probe in std::mem::take(&mut story.swallowed).iter().take(3) {
+        story.reply(probe, Ok(Answer::Done));
+    }
+    story.wait_ms(500);
+    story.expect::<0>();
+}
+
+#[test]
+fn one_node_that_answers_shows_that_the_others_are_worth_probing() {
+    let mut story = Story::new(1, Limits::default());
+    story.running = vec!["c"];
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    story.serve(10_000, Err(Decline::Behind));
+    story.running.push("a");
+    story.wait_ms(400);
+    assert!(!story.core.cx.nodes.is_doubted(&"a".into()));
+}

@@ -77,6 +77,11 @@ impl Nodes {
         std::mem::take(&mut node.missed)
     }
 
+    /// The probe being timed may have been lost, and would make the next one's answer look late.
+    pub(super) fn time_next_probe(&mut self, address: &Address) {
+        self.node(address).timed = None;
+    }
+
     pub(super) fn mark(&self, address: &Address) -> Mark {
         Mark(self.0.get(address).map_or(0, |node| node.probe_sent))
     }

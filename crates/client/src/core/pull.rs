@@ -301,8 +301,12 @@ impl Part {
         let mut free = cx.replicas(shard);
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
         free.retain(|node| !cx.is_silent(node, shard, patience));
-        let may_send =
-            self.copies.is_empty() || (!cx.is_swamped() && (live.is_empty() || budget.hedges >= 1.0));
+        // A swamped client still tries each replica once, when the last copy is taken for lost.
+        if let Some(last) = self.copies.last().filter(|_| cx.is_swamped()) {
+            let is_lost = now >= last.at + lost_after;
+            free.retain(|node| is_lost && self.copies.iter().all(|copy| copy.node != *node));
+        }
+        let may_send = live.is_empty() || budget.hedges >= 1.0;
         match self.cheapest(cx, free).filter(|_| may_send) {
             Some(node) => {
                 if !live.is_empty() {

@@ -8,6 +8,8 @@
 use std::time::Duration;
 
 use embedps_protocol::{ShardId, Time};
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::context::Context;
 
@@ -40,15 +42,19 @@ impl Context {
             let pause = ((now - trouble.began) / PAUSES_PER_TROUBLE).min(limits.outage);
             let next_scout = self.jittered(pause);
             self.trouble.iter_mut().for_each(|trouble| trouble.next_scout = next_scout);
-            if let Some(node) = self.draw_node() {
+            // If answers stay late, scouts are all that tells a waiting task of its own shard.
+            let own = self.replicas(shard).choose(&mut self.rng).cloned();
+            if let Some(node) = own.filter(|_| self.rng.random()).or_else(|| self.draw_node()) {
+                self.nodes.time_next_probe(&node);
                 self.ask_who_leads(&node, shard);
             }
         }
     }
 
-    /// A node has answered, or refused a connection, after so long.
+    /// A node has answered, or refused a connection, after so long. It is prompt within the longest backoff.
+    /// With a laxer measure, clients fill their link's queue until it drops packets, and connections with them.
     pub(super) fn note_round_trip(&mut self, took: Duration) {
-        if took <= self.limits.resend / 2 {
+        if took <= self.limits.max_backoff {
             if self.is_swamped() {
                 self.wake_all();
             }

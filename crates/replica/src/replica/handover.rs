@@ -34,8 +34,7 @@ impl Replica {
     fn is_dispensable(&self, cx: &Context) -> bool {
         let members = &self.state.members;
         let is_outvoted = members.is_majority(|id| id != self.meta.id && self.is_present(cx, id));
-        let voters = members.voters.len();
-        let enough = if (cx.freezing && is_outvoted) || voters == 2 { 1 } else { voters / 2 + 1 };
+        let enough = if cx.freezing && is_outvoted { 1 } else { members.voters.len() / 2 + 1 };
         self.fit_voters(cx).count() >= enough
     }
 

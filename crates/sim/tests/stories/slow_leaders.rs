@@ -134,26 +134,30 @@ fn a_choked_leader_is_replaced_though_its_entries_keep_interrupting_the_trial_vo
     });
 }
 
+fn assert_freezing_costs_no_leader(world: &mut World, leader: usize, dead: usize) {
+    world.crash(dead);
+    world.run_for(ms(1000));
+    let (before, mut leaderless) = (elections(world), Duration::ZERO);
+    for _ in 0..20 {
+        world.pause(leader);
+        world.run_for(ms(130));
+        world.resume(leader);
+        for _ in 0..37 {
+            world.run_for(ms(10));
+            leaderless += ms(10) * u32::from(world.leader(SHARD).is_none());
+        }
+    }
+    let held = elections(world) - before;
+    assert!(leaderless < ms(200), "{held} elections, and no leader for {leaderless:?}");
+}
+
 /// The heir needs the leader's vote, and does not get it while entries are on their way.
 #[test]
 fn a_freezing_leader_with_one_follower_left_does_not_leave_its_shard_without_a_leader() {
     tell(one_shard, |world| {
         let [leader, heir, dead] = cast(world);
         world.delay(leader, heir, ms(3));
-        world.crash(dead);
-        world.run_for(ms(1000));
-        let (before, mut leaderless) = (elections(world), Duration::ZERO);
-        for _ in 0..20 {
-            world.pause(leader);
-            world.run_for(ms(130));
-            world.resume(leader);
-            for _ in 0..37 {
-                world.run_for(ms(10));
-                leaderless += ms(10) * u32::from(world.leader(SHARD).is_none());
-            }
-        }
-        let held = elections(world) - before;
-        assert!(leaderless < ms(200), "{held} elections, and no leader for {leaderless:?}");
+        assert_freezing_costs_no_leader(world, leader, dead);
     });
 }
 
@@ -188,5 +192,18 @@ fn an_heir_that_is_still_syncing_stands_as_soon_as_it_has() {
         assert!(world.coverage().contains_key("heir stands once its log is synced"));
         followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
         assert!(world.run_until(ms(200), |world| world.leader(SHARD).is_some_and(|it| it != leader)));
+    });
+}
+
+/// A group has two voters while an emptied node is being replaced.
+#[test]
+fn a_freezing_leader_of_two_voters_does_not_leave_its_shard_without_a_leader() {
+    tell(one_shard, |world| {
+        let [leader, heir, dead] = cast(world);
+        world.delay(leader, heir, ms(3));
+        world.wipe(dead);
+        world.start(dead);
+        assert!(world.run_until(ms(10_000), |world| world.voters(SHARD).len() == 2));
+        assert_freezing_costs_no_leader(world, leader, dead);
     });
 }

@@ -4,6 +4,7 @@ mod catalog;
 mod fan_out;
 mod pulls;
 mod pushes;
+mod swamp;
 
 use std::collections::BTreeMap;
 

@@ -1,23 +1,42 @@
 # 039: A leader that is slow, but not silent
 
 **Problem.** A dead or paused leader is replaced in half a second. One that is only slow keeps its shards, and the workers then go at its
-pace. A node gave way only when its *other* replicas fell behind ([011](011-pulls-before-pushes.md)). But once the workers have slowed down for it,
-those keep up.
+pace. A node gave way only when its *other* replicas fell behind ([011](011-pulls-before-pushes.md)).
 
 Three cases turned up, measured on one machine that had other work.
 
 | the leader's node | before | change | after |
 |---|---|---|---|
 | runs 1 ms in every 10, for 10 s, on disk | It gave way, kept up as a follower, and was handed the lead again every 5 s: 6 to 8 elections, and the longest acknowledgement took 0.5 to 1.2 s. | It gets the lead back after 30 s (`replica/handover.rs`). | 2 elections, and 0.45 to 0.47 s, in three runs. [The benchmarks](../docs/benchmarks.md#under-a-fault) have more, some worse. |
-| is frozen for 300 ms of every 330 | It was never silent for long enough, and caught up whenever it ran. A step's push blocked for 0.7 to 2.6 s in eight tries of nine. | Two ticks that come 100 ms late, within a second, make it give way (`node/freezes.rs`). | At most 0.14 s in nine. The outside check still saw 2.3 s, on an overloaded machine. |
-| has a link of 3 Mbit/s | A step's push blocks for up to 9.6 s, for as long as that lasts. Pulls go round it. | **None.** | |
+| is frozen for 300 ms of every 330 | It was never silent for long enough, and caught up whenever it ran. A step's push blocked for 0.7 to 2.6 s in eight tries of nine. | Two ticks that come 100 ms late, within a second, make it give way (`node/freezes.rs`). | At most 0.14 s in nine. |
+| has a link of 3 Mbit/s | A step's push blocked for 4 to 6 s of a 6 s fault, in four tries of eight. | Its followers replace it (`replica/tardiness.rs`). | At most 0.06 s in 21. |
 
-**Why not the third.** The node knows that it is congested ([038](038-congestion.md)), but not whether the others would do better. With all links
-full, leadership would go round and round. It needs the others' delay on the wire, or a memory of its own usual pace.
+## The choked link
 
-**The price.** After a passing strain, leaders stay unevenly spread for 30 s.
+**Guessed wrong, twice.** The outside check blamed [038](038-congestion.md)'s slowing down, but the program from before it does the same. I then
+wrote that the workers slow down until the node keeps up, and that it would need a memory of its usual pace. One trace showed otherwise. The node
+was hundreds of entries behind. But *behind* was measured by the answers to its probes, and on that link none came in time.
 
-**Guessed wrong.** The outside check blamed the third case on 038's slowing down. The program from before it keeps the lead just the same.
+| option | longest time without an acknowledgement | |
+|---|---|---|
+| The leader gives way when it cannot prove itself fresh and others can (4d3310a) | 0.3 to 2.3 s in 21 tries; a push blocked for up to 0.8 s | Its word has to cross the choked link too. Meanwhile its queued entries trickle in, and each restarts the followers' timers. |
+| **Followers stop restarting the timer for a leader that answers late, if a majority answer in time** (bf09273) | 0.1 to 0.9 s in 21; up to 1.6 s in 21 more on a busier machine | Kept. It needs nothing from the leader, and with all links slow nobody is deposed. |
 
-**A second reader** then showed, with stories, that both changes could hold up a `drain`: for 30 s, or for as long as every node kept freezing. A leader
-that is leaving now heeds neither. One that is stopping among freezing peers still costs an election.
+The traces showed four more faults, all older:
+
+- A follower that a failing leader had left short of entries blamed its own node, which then gave up the shards that *it* led.
+- A leader gave way only if *all* the others were fit. So with five replicas, two slow nodes kept each other in office. That was the
+  2.3 s that the outside check saw with freezing nodes, which I had put down to the machine's load. One of them then took its own delay
+  for congestion, and turned pushes away for 30 s, long after the fault.
+- An heir that was still syncing ignored the order to stand, and so waited for a timeout.
+- Only the heir remembered who had given way. If it lost the election, the winner handed the lead back.
+
+**Two readers** then found that the trickle also ended each trial vote, which took up to 5 s where followers are 60 ms apart; that a freezing
+leader stepped down for an heir that could not win without its vote; and that either could hold up a `drain`. Each has a story.
+
+## What is left
+
+- A leader whose link is narrow only *outwards*, and still carries probes in time, is replaced only if it also falls behind as a follower. At
+  10 Mbit/s it stayed in two tries of 14, and pushes blocked for up to 3.2 s. To its followers that looks like a link that is simply full.
+- After a passing strain, leaders stay unevenly spread for 30 s.
+- When all nodes freeze at random, the simulator holds up to 14 elections in 30 s, against 6 before. One that is stopping among them costs an election.

@@ -50,3 +50,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [033: A copy gives way where its pieces are slow](033-copy-pace.md)
 - [034: Separate machines, up to 34](034-thirty-four-machines.md)
 - [035: No copy of a push until the last one has arrived](035-slow-links.md)
+- [040: A client that nobody answers asks less](040-swamped-clients.md)

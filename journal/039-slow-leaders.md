@@ -31,8 +31,9 @@ The traces showed four more faults, all older:
 - An heir that was still syncing ignored the order to stand, and so waited for a timeout.
 - Only the heir remembered who had given way. If it lost the election, the winner handed the lead back.
 
-**Two readers** then found that the trickle also ended each trial vote, which took up to 5 s where followers are 60 ms apart; that a freezing
-leader stepped down for an heir that could not win without its vote; and that either could hold up a `drain`. Each has a story.
+**Two readers** then found that the trickle also ended each trial vote, which took up to 5 s where followers are 60 ms apart, and that a freezing
+leader stepped down for an heir that could not win without its vote. An earlier one had shown that the first two changes could hold up a `drain`.
+Each has a story.
 
 ## What is left
 

@@ -2,8 +2,8 @@
 //!
 //! Probes, copies of pulls and new connections are cheap when one node fails. But if the client's own machine or
 //! link is overloaded, every node looks silent, and they alone can keep it so after the load has gone. So a client
-//! that has had no prompt answer from anybody for a while is *swamped*. It repeats nothing, and asks one node at a
-//! time, chosen by chance, until an answer is prompt again.
+//! that has had no prompt answer from anybody for a while is *swamped*. It repeats nothing, and sends a few
+//! *scouts* each second, until an answer is prompt again.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use super::context::Context;
 
-/// The pause between two scouts is this fraction of the time that the trouble has lasted.
+/// The pause between scouts is this fraction of the time that the trouble has lasted.
 const PAUSES_PER_TROUBLE: u32 = 4;
 
 /// A time in which nodes have been probed without a break, and none has answered promptly.
@@ -31,7 +31,7 @@ impl Context {
         })
     }
 
-    /// Some task wants to probe a node. If the client is swamped, a scout may go in its place.
+    /// Some task wants to probe a node. If the client is swamped, scouts may go in its place.
     pub(super) fn note_trouble(&mut self, shard: ShardId) {
         let (now, limits) = (self.now, &self.limits);
         self.trouble.take_if(|trouble| now - trouble.last_probe >= limits.resend);
@@ -39,15 +39,24 @@ impl Context {
         let trouble = self.trouble.get_or_insert(first);
         trouble.last_probe = now;
         if now >= trouble.next_scout {
-            let pause = ((now - trouble.began) / PAUSES_PER_TROUBLE).min(limits.outage);
+            let pause = ((now - trouble.began) / PAUSES_PER_TROUBLE).min(limits.resend);
             let next_scout = self.jittered(pause);
             self.trouble.iter_mut().for_each(|trouble| trouble.next_scout = next_scout);
-            // If answers stay late, scouts are all that tells a waiting task of its own shard.
-            let own = self.replicas(shard).choose(&mut self.rng).cloned();
-            if let Some(node) = own.filter(|_| self.rng.random()).or_else(|| self.draw_node()) {
-                self.nodes.time_next_probe(&node);
-                self.ask_who_leads(&node, shard);
-            }
+            self.scout(shard);
+        }
+    }
+
+    /// Asks enough of the shard's replicas to meet any majority. Now and then it asks another node too, in case
+    /// that shard is gone, and others are not.
+    fn scout(&mut self, shard: ShardId) {
+        let replicas = self.replicas(shard);
+        let mut nodes: Vec<_> =
+            replicas.choose_multiple(&mut self.rng, replicas.len().div_ceil(2)).cloned().collect();
+        let other = self.draw_node().filter(|node| !replicas.contains(node) && self.rng.random());
+        nodes.extend(other);
+        for node in nodes {
+            self.nodes.time_next_probe(&node);
+            self.ask_who_leads(&node, shard);
         }
     }
 

@@ -207,21 +207,23 @@ fn a_shard_that_answers_only_probes_is_waited_for_once() {
 }
 
 #[test]
-fn a_client_that_nobody_answers_asks_one_node_at_a_time_until_one_does() {
-    let shards: Vec<_> = (0..30).collect();
-    let mut story = Story::new(30, Limits::default());
-    story.running.clear();
-    story.pull(&shards, Skip::Nothing, FOREVER);
-    story.push(&shards, Skip::Nothing).unwrap();
-    story.wait_ms(10_000);
-    (story.swallowed, story.sent) = Default::default();
-    story.wait_ms(20_000);
-    assert!((10..=20).contains(&story.swallowed.len()), "{} questions", story.swallowed.len());
-    story.expect::<0>();
+fn a_client_that_nobody_answers_asks_little_and_finds_any_majority_within_a_second() {
+    for (round, dead) in NODES.into_iter().cycle().take(12).enumerate() {
+        let shards: Vec<_> = (0..30).collect();
+        let mut story = Story::new(30, Limits::default());
+        story.running.clear();
+        story.pull(&shards, Skip::Nothing, FOREVER);
+        story.push(&shards, Skip::Nothing).unwrap();
+        story.wait_ms(10_000 + 130 * round as u64);
+        (story.swallowed, story.sent) = Default::default();
+        story.wait_ms(20_000);
+        assert!((38..=80).contains(&story.swallowed.len()), "{} questions", story.swallowed.len());
+        story.expect::<0>();
 
-    story.running = NODES.to_vec();
-    story.serve(2500, row());
-    assert_eq!(story.pulled(), []);
+        story.running = NODES.into_iter().filter(|node| *node != dead).collect();
+        story.serve(1250, row());
+        assert_eq!(story.pulled(), []);
+    }
 }
 
 #[test]

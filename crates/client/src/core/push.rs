@@ -70,8 +70,10 @@ impl Pushes {
         self.shards.get(&serial).copied()
     }
 
-    pub(super) fn wake(&self, cx: &mut Context, shard: ShardId) {
-        if self.windows.contains_key(&shard) {
+    /// The shard has a new leader.
+    pub(super) fn wake(&mut self, cx: &mut Context, shard: ShardId) {
+        if let Some(window) = self.windows.get_mut(&shard) {
+            window.end_long_pause(cx);
             cx.wake(Task::Window(shard));
         }
     }

@@ -12,6 +12,8 @@ use crate::Outage;
 
 /// The declines remembered for a shard: more than it has members.
 const MAX_DECLINES: usize = 8;
+/// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
+const MAX_SEARCH_BACKOFFS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -56,7 +58,7 @@ impl Context {
         if self.map.current.as_ref().and_then(|map| map.placement(shard)).is_none() {
             return false;
         }
-        let (now, route) = (self.now, self.route(shard));
+        let (now, soonest, route) = (self.now, self.limits.max_backoff, self.route(shard));
         let before = route.leader.clone();
         if let Err(decline) = &response.result {
             if !matches!(decline, Decline::Gap | Decline::NotLeader) {
@@ -75,6 +77,9 @@ impl Context {
             && route.leader.as_ref().is_none_or(|known| known.term < hint.term)
         {
             route.leader = Some(hint.clone());
+        }
+        if route.leader != before {
+            route.next_search = route.next_search.min(now + soonest);
         }
         let changed = route.leader.is_some() && route.leader != before;
         if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
@@ -119,6 +124,8 @@ impl Context {
         if let Some(node) = others.choose(&mut self.rng).filter(|_| may_ask) {
             self.ask_who_leads(node, shard);
         }
+        // One that is connected will itself decline what waits there, once it no longer leads.
+        let is_connected = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_none());
         if let Some(leader) = leader {
             self.probe(&leader, shard);
         }
@@ -126,7 +133,12 @@ impl Context {
             self.doubt_map();
         }
         let shortest = if is_there { self.limits.push_late } else { self.limits.silence };
-        let period = ((now - since) / 12).max(shortest).min(self.limits.max_backoff);
+        let mut period = ((now - since) / 12).max(shortest).min(self.limits.max_backoff);
+        if is_connected {
+            // Thousands of clients may be waiting in its queue.
+            let longest = self.limits.max_backoff * MAX_SEARCH_BACKOFFS;
+            period = period.max(((now - since).saturating_sub(self.limits.resend) / 2).min(longest));
+        }
         self.route(shard).next_search = now + period;
         now + period
     }

@@ -27,6 +27,8 @@ const PART_OVERHEAD_BYTES: usize = 256;
 const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
+/// The longest pause after a leader has said that it is busy is this many times [`crate::Limits::outage`].
+const MAX_BUSY_OUTAGES: u32 = 4;
 /// However little its shard has answered, a window takes this many parts...
 const TRUSTED_PARTS: usize = 10;
 /// ...and more, until all windows together hold this many times the least size of one.
@@ -243,7 +245,8 @@ impl Window {
             flight.watch_delivery(cx);
             flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
-        Some(cx.search_leader(self.shard, self.waiting_since))
+        // A lost round is noticed on time, however rare the questions have become.
+        Some(cx.search_leader(self.shard, self.waiting_since).min(cx.now + cx.limits.max_backoff))
     }
 
     /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
@@ -324,6 +327,7 @@ impl Window {
                 let sent = self.parts.iter().take_while(|part| part.sent.is_some()).count();
                 (0..sent).map(|_| (self.take(cx, 0), Outcome::InDoubt)).collect()
             }
+            Err(Decline::Busy) => self.declined_as_busy(cx, round),
             _ => self.declined(cx, round),
         }
     }
@@ -379,6 +383,23 @@ impl Window {
             self.new_round();
         }
         Ended::new()
+    }
+
+    /// A declined push has cost the leader all its bytes, and thousands of clients may be trying. So each pauses
+    /// for about as long as its oldest part has waited.
+    fn declined_as_busy(&mut self, cx: &mut Context, round: Attempt) -> Ended {
+        let is_first = round == self.round;
+        let ended = self.declined(cx, round);
+        if is_first {
+            let pause = (cx.now - self.parts[0].admitted).min(cx.limits.outage * MAX_BUSY_OUTAGES);
+            self.paused_until = self.paused_until.max(cx.jittered(pause));
+        }
+        ended
+    }
+
+    /// The shard has a new leader, which may have room.
+    pub(super) fn end_long_pause(&mut self, cx: &Context) {
+        self.paused_until = self.paused_until.min(cx.now + cx.limits.max_backoff);
     }
 
     fn new_round(&mut self) {

@@ -259,3 +259,25 @@ fn a_worker_that_its_shard_kept_up_with_is_not_slowed_by_an_election() {
     outrun(&mut story, sent, 1, 300);
     assert_eq!(outrun(&mut story, sent, 80, 1).0, [80]);
 }
+
+#[test]
+fn a_leader_that_stays_busy_is_sent_ever_fewer_copies_and_its_successor_one_soon() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let mut copies = 0;
+    for _ in 0..3000 {
+        for sent in story.take() {
+            story.reply(&sent, Err(Decline::Busy));
+            copies += 1;
+        }
+        story.wait_ms(10);
+    }
+    assert!((8..=24).contains(&copies), "{copies} copies in 30 s");
+
+    // The news comes with the answer to a pull.
+    story.leader = LeaderHint { term: 2, node: "b".into() };
+    story.pull(&[0], Skip::Nothing, FOREVER);
+    let pull = story.take().pop().unwrap();
+    story.reply(&pull, Ok(Answer::Rows(vec![0; 4].into())));
+    story.wait_ms(200);
+    assert_eq!(story.expect::<1>()[0].0, "b".into());
+}

@@ -4,6 +4,7 @@
 //! after a partition has healed. Ours fail after [`DEAD_AFTER`], and their owner makes another.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,11 @@ use crate::{Credentials, Error, Pass, Purpose, Reader, Writer, handshake, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
+/// The longest wait before a lost packet is sent again. Behind a long queue TCP learns to wait ten seconds or more,
+/// and would keep to that when the queue is gone.
+const MAX_RETRANSMIT_MS: libc::c_int = 2000;
+/// The option that sets it, from Linux 6.15 on.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// An idle connection is probed after this long. That only clears away dead ones that nobody uses, and a node
 /// may have thousands.
 const PROBE_AFTER: Duration = Duration::from_secs(15);
@@ -160,9 +166,26 @@ fn tune(stream: &TcpStream) -> io::Result<()> {
     if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
         let _ = socket.set_tcp_congestion(b"cubic");
     }
+    limit_retransmit_wait(stream);
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(DEAD_AFTER);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(DEAD_AFTER))
+}
+
+/// An older kernel refuses the option, and keeps its own limit.
+#[allow(unsafe_code)]
+fn limit_retransmit_wait(stream: &TcpStream) {
+    let (value, size) = (MAX_RETRANSMIT_MS, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the socket is open, and the kernel only reads `size` bytes at `value`, which outlives the call.
+    unsafe {
+        libc::setsockopt(
+            stream.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            (&raw const value).cast(),
+            size,
+        )
+    };
 }
 
 fn join(

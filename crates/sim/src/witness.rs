@@ -69,6 +69,8 @@ pub(crate) struct Witness {
     synced: BTreeMap<(ShardId, SessionId, u64), BTreeSet<usize>>,
     /// The highest term that each replica has ever synced.
     synced_terms: BTreeMap<ReplicaId, u64>,
+    /// Likewise, the highest life of its own.
+    synced_lives: BTreeMap<ReplicaId, u64>,
     /// The furthest entry that each node has ever synced in each shard.
     synced_ends: BTreeMap<(usize, ShardId), Position>,
     /// The runs of round numbers that each replica has used for its freshness proofs.
@@ -95,6 +97,7 @@ impl Witness {
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
             synced_terms: BTreeMap::new(),
+            synced_lives: BTreeMap::new(),
             synced_ends: BTreeMap::new(),
             rounds: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
@@ -114,7 +117,9 @@ impl Witness {
 
     pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
         for note in &frame.notes {
-            let Note::Replica { shard, from, to, body, .. } = note else { continue };
+            let Note::Replica { shard, from, to, lives, body } = note else { continue };
+            let is_synced = lives.of(*from) <= self.synced_lives.get(from).copied().unwrap_or(0);
+            assert!(is_synced, "a life is spoken of before it is synced: shard {shard}");
             let moment = match body {
                 Body::Raft(message) => {
                     self.require_synced(sender, *shard, *from, message);
@@ -203,6 +208,8 @@ impl Witness {
         if let Record::Meta(_, meta) = record {
             let term = self.synced_terms.entry(meta.id).or_default();
             *term = meta.term.max(*term);
+            let life = self.synced_lives.entry(meta.id).or_default();
+            *life = meta.lives.of(meta.id).max(*life);
         }
         let Record::Entry(shard, entry) = record else { return };
         let end = self.synced_ends.entry((node, *shard)).or_default();

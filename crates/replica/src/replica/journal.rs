@@ -168,6 +168,7 @@ impl Replica {
     }
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
+        self.former_life = self.former_life.filter(|_| !self.is_meta_synced(cx));
         while let Some((_, end)) = self.journal.unsynced.pop_front_if(|(ticket, _)| cx.is_synced(*ticket)) {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);

@@ -6,6 +6,7 @@
 //!
 //! - Every note carries the lives that its sender knows. So new members and recovered ones learn them with the
 //!   first thing that they are told.
+//! - It tells nobody of a life before it has synced that itself, or a power cut could make a sound disk look old.
 //! - A replica that hears of a later life of its own has an old disk. It leaves its group before it reads the note.
 //! - A vote, confirmation or echo from an earlier life than the receiver knows of counts for nothing. The old disk
 //!   may have answered a note that was under way since before its later life.
@@ -51,6 +52,7 @@ impl Replica {
     /// Call it once every other voter has been heard, since the disk may not know the latest number.
     pub(super) fn begin_life(&mut self, cx: &mut Context) -> u64 {
         let life = self.meta.lives.of(self.meta.id) + 1;
+        self.former_life.get_or_insert(life - 1);
         self.note_life(self.meta.id, life);
         self.save_meta(cx);
         life
@@ -58,7 +60,9 @@ impl Replica {
 
     /// What goes with a note. It is empty until a member has rebooted.
     pub(super) fn lives_for(&self, to: ReplicaId) -> Lives {
-        Lives(self.meta.lives.0.iter().copied().filter(|(id, _)| *id == to || self.is_member(*id)).collect())
+        let lives = self.meta.lives.0.iter().filter(|(id, _)| *id == to || self.is_member(*id));
+        let told = |&(id, life)| (id, self.former_life.filter(|_| id == self.meta.id).unwrap_or(life));
+        Lives(lives.map(told).collect())
     }
 
     fn note_life(&mut self, id: ReplicaId, life: u64) {

@@ -107,6 +107,8 @@ pub(crate) struct Replica {
     election_ticks: usize,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
+    /// What it tells others in place of a new life that is not yet synced. See [`lives`].
+    former_life: Option<u64>,
     /// See [`regrowth`].
     lone_vote: Option<(ReplicaId, RaftMessage)>,
     /// The sender of the last heartbeat.
@@ -173,6 +175,7 @@ impl Replica {
             takeover: None,
             election_ticks: cx.limits.election_ticks + 1,
             stand_in_term: None,
+            former_life: None,
             lone_vote: None,
             last_leader: None,
             newest_leader: None,
@@ -310,7 +313,7 @@ impl Replica {
     }
 
     pub(crate) fn awaits_sync(&self) -> bool {
-        self.journal.awaits_sync()
+        self.journal.awaits_sync() || self.former_life.is_some()
     }
 
     pub(crate) fn take_client_rows(&mut self) -> u64 {

@@ -180,7 +180,7 @@ impl Replica {
             return self.stand_if_wanted(cx);
         }
         recovery.awaited = to_ask.iter().copied().filter(|id| recovery.awaits(*id)).collect();
-        if cx.now >= recovery.next_ask_at {
+        if cx.now >= recovery.next_ask_at && self.former_life.is_none() {
             recovery.next_ask_at = cx.now + cx.limits.tick * ASK_TICKS;
             to_ask.into_iter().for_each(|id| self.send(cx, id, Body::Ask { nonce: recovery.nonce }));
         }

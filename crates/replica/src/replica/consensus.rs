@@ -285,6 +285,7 @@ impl Replica {
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
         let (may_stand, is_heartbeat_due) = (self.may_stand(cx), self.is_heartbeat_due(cx));
+        let counts = cx.ticks.is_multiple_of(self.raft_tick_stride(cx));
         let Some(raft) = self.engine.raft_mut() else { return };
         // The library would draw this from an unseeded generator. One tick more than the least lets the
         // other followers' trust in the old leader run out first.
@@ -294,13 +295,15 @@ impl Replica {
         }
         raft.set_randomized_election_timeout(self.election_ticks);
         if may_stand || raft.state == StateRole::Leader {
-            raft.tick();
+            if counts {
+                raft.tick();
+            }
             // The library would send them at times of its own, each group's in a different frame.
             raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
             if is_heartbeat_due {
                 raft.ping();
             }
-        } else {
+        } else if counts {
             raft.election_elapsed = (raft.election_elapsed + 1).min(cx.limits.election_ticks);
         }
         self.absorb(cx, Vec::new());

@@ -152,7 +152,7 @@ impl Replica {
         fit: bool,
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
-        peer.echoed_round = Some(round);
+        (peer.echoed_round, peer.echo_lag_rounds) = (Some(round), self.proofs.rounds_since(round));
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
         if let Some(committed) = committed {
             peer.note_progress(committed.index, cx.now);

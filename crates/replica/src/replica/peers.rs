@@ -26,8 +26,9 @@ pub(super) struct Peer {
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     pub(super) reappeared: bool,
     pub(super) out_of_memory: bool,
-    /// The probe that it last answered.
+    /// The probe that it last answered, and how many more had been sent by then.
     pub(super) echoed_round: Option<u64>,
+    pub(super) echo_lag_rounds: u64,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// When it last gave up leading though it is preferred, unless it has been away since.
@@ -88,6 +89,7 @@ impl Peers {
             reappeared: false,
             out_of_memory: false,
             echoed_round: None,
+            echo_lag_rounds: 0,
             fit_since: None,
             gave_way: None,
             stuck_since: None,

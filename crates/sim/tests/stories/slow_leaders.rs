@@ -207,3 +207,20 @@ fn a_freezing_leader_of_two_voters_does_not_leave_its_shard_without_a_leader() {
         assert_freezing_costs_no_leader(world, leader, dead);
     });
 }
+
+/// No pull can be served then, but pushes can be saved.
+#[test]
+fn a_leader_is_elected_though_every_round_trip_outlasts_the_timeout() {
+    for stage in [one_shard, five_replicas] {
+        tell(stage, |world| {
+            let leader = world.leader(SHARD).unwrap();
+            world.running().into_iter().for_each(|node| choke(world, node, ms(300)));
+            world.run_for(ms(3000));
+            world.crash(leader);
+            assert!(world.run_until(ms(10_000), |world| world.leader(SHARD).is_some()));
+            let (since, heir) = (world.now(), world.leader(SHARD));
+            assert!(!world.run_until(ms(10_000), |world| world.leader(SHARD) != heir));
+            assert!(world.service(SHARD, since).pushes_saved > 0);
+        });
+    }
+}

@@ -91,6 +91,8 @@ pub(super) struct Window {
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
     longest_wait: Duration,
+    /// When the leader first said that it was busy, unless it has been replaced or has answered all since.
+    busy_since: Option<Time>,
     round: Attempt,
     /// None until something is sent in this round.
     flight: Option<Flight>,
@@ -142,6 +144,7 @@ impl Window {
             span_began: Time::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
+            busy_since: None,
             round: 0,
             flight: None,
             in_flight: 0,
@@ -234,7 +237,10 @@ impl Window {
             }
         }
         if cx.now < self.paused_until {
-            return Some(self.paused_until);
+            // Nothing else would tell a client that only pushes of a new leader.
+            let is_long = self.paused_until - cx.now > cx.limits.resend;
+            let search = is_long.then(|| cx.search_leader(self.shard, self.waiting_since));
+            return Some(search.map_or(self.paused_until, |at| at.min(self.paused_until)));
         }
         self.send(cx, leader);
         let late_at = self.waiting_since + cx.limits.push_late;
@@ -386,12 +392,13 @@ impl Window {
     }
 
     /// A declined push has cost the leader all its bytes, and thousands of clients may be trying. So each pauses
-    /// for about as long as its oldest part has waited.
+    /// for about as long as the leader has been too busy for its oldest part.
     fn declined_as_busy(&mut self, cx: &mut Context, round: Attempt) -> Ended {
         let is_first = round == self.round;
         let ended = self.declined(cx, round);
         if is_first {
-            let pause = (cx.now - self.parts[0].admitted).min(cx.limits.outage * MAX_BUSY_OUTAGES);
+            let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
+            let pause = (cx.now - since).min(cx.limits.outage * MAX_BUSY_OUTAGES);
             self.paused_until = self.paused_until.max(cx.jittered(pause));
         }
         ended
@@ -399,6 +406,7 @@ impl Window {
 
     /// The shard has a new leader, which may have room.
     pub(super) fn end_long_pause(&mut self, cx: &Context) {
+        self.busy_since = None;
         self.paused_until = self.paused_until.min(cx.now + cx.limits.max_backoff);
     }
 
@@ -433,6 +441,7 @@ impl Window {
             self.progress(cx);
         }
         if self.parts.is_empty() {
+            self.busy_since = None;
             self.new_round();
         }
         part

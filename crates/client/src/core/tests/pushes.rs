@@ -281,3 +281,38 @@ fn a_leader_that_stays_busy_is_sent_ever_fewer_copies_and_its_successor_one_soon
     story.wait_ms(200);
     assert_eq!(story.expect::<1>()[0].0, "b".into());
 }
+
+/// The push is old because there was no leader, which says nothing about how busy the leader is.
+#[test]
+fn one_busy_answer_after_an_outage_costs_only_a_short_pause() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    story.wait_ms(10_000);
+    story.take().iter().for_each(|sent| story.reply(sent, Err(Decline::Busy)));
+    let mut waited_ms = 0;
+    while story.take().is_empty() {
+        story.wait_ms(10);
+        waited_ms += 10;
+    }
+    assert!((10..=250).contains(&waited_ms), "paused for {waited_ms} ms");
+}
+
+#[test]
+fn a_client_that_only_pushes_finds_the_successor_of_a_busy_leader_that_died() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    for step in 0.. {
+        let sent = story.take();
+        sent.iter().for_each(|sent| story.reply(sent, Err(Decline::Busy)));
+        if step > 2000 && !sent.is_empty() {
+            break;
+        }
+        story.wait_ms(10);
+    }
+    story.running.retain(|node| *node != "a");
+    story.leader = LeaderHint { term: 2, node: "b".into() };
+    let mut waited_ms = 0;
+    while !story.take().iter().any(|sent| sent.0 == "b".into()) && waited_ms < 20_000 {
+        story.wait_ms(10);
+        waited_ms += 10;
+    }
+    assert!(waited_ms <= 1500, "found it after {waited_ms} ms");
+}

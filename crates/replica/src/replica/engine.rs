@@ -77,7 +77,9 @@ impl Engine {
             election_tick: limits.election_ticks,
             max_election_tick: 2 * limits.election_ticks + 2,
             heartbeat_tick: HEARTBEAT_TICKS,
-            max_size_per_msg: (limits.replication_bytes / MAX_APPENDS_IN_FLIGHT) as u64,
+            // A follower takes an append whole, so a small log needs small ones to keep near its bound.
+            max_size_per_msg: limits.log_bytes.min(limits.replication_bytes as u64)
+                / MAX_APPENDS_IN_FLIGHT as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             check_quorum: true,
             pre_vote: true,

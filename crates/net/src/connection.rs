@@ -4,6 +4,7 @@
 //! after a partition has healed. Ours fail after [`DEAD_AFTER`], and their owner makes another.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use embedps_protocol::Address;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, split};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -144,28 +145,38 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
 async fn dial(address: &Address) -> Result<TcpStream, Error> {
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
     for candidate in lookup_host(address.as_str()).await? {
-        failure = match timeout(CONNECT_TIMEOUT, TcpStream::connect(candidate)).await {
-            // Dialling a dead local port often enough connects a socket to itself, which blocks the port.
-            Ok(Ok(stream)) if stream.local_addr()? == candidate => {
-                SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                io::Error::from(io::ErrorKind::ConnectionRefused).into()
-            }
-            Ok(Ok(stream)) => return Ok(stream),
-            Ok(Err(error)) => error.into(),
-            Err(_) => Error::TimedOut,
-        };
+        failure =
+            match timeout(CONNECT_TIMEOUT, async { socket_for(candidate)?.connect(candidate).await }).await {
+                // Dialling a dead local port often enough connects a socket to itself, which blocks the port.
+                Ok(Ok(stream)) if stream.local_addr()? == candidate => {
+                    SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+                    io::Error::from(io::ErrorKind::ConnectionRefused).into()
+                }
+                Ok(Ok(stream)) => return Ok(stream),
+                Ok(Err(error)) => error.into(),
+                Err(_) => Error::TimedOut,
+            };
     }
     Err(failure)
+}
+
+/// A socket to connect or to listen with.
+///
+/// BBR spreads a step's burst out at the rate it has seen lately, which is mostly idle time. It must go before the
+/// connection is made, or the kernel goes on pacing. Another choice of the operator's is left alone, and so is BBR
+/// where the kernel allows nothing else.
+pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let options = SockRef::from(&socket);
+    if options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        let _ = options.set_tcp_congestion(b"cubic");
+    }
+    Ok(socket)
 }
 
 fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
-    // BBR spreads a step's burst out at the rate it has seen lately, which is mostly idle time. Another choice of
-    // the operator's is left alone, and so is BBR where the kernel allows nothing else.
-    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        let _ = socket.set_tcp_congestion(b"cubic");
-    }
     limit_retransmit_wait(stream);
     let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(DEAD_AFTER);
     socket.set_tcp_keepalive(&keepalive)?;

@@ -24,7 +24,7 @@ use embedps_protocol::codec::DecodeError;
 use embedps_protocol::{Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
-pub use connection::{Connection, accept, accept_anybody, connect};
+pub use connection::{Connection, accept, accept_anybody, connect, socket_for};
 pub use credentials::{Credentials, Pass};
 pub use handshake::Purpose;
 pub use outbox::Outbox;

@@ -53,7 +53,7 @@ impl Port {
 }
 
 fn bind_to(address: SocketAddr) -> io::Result<(SocketAddr, TcpSocket)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = embedps_net::socket_for(address)?;
     // The connections of an earlier life may linger on the port.
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

@@ -7,6 +7,7 @@ use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::leeway::LateLeaders;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::Route;
@@ -29,6 +30,7 @@ pub(super) struct Context {
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
     pub trouble: Option<Trouble>,
+    pub late_leaders: LateLeaders,
     /// For the next pull that is gathered.
     pub next_place: u32,
     last_serial: u64,
@@ -49,6 +51,7 @@ impl Context {
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
             trouble: None,
+            late_leaders: LateLeaders::default(),
             next_place: seed as u32,
             last_serial: 0,
             next_wake_all: now,

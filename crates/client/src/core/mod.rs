@@ -7,6 +7,7 @@
 mod context;
 mod fan_out;
 mod latency;
+mod leeway;
 mod map;
 mod nodes;
 mod pull;

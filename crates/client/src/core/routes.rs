@@ -3,7 +3,7 @@
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
 
-use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
+use embedps_protocol::{Address, Answer, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
@@ -22,7 +22,7 @@ pub(super) struct Route {
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
     pub places: Places,
-    leader: Option<LeaderHint>,
+    pub leader: Option<LeaderHint>,
     next_search: Time,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
@@ -78,7 +78,7 @@ impl Context {
         {
             route.leader = Some(hint.clone());
         }
-        if route.leader != before {
+        if route.leader != before || matches!(response.result, Ok(Answer::Saved { .. })) {
             route.next_search = route.next_search.min(now + soonest);
         }
         let changed = route.leader.is_some() && route.leader != before;
@@ -124,20 +124,20 @@ impl Context {
         if let Some(node) = others.choose(&mut self.rng).filter(|_| may_ask) {
             self.ask_who_leads(node, shard);
         }
-        // One that is connected will itself decline what waits there, once it no longer leads.
-        let is_connected = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_none());
-        if let Some(leader) = leader {
-            self.probe(&leader, shard);
+        if let Some(leader) = &leader {
+            self.probe(leader, shard);
         }
         if others.is_empty() || now - since >= self.limits.resend {
             self.doubt_map();
         }
         let shortest = if is_there { self.limits.push_late } else { self.limits.silence };
         let mut period = ((now - since) / 12).max(shortest).min(self.limits.max_backoff);
-        if is_connected {
-            // Thousands of clients may be waiting in its queue.
+        // One that is connected will itself decline what waits there, once it no longer leads. And thousands of
+        // clients may be waiting in its queue.
+        if let Some(leader) = leader.filter(|leader| self.nodes.failure(leader).is_none()) {
             let longest = self.limits.max_backoff * MAX_SEARCH_BACKOFFS;
-            period = period.max(((now - since).saturating_sub(self.limits.resend) / 2).min(longest));
+            let stretched = ((now - since).saturating_sub(self.limits.resend) / 2).min(longest);
+            period = period.max(stretched).max(self.note_late(&leader, since));
         }
         self.route(shard).next_search = now + period;
         now + period

@@ -222,8 +222,9 @@ impl Window {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
             let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
             // An overloaded shard is slow with every answer, and copies would only make it slower.
-            let patience =
-                (3 * self.longest_wait).clamp(patience, cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS));
+            let patience = (3 * self.longest_wait)
+                .clamp(patience, cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS))
+                + 2 * cx.leeway(self.waiting_since);
             let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node
@@ -252,7 +253,8 @@ impl Window {
             flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
         // A lost round is noticed on time, however rare the questions have become.
-        Some(cx.search_leader(self.shard, self.waiting_since).min(cx.now + cx.limits.max_backoff))
+        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.waiting_since);
+        Some(cx.search_leader(self.shard, self.waiting_since).min(look_at))
     }
 
     /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
@@ -399,7 +401,10 @@ impl Window {
         if is_first {
             let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
             let pause = (cx.now - since).min(cx.limits.outage * MAX_BUSY_OUTAGES);
-            self.paused_until = self.paused_until.max(cx.jittered(pause));
+            let leader = cx.route(self.shard).leader.as_ref().map(|leader| leader.node.clone());
+            let leeway =
+                leader.map_or(Duration::ZERO, |leader| cx.note_late(&leader, self.parts[0].admitted));
+            self.paused_until = self.paused_until.max(cx.jittered(pause.max(leeway)));
         }
         ended
     }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod fan_out;
+mod leeway;
 mod pulls;
 mod pushes;
 mod swamp;

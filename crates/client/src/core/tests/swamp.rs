@@ -25,7 +25,7 @@ impl SlowLink {
 }
 
 /// Shard 0 is on `a`, `b` and `c`. Each other shard is on three nodes of its own, which `n{shard}.0` leads.
-fn large_cluster(shards: u32, seed: u64) -> Story {
+pub(super) fn large_cluster(shards: u32, seed: u64) -> Story {
     let mut story = Story::new(shards, Limits::default());
     let mut seeds = NODES.map(Address::from).to_vec();
     for (shard, placement) in story.map.shards.iter_mut().enumerate().skip(1) {

@@ -1,0 +1,107 @@
+//! Forty leaders that are all overloaded are left alone, and one that fails is still found out.
+
+use embedps_protocol::SessionId;
+
+use super::swamp::large_cluster;
+use super::*;
+
+const SHARDS: u32 = 40;
+
+/// Every node answers questions at once, and each leader has been sent a push.
+struct Overload {
+    story: Story,
+    questions: usize,
+    pushes: Vec<Sent>,
+    /// A node that answers nothing, and the leader that the others of shard 0 then name.
+    failed: Option<(Address, LeaderHint)>,
+}
+
+impl Overload {
+    fn new() -> Self {
+        let mut story = large_cluster(SHARDS, 1);
+        // Term 0 replaces no guess, so each shard keeps the leader that the map gives it.
+        story.leader.term = 0;
+        story.push(&Vec::from_iter(0..SHARDS), Skip::Nothing).unwrap();
+        for open in story.take() {
+            let Op::OpenSession { key, .. } = open.1.op else { panic!("{open:?}") };
+            story.reply(&open, Ok(Answer::Session(SessionId { index: 1, key })));
+        }
+        Self { story, questions: 0, pushes: Vec::new(), failed: None }
+    }
+
+    /// Pushes are declined as busy, or else left unanswered.
+    fn run(&mut self, ms: u64, is_busy: bool) {
+        for _ in 0..ms / 10 {
+            for sent in std::mem::take(&mut self.story.swallowed) {
+                let Op::FindLeader { shard } = sent.1.op else { continue };
+                self.questions += 1;
+                let usual = self.story.leader.clone();
+                match &self.failed {
+                    Some((node, _)) if *node == sent.0 => continue,
+                    Some((_, heir)) if shard.0 == 0 => self.story.leader = heir.clone(),
+                    _ => {}
+                }
+                self.story.reply(&sent, Ok(Answer::Done));
+                self.story.leader = usual;
+            }
+            for sent in self.story.take() {
+                if is_busy {
+                    self.story.reply(&sent, Err(Decline::Busy));
+                }
+                self.pushes.push(sent);
+            }
+            self.story.wait_ms(10);
+        }
+    }
+
+    /// Has `b` take over shard 0 from `a`, which hangs. Returns how long it is until `b` is sent a push.
+    fn fail_over_ms(&mut self) -> u64 {
+        self.failed = Some(("a".into(), LeaderHint { term: 2, node: "b".into() }));
+        let is_done = |it: &Self| it.pushes.iter().any(|sent| sent.0 == "b".into());
+        (0..3000).take_while(|_| (self.run(10, false), !is_done(self)).1).count() as u64 * 10
+    }
+}
+
+#[test]
+fn leaders_that_all_hold_a_push_are_asked_little_and_sent_no_copy() {
+    let mut overload = Overload::new();
+    overload.run(15_000, false);
+    assert_eq!(overload.pushes.len(), SHARDS as usize);
+    assert!(overload.questions <= 16 * SHARDS as usize, "{} questions", overload.questions);
+}
+
+#[test]
+fn a_push_that_was_lost_meanwhile_is_sent_again_in_the_end() {
+    let mut overload = Overload::new();
+    overload.run(30_000, false);
+    assert_eq!(overload.pushes.len(), 2 * SHARDS as usize);
+}
+
+#[test]
+fn leaders_that_all_stay_busy_are_asked_little() {
+    let mut overload = Overload::new();
+    overload.run(10_000, true);
+    overload.questions = 0;
+    overload.run(20_000, true);
+    assert!(overload.questions <= 8 * SHARDS as usize, "{} questions", overload.questions);
+}
+
+#[test]
+fn a_leader_that_hangs_during_the_overload_costs_at_most_the_longest_leeway() {
+    let mut overload = Overload::new();
+    overload.run(12_000, false);
+    let took_ms = overload.fail_over_ms();
+    assert!(took_ms <= 8000, "{took_ms} ms");
+}
+
+#[test]
+fn a_leader_that_hangs_just_after_the_overload_is_found_out_as_soon_as_ever() {
+    let mut overload = Overload::new();
+    overload.run(12_000, false);
+    for sent in std::mem::take(&mut overload.pushes) {
+        overload.story.reply(&sent, Ok(Answer::Saved { index: 1, credit_bytes: u64::MAX }));
+    }
+    overload.story.push(&[0], Skip::Nothing).unwrap();
+    let took_ms = overload.fail_over_ms();
+    assert!(took_ms <= 500, "{took_ms} ms");
+}

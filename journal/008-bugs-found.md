@@ -124,6 +124,19 @@ wrong answer or a lost update. The first one's findings led to fixes in [038](03
 | A probe expected `close` to report doubt, and it reported, truthfully, a refusal. | The probe is too narrow. Its replacement is weaker in another way, so both are kept. |
 | A window fills after one second on a slow link, where the docs said two. | The docs say so. |
 
+## The check at ffb8630
+
+It recorded 8.5 million pushes under 6,640 faults, on one machine and on VMs, and found no wrong answer. The four scenarios above now held
+([039](039-slow-leaders.md), which also explains the 54 pushes). The probe of `close` was replaced by one that a second reader found as strict.
+Six of twelve new scenarios, on slow networks, failed on time alone ([041](041-late-answers.md)).
+
+The simulator then found two more bugs:
+
+| seed | what happened | the fix |
+|---|---|---|
+| 63658 | A replica told a learner of its new life ([025](025-lives.md)) before it had synced that. After a power cut its sound disk looked stale. | It speaks of no life until it is synced, and every simulated run checks that. |
+| 13407 | A follower takes an append whole, so one of the usual size took a small log far past its bound. | Appends shrink with the log. |
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |

@@ -51,3 +51,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [034: Separate machines, up to 34](034-thirty-four-machines.md)
 - [035: No copy of a push until the last one has arrived](035-slow-links.md)
 - [040: A client that nobody answers asks less](040-swamped-clients.md)
+- [041: When every answer is late](041-late-answers.md)
+- [042: Many late leaders mean overload, not faults](042-leeway.md)

@@ -3,6 +3,7 @@
 mod catalog;
 mod fan_out;
 mod leeway;
+mod many_faults;
 mod pulls;
 mod pushes;
 mod swamp;

@@ -109,10 +109,12 @@ impl Context {
     /// Returns when to do so again: often while an election may be ending, and less often after that.
     pub(super) fn search_leader(&mut self, shard: ShardId, since: Time) -> Time {
         let (now, route) = (self.now, self.route(shard));
-        if now < route.next_search {
-            return route.next_search;
+        let (next_search, leader) = (route.next_search, route.leader.as_ref().map(|it| it.node.clone()));
+        // Only a leader that is connected has earned a long pause.
+        let is_gone = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_some());
+        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff) {
+            return next_search;
         }
-        let leader = route.leader.as_ref().map(|leader| leader.node.clone());
         // A leader that answers probes is most likely just busy, and hundreds may be. Questions would add to that.
         let is_there = leader.as_ref().is_some_and(|leader| !self.nodes.is_doubted(leader));
         let is_overdue = now - since >= 2 * self.limits.push_late;

@@ -397,13 +397,15 @@ impl Window {
     /// for about as long as the leader has been too busy for its oldest part.
     fn declined_as_busy(&mut self, cx: &mut Context, round: Attempt) -> Ended {
         let is_first = round == self.round;
+        let sent_at = self.flight.as_ref().map_or(cx.now, |flight| flight.at);
         let ended = self.declined(cx, round);
         if is_first {
             let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
             let pause = (cx.now - since).min(cx.limits.outage * MAX_BUSY_OUTAGES);
             let leader = cx.route(self.shard).leader.as_ref().map(|leader| leader.node.clone());
-            let leeway =
-                leader.map_or(Duration::ZERO, |leader| cx.note_late(&leader, self.parts[0].admitted));
+            // The wait for an earlier leader says nothing of this one.
+            let late_since = self.parts[0].admitted.max(sent_at).min(since);
+            let leeway = leader.map_or(Duration::ZERO, |leader| cx.note_late(&leader, late_since));
             self.paused_until = self.paused_until.max(cx.jittered(pause.max(leeway)));
         }
         ended

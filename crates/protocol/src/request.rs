@@ -54,7 +54,7 @@ pub enum Op {
     OpenSession { shard: ShardId, key: u64 },
     /// To the leader, for [`Answer::Done`].
     CloseSession { shard: ShardId, session: SessionId },
-    /// To any member, for the [`Response::leader`], and [`Answer::Done`] unless it is unfit for pulls.
+    /// To any member, for the [`Response::leader`], and [`Answer::Done`] or [`Answer::Backlog`] unless it is unfit for pulls.
     FindLeader { shard: ShardId },
     /// To any node, for [`Answer::Map`] from its own copy. `have` is the client's version, or 0.
     Map { have: u64 },
@@ -143,6 +143,8 @@ pub enum Answer {
         rows: Digest,
         state: u64,
     },
+    /// This node leads, and pushes are queueing for room in its log.
+    Backlog,
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

@@ -7,7 +7,6 @@ use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::leeway::LateLeaders;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::Route;
@@ -30,7 +29,8 @@ pub(super) struct Context {
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
     pub trouble: Option<Trouble>,
-    pub late_leaders: LateLeaders,
+    /// The shards whose leaders last said that they have a backlog.
+    pub backlogs: BTreeSet<ShardId>,
     /// For the next pull that is gathered.
     pub next_place: u32,
     last_serial: u64,
@@ -51,7 +51,7 @@ impl Context {
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
             trouble: None,
-            late_leaders: LateLeaders::default(),
+            backlogs: BTreeSet::new(),
             next_place: seed as u32,
             last_serial: 0,
             next_wake_all: now,

@@ -1,41 +1,42 @@
-//! Leaves late leaders alone when many of them are late at once.
+//! Leaves a leader alone while it says that it has a backlog.
 //!
 //! A late push is chased: its leader is probed, other replicas are asked who leads, and in the end it is sent
-//! again. That finds one failed node quickly. But when thousands of clients overload a large cluster, each is
-//! chasing every shard, and the questions outnumber the pushes. Nodes seldom fail by the dozen, so the more leaders
-//! keep a client waiting, the more *leeway* it gives each. That bounds its questions however large the cluster is.
+//! again. That finds a failed node quickly. But when thousands of clients overload a cluster, each is chasing every
+//! shard, and the questions and copies outnumber the pushes. From outside, a push that queues looks like one that is
+//! lost. So the leader says which it may be, and only its word earns it *leeway*: silence earns none.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Time};
+use embedps_protocol::{Answer, Decline, ShardId, Time};
 
-use super::context::Context;
+use super::context::{Context, Task};
 
-/// So many late leaders get no leeway. Each further one adds [`crate::Limits::max_backoff`] for all.
-const FEW_LEADERS: usize = 5;
 /// The most leeway, in [`crate::Limits::outage`].
 const MAX_LEEWAY_OUTAGES: u32 = 4;
 
-/// The leaders that keep this client waiting, and until when each is counted.
-#[derive(Default)]
-pub(super) struct LateLeaders(BTreeMap<Address, Time>);
-
 impl Context {
-    /// How long to leave alone a request that has waited since `since`. It is never longer than that wait, so a
-    /// fault that is mistaken for overload at most doubles it.
-    pub(super) fn leeway(&self, since: Time) -> Duration {
-        let many = self.late_leaders.0.len().saturating_sub(FEW_LEADERS) as u32;
-        (self.limits.max_backoff * many).min(self.limits.outage * MAX_LEEWAY_OUTAGES).min(self.now - since)
+    /// Takes in a response from the shard's leader. Says whether its backlog has ended, as far as this client goes.
+    pub(super) fn learn_backlog(&mut self, shard: ShardId, result: &Result<Answer, Decline>) -> bool {
+        match result {
+            Ok(Answer::Backlog) => drop(self.backlogs.insert(shard)),
+            Ok(Answer::Done | Answer::Saved { .. }) if self.backlogs.remove(&shard) => {
+                self.wake(Task::Window(shard));
+                return true;
+            }
+            _ => {}
+        }
+        false
     }
 
-    /// Counts the leader as late, until a while after the request is next looked at. Returns its leeway.
-    pub(super) fn note_late(&mut self, leader: &Address, since: Time) -> Duration {
-        let now = self.now;
-        self.late_leaders.0.retain(|_, until| now < *until);
-        let leeway = self.leeway(since);
-        let until = self.late_leaders.0.entry(leader.clone()).or_default();
-        *until = (*until).max(now + leeway + self.limits.resend);
-        leeway
+    /// How long to put off questions about a request that has waited since `since`. It grows with the shards that
+    /// have a backlog, so the client's questions stay few on a cluster of any size. It is never longer than the wait so
+    /// far, which a leader that hangs meanwhile can therefore at most double.
+    pub(super) fn leeway(&self, shard: ShardId, since: Time) -> Duration {
+        let shards = if self.backlogs.contains(&shard) { self.backlogs.len() as u32 } else { 0 };
+        (self.limits.max_backoff * shards).min(self.most_leeway()).min(self.now - since)
+    }
+
+    pub(super) fn most_leeway(&self) -> Duration {
+        self.limits.outage * MAX_LEEWAY_OUTAGES
     }
 }

@@ -3,7 +3,7 @@
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
 
-use embedps_protocol::{Address, Answer, Decline, LeaderHint, Response, ShardId, Time};
+use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
@@ -22,7 +22,7 @@ pub(super) struct Route {
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
     pub places: Places,
-    pub leader: Option<LeaderHint>,
+    leader: Option<LeaderHint>,
     next_search: Time,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
@@ -78,10 +78,16 @@ impl Context {
         {
             route.leader = Some(hint.clone());
         }
-        if route.leader != before || matches!(response.result, Ok(Answer::Saved { .. })) {
+        let (is_same, leads) = (route.leader == before, route.leader.as_ref().map(|it| it.node == *from));
+        if !is_same {
+            self.backlogs.remove(&shard);
+        }
+        let has_room = leads == Some(true) && self.learn_backlog(shard, &response.result);
+        if has_room || !is_same {
+            let route = self.route(shard);
             route.next_search = route.next_search.min(now + soonest);
         }
-        let changed = route.leader.is_some() && route.leader != before;
+        let changed = leads.is_some() && !is_same;
         if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
             self.doubt_map();
         }
@@ -136,10 +142,13 @@ impl Context {
         let mut period = ((now - since) / 12).max(shortest).min(self.limits.max_backoff);
         // One that is connected will itself decline what waits there, once it no longer leads. And thousands of
         // clients may be waiting in its queue.
-        if let Some(leader) = leader.filter(|leader| self.nodes.failure(leader).is_none()) {
+        if leader.is_some() && !is_gone {
             let longest = self.limits.max_backoff * MAX_SEARCH_BACKOFFS;
             let stretched = ((now - since).saturating_sub(self.limits.resend) / 2).min(longest);
-            period = period.max(stretched).max(self.note_late(&leader, since));
+            period = period.max(stretched);
+        }
+        if is_there {
+            period = period.max(self.leeway(shard, since));
         }
         self.route(shard).next_search = now + period;
         now + period

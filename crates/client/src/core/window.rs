@@ -27,8 +27,6 @@ const PART_OVERHEAD_BYTES: usize = 256;
 const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
-/// The longest pause after a leader has said that it is busy is this many times [`crate::Limits::outage`].
-const MAX_BUSY_OUTAGES: u32 = 4;
 /// However little its shard has answered, a window takes this many parts...
 const TRUSTED_PARTS: usize = 10;
 /// ...and more, until all windows together hold this many times the least size of one.
@@ -220,11 +218,6 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
-            let patience = cx.limits.resend * (1 << self.failures.min(MAX_RESEND_DOUBLINGS));
-            // An overloaded shard is slow with every answer, and copies would only make it slower.
-            let patience = (3 * self.longest_wait)
-                .clamp(patience, cx.limits.resend * (1 << MAX_RESEND_DOUBLINGS))
-                + 2 * cx.leeway(self.waiting_since);
             let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
             if reelected
                 || flight.leader.node != leader.node
@@ -232,7 +225,7 @@ impl Window {
                 || cx.is_silent(first_stop, self.shard, cx.limits.silence)
             {
                 self.new_round();
-            } else if flight.is_lost(cx.now, self.waiting_since, patience) {
+            } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
                 self.failures += 1;
                 self.new_round();
             }
@@ -253,8 +246,20 @@ impl Window {
             flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
         // A lost round is noticed on time, however rare the questions have become.
-        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.waiting_since);
+        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.shard, self.waiting_since);
         Some(cx.search_leader(self.shard, self.waiting_since).min(look_at))
+    }
+
+    /// How long a part that the node has read may go unanswered. An overloaded shard is slow with every answer, and
+    /// copies would only make it slower.
+    fn patience(&self, cx: &Context) -> Duration {
+        // A relay may have lost the part, whatever the leader is doing.
+        let is_direct = self.flight.as_ref().is_some_and(|flight| flight.relay.is_none());
+        if is_direct && cx.backlogs.contains(&self.shard) {
+            return 2 * cx.most_leeway();
+        }
+        let doubled = |times: u32| cx.limits.resend * (1 << times.min(MAX_RESEND_DOUBLINGS));
+        (3 * self.longest_wait).clamp(doubled(self.failures), doubled(MAX_RESEND_DOUBLINGS))
     }
 
     /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
@@ -397,16 +402,11 @@ impl Window {
     /// for about as long as the leader has been too busy for its oldest part.
     fn declined_as_busy(&mut self, cx: &mut Context, round: Attempt) -> Ended {
         let is_first = round == self.round;
-        let sent_at = self.flight.as_ref().map_or(cx.now, |flight| flight.at);
         let ended = self.declined(cx, round);
         if is_first {
             let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
-            let pause = (cx.now - since).min(cx.limits.outage * MAX_BUSY_OUTAGES);
-            let leader = cx.route(self.shard).leader.as_ref().map(|leader| leader.node.clone());
-            // The wait for an earlier leader says nothing of this one.
-            let late_since = self.parts[0].admitted.max(sent_at).min(since);
-            let leeway = leader.map_or(Duration::ZERO, |leader| cx.note_late(&leader, late_since));
-            self.paused_until = self.paused_until.max(cx.jittered(pause.max(leeway)));
+            let pause = (cx.now - since).min(cx.most_leeway());
+            self.paused_until = self.paused_until.max(cx.jittered(pause));
         }
         ended
     }

@@ -140,6 +140,12 @@ impl Replica {
             && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
     }
 
+    /// Whether pushes wait here for room in the log, or are declined for lack of it.
+    pub(super) fn keeps_pushes_waiting(&self, cx: &Context) -> bool {
+        let is_waiting = self.leader.as_ref().is_some_and(|leader| !leader.inbox.is_empty());
+        self.is_in_office() && (is_waiting && !self.has_admissible(cx) || self.durable && cx.log_full)
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.leader.is_some()
     }

@@ -60,10 +60,14 @@ impl Replica {
         self.decline_pull(cx, pull.asker, decline);
     }
 
-    /// Says who leads, and whether a pull would be worth sending here.
+    /// Says who leads, whether a pull would be worth sending here, and whether a late push may just be queueing.
     pub(crate) fn handle_enquiry(&self, cx: &mut Context, asker: Asker) {
         if self.durable && cx.disk_trouble() {
             return self.respond(cx, asker, Err(self.why_not(cx, Decline::DiskTrouble)));
+        }
+        if self.keeps_pushes_waiting(cx) {
+            cx.cover("a leader tells of its backlog");
+            return self.respond(cx, asker, Ok(Answer::Backlog));
         }
         let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !cx.strained;
         let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));

@@ -10,6 +10,7 @@ const SHARDS: u32 = 40;
 /// Every node answers questions at once, and each leader has been sent a push.
 struct Overload {
     story: Story,
+    has_backlog: bool,
     questions: usize,
     pushes: Vec<Sent>,
     /// A node that answers nothing, and the leader that the others of shard 0 then name.
@@ -26,7 +27,7 @@ impl Overload {
             let Op::OpenSession { key, .. } = open.1.op else { panic!("{open:?}") };
             story.reply(&open, Ok(Answer::Session(SessionId { index: 1, key })));
         }
-        Self { story, questions: 0, pushes: Vec::new(), failed: None }
+        Self { story, has_backlog: true, questions: 0, pushes: Vec::new(), failed: None }
     }
 
     /// Pushes are declined as busy, or else left unanswered.
@@ -41,7 +42,7 @@ impl Overload {
                     Some((_, heir)) if shard.0 == 0 => self.story.leader = heir.clone(),
                     _ => {}
                 }
-                self.story.reply(&sent, Ok(Answer::Done));
+                self.story.reply(&sent, Ok(if self.has_backlog { Answer::Backlog } else { Answer::Done }));
                 self.story.leader = usual;
             }
             for sent in self.story.take() {
@@ -101,6 +102,7 @@ fn a_leader_that_hangs_just_after_the_overload_is_found_out_as_soon_as_ever() {
     for sent in std::mem::take(&mut overload.pushes) {
         overload.story.reply(&sent, Ok(Answer::Saved { index: 1, credit_bytes: u64::MAX }));
     }
+    overload.has_backlog = false;
     overload.story.push(&[0], Skip::Nothing).unwrap();
     let took_ms = overload.fail_over_ms();
     assert!(took_ms <= 500, "{took_ms} ms");

@@ -26,7 +26,7 @@ pub use role::Role;
 pub use time::Time;
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 
 /// No read is further than this behind the acknowledged pushes.
 pub const MAX_STALENESS: std::time::Duration = std::time::Duration::from_millis(200);

@@ -308,3 +308,23 @@ fn a_voter_whose_only_source_makes_it_start_over_restores_the_majority() {
         },
     );
 }
+
+#[test]
+fn pushes_that_queue_for_seconds_at_their_leader_are_not_sent_again() {
+    tell(
+        |plan| {
+            busy(plan);
+            plan.workload.workers = 8;
+        },
+        |world| {
+            let [leader, followers @ ..] = cast(world);
+            followers.into_iter().for_each(|node| world.narrow(leader, node, NARROW_BYTES_PER_S / 8.0));
+            let copies =
+                |world: &World| world.coverage().get("client: push sent again").copied().unwrap_or(0);
+            let before = copies(world);
+            world.run_for(ms(10_000));
+            assert_eq!(world.leader(SHARD), Some(leader));
+            assert_eq!(copies(world), before);
+        },
+    );
+}

@@ -4,6 +4,7 @@
 //! again. Responses come in any order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_table::{Cursor, Digest, Table, TableId, TableSpec};
@@ -144,7 +145,10 @@ pub enum Answer {
         state: u64,
     },
     /// This node leads, and pushes are queueing for room in its log.
-    Backlog,
+    Backlog {
+        /// Of the one that has queued longest.
+        wait: Duration,
+    },
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

@@ -29,8 +29,6 @@ pub(super) struct Context {
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
     pub trouble: Option<Trouble>,
-    /// The shards whose leaders last said that they have a backlog.
-    pub backlogs: BTreeSet<ShardId>,
     /// For the next pull that is gathered.
     pub next_place: u32,
     last_serial: u64,
@@ -51,7 +49,6 @@ impl Context {
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
             trouble: None,
-            backlogs: BTreeSet::new(),
             next_place: seed as u32,
             last_serial: 0,
             next_wake_all: now,

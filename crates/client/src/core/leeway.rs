@@ -1,39 +1,55 @@
-//! Leaves a leader alone while it says that it has a backlog.
+//! Leaves a leader alone for as long as it says that pushes queue there.
 //!
 //! A late push is chased: its leader is probed, other replicas are asked who leads, and in the end it is sent
-//! again. That finds a failed node quickly. But when thousands of clients overload a cluster, each is chasing every
-//! shard, and the questions and copies outnumber the pushes. From outside, a push that queues looks like one that is
-//! lost. So the leader says which it may be, and only its word earns it *leeway*: silence earns none.
+//! again. That finds a failed node quickly. But when thousands of clients overload a cluster, the questions and
+//! copies outnumber the pushes, and keep the slowest nodes from ever catching up. From outside, a push that queues
+//! looks like one that is lost. So the leader says how long its queue is, and that is its *leeway*: a leader that
+//! then hangs costs about as much again as pushes were waiting anyway. Silence earns none.
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Decline, ShardId, Time};
+use embedps_protocol::{Answer, Decline, ShardId};
 
 use super::context::{Context, Task};
 
 /// The most leeway, in [`crate::Limits::outage`].
 const MAX_LEEWAY_OUTAGES: u32 = 4;
+/// No leader is believed beyond this, so a push that was lost is sent again in the end.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(60);
 
 impl Context {
-    /// Takes in a response from the shard's leader. Says whether its backlog has ended, as far as this client goes.
-    pub(super) fn learn_backlog(&mut self, shard: ShardId, result: &Result<Answer, Decline>) -> bool {
+    /// Takes in a response from the shard's leader.
+    pub(super) fn learn_queue_time(&mut self, shard: ShardId, result: &Result<Answer, Decline>) {
         match result {
-            Ok(Answer::Backlog) => drop(self.backlogs.insert(shard)),
-            Ok(Answer::Done | Answer::Saved { .. }) if self.backlogs.remove(&shard) => {
-                self.wake(Task::Window(shard));
-                return true;
+            Ok(Answer::Backlog { wait }) => {
+                self.limit_queue_time(shard, *wait);
+                self.route(shard).queue_time = MAX_QUEUE_TIME.min(*wait);
+                let next_search = self.now + self.leeway(shard);
+                let route = self.route(shard);
+                route.next_search = route.next_search.max(next_search);
             }
+            Ok(Answer::Done) => self.limit_queue_time(shard, Duration::ZERO),
             _ => {}
         }
-        false
     }
 
-    /// How long to put off questions about a request that has waited since `since`. It grows with the shards that
-    /// have a backlog, so the client's questions stay few on a cluster of any size. It is never longer than the wait so
-    /// far, which a leader that hangs meanwhile can therefore at most double.
-    pub(super) fn leeway(&self, shard: ShardId, since: Time) -> Duration {
-        let shards = if self.backlogs.contains(&shard) { self.backlogs.len() as u32 } else { 0 };
-        (self.limits.max_backoff * shards).min(self.most_leeway()).min(self.now - since)
+    /// The shard's queue has proved no longer than this.
+    pub(super) fn limit_queue_time(&mut self, shard: ShardId, at_most: Duration) {
+        let next_search = self.now + at_most.max(self.limits.push_late);
+        let route = self.route(shard);
+        if at_most < route.queue_time {
+            (route.queue_time, route.next_search) = (at_most, route.next_search.min(next_search));
+            self.wake(Task::Window(shard));
+        }
+    }
+
+    pub(super) fn queue_time(&self, shard: ShardId) -> Duration {
+        self.routes.get(&shard).map_or(Duration::ZERO, |route| route.queue_time)
+    }
+
+    /// How long to put off questions about the shard's leader, and how much later its answers may come.
+    pub(super) fn leeway(&self, shard: ShardId) -> Duration {
+        self.queue_time(shard).min(self.most_leeway())
     }
 
     pub(super) fn most_leeway(&self) -> Duration {

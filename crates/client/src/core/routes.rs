@@ -3,6 +3,8 @@
 //! All of it is hearsay and may be out of date. That only costs time, because a node that should not answer
 //! declines.
 
+use std::time::Duration;
+
 use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
@@ -14,6 +16,8 @@ use crate::Outage;
 const MAX_DECLINES: usize = 8;
 /// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
 const MAX_SEARCH_BACKOFFS: u32 = 4;
+/// While a leader that had a queue is gone or owes an answer. The crowd that made the queue is asking too.
+const QUESTIONS_PER_LEEWAY: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -22,8 +26,10 @@ pub(super) struct Route {
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
     pub places: Places,
+    /// How long pushes wait at the leader, by its own word. Its heir is sent them all, and so inherits this.
+    pub queue_time: Duration,
+    pub next_search: Time,
     leader: Option<LeaderHint>,
-    next_search: Time,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
 }
@@ -80,12 +86,10 @@ impl Context {
         }
         let (is_same, leads) = (route.leader == before, route.leader.as_ref().map(|it| it.node == *from));
         if !is_same {
-            self.backlogs.remove(&shard);
-        }
-        let has_room = leads == Some(true) && self.learn_backlog(shard, &response.result);
-        if has_room || !is_same {
-            let route = self.route(shard);
             route.next_search = route.next_search.min(now + soonest);
+        }
+        if leads == Some(true) {
+            self.learn_queue_time(shard, &response.result);
         }
         let changed = leads.is_some() && !is_same;
         if matches!(response.result, Err(Decline::NotHere | Decline::WrongCluster(_))) {
@@ -108,7 +112,7 @@ impl Context {
     /// Who leads the shard as far as is known, unless that node is silent.
     pub(super) fn leader(&mut self, shard: ShardId) -> Option<LeaderHint> {
         let leader = self.route(shard).leader.clone()?;
-        (!self.is_silent(&leader.node, shard, self.limits.silence)).then_some(leader)
+        (!self.is_silent(&leader.node, shard, self.limits.silence + self.leeway(shard))).then_some(leader)
     }
 
     /// Probes the leader and asks another replica who leads, for a request that has waited since `since`.
@@ -118,7 +122,8 @@ impl Context {
         let (next_search, leader) = (route.next_search, route.leader.as_ref().map(|it| it.node.clone()));
         // Only a leader that is connected has earned a long pause.
         let is_gone = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_some());
-        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff) {
+        let brief_leeway = self.leeway(shard) / QUESTIONS_PER_LEEWAY;
+        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff.max(brief_leeway)) {
             return next_search;
         }
         // A leader that answers probes is most likely just busy, and hundreds may be. Questions would add to that.
@@ -135,7 +140,7 @@ impl Context {
         if let Some(leader) = &leader {
             self.probe(leader, shard);
         }
-        if others.is_empty() || now - since >= self.limits.resend {
+        if others.is_empty() || (!is_there && now - since >= self.limits.resend) {
             self.doubt_map();
         }
         let shortest = if is_there { self.limits.push_late } else { self.limits.silence };
@@ -147,9 +152,7 @@ impl Context {
             let stretched = ((now - since).saturating_sub(self.limits.resend) / 2).min(longest);
             period = period.max(stretched);
         }
-        if is_there {
-            period = period.max(self.leeway(shard, since));
-        }
+        period = period.max(if is_there { self.leeway(shard) } else { brief_leeway });
         self.route(shard).next_search = now + period;
         now + period
     }

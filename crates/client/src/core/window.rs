@@ -222,7 +222,10 @@ impl Window {
             if reelected
                 || flight.leader.node != leader.node
                 || flight.connection != cx.nodes.connection(first_stop)
-                || cx.is_silent(first_stop, self.shard, cx.limits.silence)
+                || flight
+                    .relay
+                    .as_ref()
+                    .is_some_and(|relay| cx.is_silent(relay, self.shard, cx.limits.silence))
             {
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
@@ -246,20 +249,16 @@ impl Window {
             flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
         // A lost round is noticed on time, however rare the questions have become.
-        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.shard, self.waiting_since);
+        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.shard);
         Some(cx.search_leader(self.shard, self.waiting_since).min(look_at))
     }
 
     /// How long a part that the node has read may go unanswered. An overloaded shard is slow with every answer, and
     /// copies would only make it slower.
     fn patience(&self, cx: &Context) -> Duration {
-        // A relay may have lost the part, whatever the leader is doing.
-        let is_direct = self.flight.as_ref().is_some_and(|flight| flight.relay.is_none());
-        if is_direct && cx.backlogs.contains(&self.shard) {
-            return 2 * cx.most_leeway();
-        }
         let doubled = |times: u32| cx.limits.resend * (1 << times.min(MAX_RESEND_DOUBLINGS));
         (3 * self.longest_wait).clamp(doubled(self.failures), doubled(MAX_RESEND_DOUBLINGS))
+            + 2 * cx.queue_time(self.shard)
     }
 
     /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
@@ -446,6 +445,10 @@ impl Window {
         // Answers to later parts are no progress: the oldest one's may be lost, and must then time out.
         if at == 0 {
             self.progress(cx);
+            cx.limit_queue_time(
+                self.shard,
+                if self.parts.is_empty() { Duration::ZERO } else { cx.now - part.admitted },
+            );
         }
         if self.parts.is_empty() {
             self.busy_since = None;

@@ -5,6 +5,7 @@
 //! itself fresh without the leader.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
@@ -30,7 +31,7 @@ pub(super) struct Leader {
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
     first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
-    inbox: VecDeque<(Asker, Proposal)>,
+    inbox: VecDeque<(Asker, Proposal, Time)>,
     inbox_bytes: usize,
     /// These two are in the log, and the throttle counts their bytes.
     unapplied: VecDeque<Pending>,
@@ -93,7 +94,7 @@ impl Leader {
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
-        let waiting = self.inbox.iter().filter_map(|(_, proposal)| match proposal {
+        let waiting = self.inbox.iter().filter_map(|(_, proposal, _)| match proposal {
             Proposal::Push { tag, .. } => Some(tag.session),
             Proposal::Command(_) => None,
         });
@@ -127,7 +128,7 @@ impl Replica {
             }
             Some(leader) => {
                 leader.inbox_bytes += proposal.cost_bytes();
-                return leader.inbox.push_back((asker, proposal));
+                return leader.inbox.push_back((asker, proposal, cx.now));
             }
         };
         cx.counters.declined_pushes += u64::from(is_push);
@@ -140,10 +141,10 @@ impl Replica {
             && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
     }
 
-    /// Whether pushes wait here for room in the log, or are declined for lack of it.
-    pub(super) fn keeps_pushes_waiting(&self, cx: &Context) -> bool {
-        let is_waiting = self.leader.as_ref().is_some_and(|leader| !leader.inbox.is_empty());
-        self.is_in_office() && (is_waiting && !self.has_admissible(cx) || self.durable && cx.log_full)
+    /// How long the first in line has waited for room in the log, if there is a line.
+    pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
+        let (.., arrived) = self.leader.as_ref()?.inbox.front()?;
+        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - *arrived)
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -172,7 +173,7 @@ impl Replica {
         }
         self.propose_tables(cx);
         while self.has_admissible(cx)
-            && let Some((asker, proposal)) = self.leader_mut().inbox.pop_front()
+            && let Some((asker, proposal, _)) = self.leader_mut().inbox.pop_front()
         {
             self.leader_mut().inbox_bytes -= proposal.cost_bytes();
             let entry = match proposal {
@@ -267,7 +268,7 @@ impl Replica {
         tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
         let askers = (leader.unacknowledged.iter().map(|(pending, _)| pending.asker))
             .chain(leader.unapplied.iter().map(|pending| pending.asker))
-            .chain(leader.inbox.iter().map(|(asker, _)| *asker));
+            .chain(leader.inbox.iter().map(|(asker, ..)| *asker));
         for asker in askers {
             self.respond(cx, asker, Err(Decline::NotLeader));
         }

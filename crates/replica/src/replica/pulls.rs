@@ -65,9 +65,9 @@ impl Replica {
         if self.durable && cx.disk_trouble() {
             return self.respond(cx, asker, Err(self.why_not(cx, Decline::DiskTrouble)));
         }
-        if self.keeps_pushes_waiting(cx) {
+        if let Some(wait) = self.queue_time(cx) {
             cx.cover("a leader tells of its backlog");
-            return self.respond(cx, asker, Ok(Answer::Backlog));
+            return self.respond(cx, asker, Ok(Answer::Backlog { wait }));
         }
         let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !cx.strained;
         let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));

@@ -6,6 +6,8 @@ use super::swamp::large_cluster;
 use super::*;
 
 const SHARDS: u32 = 40;
+/// The leaders' queues grow as time passes, up to this.
+const QUEUE_TIME: Duration = Duration::from_secs(8);
 
 /// Every node answers questions at once, and each leader has been sent a push.
 struct Overload {
@@ -42,7 +44,8 @@ impl Overload {
                     Some((_, heir)) if shard.0 == 0 => self.story.leader = heir.clone(),
                     _ => {}
                 }
-                self.story.reply(&sent, Ok(if self.has_backlog { Answer::Backlog } else { Answer::Done }));
+                let backlog = Answer::Backlog { wait: QUEUE_TIME.min(self.story.now - Time::default()) };
+                self.story.reply(&sent, Ok(if self.has_backlog { backlog } else { Answer::Done }));
                 self.story.leader = usual;
             }
             for sent in self.story.take() {

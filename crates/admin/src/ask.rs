@@ -34,7 +34,7 @@ impl Links {
         op: Op,
         timeout: Duration,
     ) -> Reply {
-        let request = Request { cluster, id: embedps_net::random(), op };
+        let request = Request { cluster, relay: false, id: embedps_net::random(), op };
         let asking = async {
             // A kept connection may lead to a process that has since been restarted.
             if let Some(connection) = self.take_idle(node)

@@ -21,7 +21,11 @@ impl Raw {
         let answer = async {
             loop {
                 self.1 += 1;
-                self.0.writer.write(Request { cluster: None, id: self.1, op: op.clone() }).await.unwrap();
+                self.0
+                    .writer
+                    .write(Request { cluster: None, relay: false, id: self.1, op: op.clone() })
+                    .await
+                    .unwrap();
                 match self.0.reader.read::<Response>().await.unwrap().result {
                     Err(Decline::Behind | Decline::Busy | Decline::DiskTrouble | Decline::NotLeader) => {
                         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -64,7 +68,7 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
     let Ok(Answer::Session(session)) = raw.ask(Op::OpenSession { shard, key: 1 }).await else { panic!() };
     let push = |session, sequence, batch: &[u8]| {
         let tag = PushTag { session, sequence, answered_below: 0 };
-        Op::Push { shard, tag, tables_version, relay: false, batch: batch.to_vec().into() }
+        Op::Push { shard, tag, tables_version, batch: batch.to_vec().into() }
     };
     let pull = |shard, keys: &[u8]| Op::Pull {
         shard,

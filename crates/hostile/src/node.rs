@@ -154,13 +154,13 @@ impl<'a> Attack<'a> {
     fn ask_all(&mut self, op: Op) {
         let id = if let Op::Push { tag, .. } = op { tag.sequence + 1 } else { 0 };
         for node in 0..self.cluster.machines.len() {
-            self.cluster.ask(node, Request { cluster: None, id, op: op.clone() });
+            self.cluster.ask(node, Request { cluster: None, relay: false, id, op: op.clone() });
         }
     }
 
     fn push(&mut self) -> Op {
         let batch = sound_batch(&mut self.dice, self.table, SPEC.dim);
-        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, relay: false, batch }
+        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, batch }
     }
 
     fn honest_op(&mut self) -> Op {
@@ -177,7 +177,7 @@ impl<'a> Attack<'a> {
     }
 
     fn hostile_request(&mut self, as_operator: bool) {
-        let honest = Request { cluster: None, id: 0, op: self.honest_op() };
+        let honest = Request { cluster: None, relay: false, id: 0, op: self.honest_op() };
         self.learn(honest.clone());
         let op = match self.dice.below(8) {
             0..=2 => mutate(&mut self.dice, honest).map(|request| request.op),
@@ -191,7 +191,7 @@ impl<'a> Attack<'a> {
             Some(op) => {
                 let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
                 for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {
-                    self.cluster.ask(to, Request { cluster, id: 0, op: op.clone() });
+                    self.cluster.ask(to, Request { cluster, relay: false, id: 0, op: op.clone() });
                 }
             }
         }
@@ -207,7 +207,7 @@ impl<'a> Attack<'a> {
             index: self.dice.number(),
             map,
         };
-        let request = Request { cluster: None, id: 0, op };
+        let request = Request { cluster: None, relay: false, id: 0, op };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
     }
 

@@ -22,6 +22,8 @@ use crate::{Credentials, Error, Pass, Purpose, Reader, Writer, handshake, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
+/// The same at a client's end. It goes round a broken way only once it knows, and its worker waits meanwhile.
+const CLIENT_DEAD_AFTER: Duration = Duration::from_secs(4);
 /// The longest wait before a lost packet is sent again. Behind a long queue TCP learns to wait ten seconds or more,
 /// and would keep to that when the queue is gone.
 const MAX_RETRANSMIT_MS: libc::c_int = 2000;
@@ -67,7 +69,7 @@ pub async fn connect(
 async fn try_each_secret(address: &Address, purpose: Purpose, held: &Held) -> Result<Connection, Error> {
     for secret in held.secrets() {
         let mut stream = dial(address).await?;
-        tune(&stream)?;
+        tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
         let calling = async {
             let Some(connector) = &held.connector else {
                 let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
@@ -91,7 +93,7 @@ pub async fn accept(
     mut stream: TcpStream,
     credentials: &Credentials,
 ) -> Result<(Purpose, Connection), Error> {
-    tune(&stream)?;
+    tune(&stream, DEAD_AFTER)?;
     let held = credentials.held();
     in_time(async {
         let Some(acceptor) = &held.acceptor else {
@@ -114,7 +116,7 @@ pub async fn accept_anybody(
     credentials: &Credentials,
     refusal: &[u8],
 ) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Error> {
-    tune(&stream)?;
+    tune(&stream, DEAD_AFTER)?;
     Ok(match &credentials.held().acceptor {
         Some(acceptor) => Box::new(in_time(insist_on_tls(acceptor, stream, refusal)).await?),
         None => Box::new(stream) as Box<dyn handshake::Stream + Send>,
@@ -174,13 +176,13 @@ pub fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-fn tune(stream: &TcpStream) -> io::Result<()> {
+fn tune(stream: &TcpStream, dead_after: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
     limit_retransmit_wait(stream);
-    let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(DEAD_AFTER);
+    let keepalive = TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(dead_after);
     socket.set_tcp_keepalive(&keepalive)?;
-    socket.set_tcp_user_timeout(Some(DEAD_AFTER))
+    socket.set_tcp_user_timeout(Some(dead_after))
 }
 
 /// An older kernel refuses the option, and keeps its own limit.

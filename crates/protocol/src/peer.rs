@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, ClusterId, Entry, MapUpdate, Membership, Position, PushTag, ReplicaId, Response, ShardId,
+    Address, Answer, ClusterId, Entry, MapUpdate, Membership, Op, Position, ReplicaId, Response, ShardId,
 };
 
 /// Two nodes keep a connection for each, so that heartbeats and votes never wait behind rows.
@@ -72,7 +72,7 @@ pub enum Note {
         members: Membership,
     },
     /// To a shard's leader.
-    Relay(RelayedPush),
+    Relay(RelayedRequest),
     /// Answers `Relay`.
     Relayed {
         process: u64,
@@ -81,18 +81,14 @@ pub enum Note {
     },
 }
 
-/// A client's push, with the way back to it: the relay's process, its name for the connection, and the request's ID.
+/// A client's request, with the way back to it: the relay's process, its name for the connection, and the ID.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
-pub struct RelayedPush {
+pub struct RelayedRequest {
     pub process: u64,
     pub connection: u64,
     pub id: u64,
-    pub shard: ShardId,
-    pub tag: PushTag,
-    pub tables_version: u64,
-    #[serde(skip)]
-    pub batch: Bytes,
+    pub op: Op,
 }
 
 /// The number of each replica's latest known life. A replica begins a new one whenever it cannot prove its disk current.
@@ -253,6 +249,7 @@ impl Note {
         match self {
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
             Self::Replica { body: Body::Parcel { .. }, .. } | Self::Map(_) => Lane::Copy,
+            Self::Relayed { response, .. } if matches!(response.result, Ok(Answer::Map(_))) => Lane::Copy,
             Self::Relay(_) => Lane::Log,
             _ => Lane::Control,
         }
@@ -269,7 +266,7 @@ impl Message for Note {
                 parcel.entries.iter_mut().for_each(|entry| entry.payloads(visit));
                 parcel.piece.iter_mut().for_each(|piece| piece.payloads(visit));
             }
-            Self::Relay(push) => visit(&mut push.batch),
+            Self::Relay(RelayedRequest { op: Op::Push { batch, .. }, .. }) => visit(batch),
             _ => {}
         }
     }

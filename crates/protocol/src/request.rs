@@ -23,6 +23,9 @@ pub struct Request {
     pub cluster: Option<ClusterId>,
     /// The client's choice; the response repeats it.
     pub id: u64,
+    /// What is for a leader may then go to any voter, which passes it on. That one may hold the acknowledgement
+    /// of a push for the client's next pull.
+    pub relay: bool,
     /// What is asked.
     pub op: Op,
 }
@@ -42,12 +45,10 @@ pub enum Op {
         keys: Bytes,
     },
     /// To the leader, for [`Answer::Saved`], [`Answer::Refused`] or [`Answer::SessionEnded`].
-    /// With `relay`, to any voter, which passes it on, and may hold the acknowledgement for the client's next pull.
     Push {
         shard: ShardId,
         tag: PushTag,
         tables_version: u64,
-        relay: bool,
         #[serde(skip)]
         batch: Bytes,
     },
@@ -91,6 +92,25 @@ pub enum Op {
     Barrier { shard: ShardId },
     /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
     Scan { shard: ShardId, min_index: u64, from: Cursor },
+}
+
+impl Op {
+    /// The group whose leader alone can answer, if it is that kind of request.
+    pub fn for_leader_of(&self) -> Option<ShardId> {
+        match self {
+            Self::Push { shard, .. }
+            | Self::OpenSession { shard, .. }
+            | Self::CloseSession { shard, .. }
+            | Self::StartDigest { shard, .. }
+            | Self::Barrier { shard } => Some(*shard),
+            Self::LatestMap { .. }
+            | Self::CreateTable { .. }
+            | Self::DropTable { .. }
+            | Self::SetRate { .. }
+            | Self::SetNodeState { .. } => Some(ShardId::CATALOG),
+            _ => None,
+        }
+    }
 }
 
 /// From a node.

@@ -15,8 +15,8 @@ const TAG: PushTag =
     PushTag { session: SessionId { index: 3, key: u64::MAX }, sequence: 5, answered_below: 4 };
 
 fn push(batch: Bytes) -> Request {
-    let op = Op::Push { shard: ShardId(2), tag: TAG, tables_version: 1, relay: false, batch };
-    Request { cluster: Some(ClusterId(7)), id: 1, op }
+    let op = Op::Push { shard: ShardId(2), tag: TAG, tables_version: 1, batch };
+    Request { cluster: Some(ClusterId(7)), relay: false, id: 1, op }
 }
 
 /// Has a payload in every place that a frame can have one, and empty ones between them.
@@ -69,6 +69,7 @@ fn a_message_decodes_from_exactly_its_own_bytes() {
     let keys = "keys".into();
     check(Request {
         cluster: None,
+        relay: false,
         id: 0,
         op: Op::Pull { shard: ShardId(0), min_index: 1, tables_version: 2, hedge: false, keys },
     });

@@ -36,7 +36,7 @@ pub(crate) struct Asker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
     Direct,
-    /// The client has gathered its pushes on this node, and will soon pull from it.
+    /// The client uses this node as a relay, and will most likely soon pull from it.
     Gathered,
     /// The connection is one of that process's.
     Relay {

@@ -103,7 +103,7 @@ impl World {
     pub(crate) fn tell(&mut self, node: usize, op: Op) {
         self.question = (self.question.0 + 1, None);
         let cluster = self.map().map(|map| map.cluster).filter(|_| !matches!(op, Op::Init { .. }));
-        self.request(Host::Operator, node, Request { cluster, id: self.question.0, op });
+        self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, op });
     }
 
     /// `None` if no response comes.

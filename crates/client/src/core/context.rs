@@ -7,6 +7,7 @@ use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::detour::Way;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::Route;
@@ -62,11 +63,19 @@ impl Context {
     }
 
     pub(super) fn send(&mut self, to: &Address, topic: Topic, attempt: Attempt, op: Op) {
+        self.request(to, false, topic.request_id(attempt), op);
+    }
+
+    pub(super) fn send_to_leader(&mut self, way: &Way, topic: Topic, attempt: Attempt, op: Op) {
+        self.request(way.first_stop(), way.relay.is_some(), topic.request_id(attempt), op);
+    }
+
+    fn request(&mut self, to: &Address, relay: bool, id: u64, op: Op) {
         if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &op {
             self.stats.bytes_sent += payload.len() as u64;
         }
         let cluster = self.map.current.as_ref().map(|map| map.cluster);
-        self.outputs.push(Output::Send(to.clone(), Request { cluster, id: topic.request_id(attempt), op }));
+        self.outputs.push(Output::Send(to.clone(), Request { cluster, id, relay, op }));
     }
 
     /// Has the task run in the next poll.

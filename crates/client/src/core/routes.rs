@@ -9,6 +9,7 @@ use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
+use super::detour::Detour;
 use super::fan_out::Places;
 use crate::Outage;
 
@@ -29,7 +30,8 @@ pub(super) struct Route {
     /// How long pushes wait at the leader, by its own word. Its heir is sent them all, and so inherits this.
     pub queue_time: Duration,
     pub next_search: Time,
-    leader: Option<LeaderHint>,
+    pub leader: Option<LeaderHint>,
+    pub detour: Detour,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
 }
@@ -87,6 +89,12 @@ impl Context {
         let (is_same, leads) = (route.leader == before, route.leader.as_ref().map(|it| it.node == *from));
         if !is_same {
             route.next_search = route.next_search.min(now + soonest);
+            route.detour = Detour::default();
+        }
+        if leads == Some(false) && response.leader == route.leader {
+            route.detour.witness = Some((from.clone(), now));
+        } else {
+            route.detour.witness.take_if(|(witness, _)| witness == from);
         }
         if leads == Some(true) {
             self.learn_queue_time(shard, &response.result);

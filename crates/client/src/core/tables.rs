@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use embedps_protocol::{Address, Answer, Decline, Op, ShardId, Time};
+use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
 use embedps_table::{Table, TableSpec};
 
 use super::context::{Attempt, Context, Task, Topic};
+use super::detour::Way;
 use super::{CallId, Output};
 use crate::Error;
 
@@ -77,7 +78,7 @@ struct Call {
     deadline: Time,
     attempt: Attempt,
     /// The node, its connection, and when the request counts as lost.
-    sent: Option<(Address, u32, Time)>,
+    sent: Option<(Way, u32, Time)>,
     failures: u32,
     paused_until: Time,
 }
@@ -193,14 +194,19 @@ impl Call {
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
-        let Some(leader) = cx.leader(ShardId::CATALOG) else {
+        let Some(way) = cx.way_to_leader(ShardId::CATALOG) else {
             return cx.search_leader(ShardId::CATALOG, self.started);
         };
         if cx.now < self.paused_until {
             return self.paused_until;
         }
-        let connection = cx.nodes.connection(&leader.node);
-        self.sent.take_if(|sent| sent.0 != leader.node || sent.1 != connection || sent.2 <= cx.now);
+        let connection = cx.nodes.connection(way.first_stop());
+        self.sent.take_if(|(old, connection, lost_at)| {
+            old.leader.node != way.leader.node
+                || old.relay.is_some() != way.relay.is_some()
+                || *connection != cx.nodes.connection(old.first_stop())
+                || *lost_at <= cx.now
+        });
         if self.sent.is_none() {
             let op = match &self.stage {
                 Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
@@ -209,8 +215,8 @@ impl Call {
                 Stage::SetRate(table, lr) => Op::SetRate { id: table.id, version: table.version, lr: *lr },
             };
             self.attempt = self.attempt.wrapping_add(1);
-            cx.send(&leader.node, Topic::Table(id), self.attempt, op);
-            self.sent = Some((leader.node, connection, cx.now + cx.limits.resend));
+            cx.send_to_leader(&way, Topic::Table(id), self.attempt, op);
+            self.sent = Some((way, connection, cx.now + cx.limits.resend));
         }
         let late_at = self.started + cx.limits.push_late;
         if cx.now < late_at { late_at } else { cx.search_leader(ShardId::CATALOG, self.started) }

@@ -11,13 +11,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{
-    Address, Answer, Decline, LeaderHint, Op, PushTag, Refusal, SessionId, ShardId, Time,
-};
+use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId, ShardId, Time};
 use rand::Rng;
 
 use super::CallId;
 use super::context::{Attempt, Context, Task, Topic};
+use super::detour::Way;
 use super::nodes::Mark;
 use crate::Outcome;
 
@@ -58,9 +57,8 @@ enum Session {
 
 /// Where and when a round began.
 struct Flight {
-    leader: LeaderHint,
-    /// The node to which the round is sent, if it is relayed. That may be the leader too.
-    relay: Option<Address>,
+    way: Way,
+    is_detour: bool,
     connection: u32,
     at: Time,
     /// None until the oldest part is late.
@@ -111,9 +109,19 @@ impl Part {
 }
 
 impl Flight {
+    /// Whether its way is open, and still goes where `now` does.
+    fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &Way) -> bool {
+        let Way { leader, relay } = &self.way;
+        leader.node == now.leader.node
+            && (leader.term == now.leader.term || leader.term == 0)
+            && self.is_detour == now.relay.is_some()
+            && self.connection == cx.nodes.connection(self.way.first_stop())
+            && !relay.as_ref().is_some_and(|relay| cx.is_silent(relay, shard, cx.limits.silence))
+    }
+
     /// Called while the oldest part is late, before each probe.
     fn watch_delivery(&mut self, cx: &Context) {
-        let node = self.relay.as_ref().unwrap_or(&self.leader.node);
+        let node = self.way.first_stop();
         match self.delivery {
             None => self.delivery = Some(Delivery::Awaited(cx.nodes.mark(node))),
             Some(Delivery::Awaited(mark)) if cx.nodes.has_read(node, mark) => {
@@ -213,20 +221,11 @@ impl Window {
 
     pub(super) fn drive(&mut self, cx: &mut Context) -> Option<Time> {
         self.parts.front()?;
-        let Some(leader) = cx.leader(self.shard) else {
+        let Some(way) = cx.way_to_leader(self.shard) else {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };
         if let Some(flight) = &self.flight {
-            let reelected = flight.leader.term != leader.term && flight.leader.term != 0;
-            let first_stop = flight.relay.as_ref().unwrap_or(&leader.node);
-            if reelected
-                || flight.leader.node != leader.node
-                || flight.connection != cx.nodes.connection(first_stop)
-                || flight
-                    .relay
-                    .as_ref()
-                    .is_some_and(|relay| cx.is_silent(relay, self.shard, cx.limits.silence))
-            {
+            if !flight.is_on_course(cx, self.shard, &way) {
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
                 self.failures += 1;
@@ -239,14 +238,14 @@ impl Window {
             let search = is_long.then(|| cx.search_leader(self.shard, self.waiting_since));
             return Some(search.map_or(self.paused_until, |at| at.min(self.paused_until)));
         }
-        self.send(cx, leader);
+        self.send(cx, way);
         let late_at = self.waiting_since + cx.limits.push_late;
         if cx.now < late_at {
             return Some(late_at);
         }
         if let Some(flight) = &mut self.flight {
             flight.watch_delivery(cx);
-            flight.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
+            flight.way.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
         // A lost round is noticed on time, however rare the questions have become.
         let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.shard);
@@ -261,26 +260,32 @@ impl Window {
             + 2 * cx.queue_time(self.shard)
     }
 
-    /// A round keeps to one way, so that its parts arrive in order. Whatever has gone wrong is retried directly.
-    fn relay(&self, cx: &mut Context) -> Option<Address> {
-        if let Some(flight) = &self.flight {
-            return flight.relay.clone();
-        }
+    /// Where tiny pushes are gathered. Whatever has gone wrong is retried directly.
+    fn gathering_place(&self, cx: &mut Context) -> Option<Address> {
         let (oldest, is_open) = (&self.parts[0], matches!(self.session, Session::Open { .. }));
         let place = oldest.place.filter(|_| is_open && oldest.sent.is_none() && self.failures == 0)?;
         cx.node_at(self.shard, place).filter(|node| !cx.nodes.is_doubted(node))
     }
 
-    fn send(&mut self, cx: &mut Context, leader: LeaderHint) {
-        let relay = self.relay(cx);
-        let (shard, node) = (self.shard, relay.as_ref().unwrap_or(&leader.node).clone());
+    /// A round keeps to one way, so that its parts arrive in order.
+    fn send(&mut self, cx: &mut Context, mut way: Way) {
+        let (shard, is_detour) = (self.shard, way.relay.is_some());
+        way.relay = match &self.flight {
+            Some(flight) => flight.way.relay.clone(),
+            None => way.relay.or_else(|| self.gathering_place(cx)),
+        };
         if let Session::None = self.session {
             self.session =
                 Session::Opening { key: cx.draw_key.map_or_else(|| cx.rng.random(), |draw| draw()) };
         }
         match &mut self.session {
             Session::Opening { key } if self.flight.is_none() => {
-                cx.send(&node, Topic::Session(shard), self.round, Op::OpenSession { shard, key: *key });
+                cx.send_to_leader(
+                    &way,
+                    Topic::Session(shard),
+                    self.round,
+                    Op::OpenSession { shard, key: *key },
+                );
             }
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.unwrap_or(*next_sequence);
@@ -297,23 +302,17 @@ impl Window {
                         shard,
                         tag,
                         tables_version: part.tables_version,
-                        relay: relay.is_some(),
                         batch: part.batch.clone(),
                     };
-                    cx.send(&node, Topic::Push(part.serial), self.round, op);
+                    cx.send_to_leader(&way, Topic::Push(part.serial), self.round, op);
                     self.in_flight += 1;
                     self.in_flight_bytes += part.cost_bytes();
                 }
             }
             _ => {}
         }
-        self.flight.get_or_insert(Flight {
-            leader,
-            relay,
-            connection: cx.nodes.connection(&node),
-            at: cx.now,
-            delivery: None,
-        });
+        let connection = cx.nodes.connection(way.first_stop());
+        self.flight.get_or_insert(Flight { way, is_detour, connection, at: cx.now, delivery: None });
     }
 
     /// An answer is final whichever round's copy it is for.
@@ -382,8 +381,8 @@ impl Window {
     /// Says whether there was a session to close, and a leader to ask.
     pub(super) fn close_session(self, cx: &mut Context) -> bool {
         let (shard, Session::Open { id: session, .. }) = (self.shard, self.session) else { return false };
-        let Some(leader) = cx.leader(shard) else { return false };
-        cx.send(&leader.node, Topic::Close(shard), 0, Op::CloseSession { shard, session });
+        let Some(way) = cx.way_to_leader(shard) else { return false };
+        cx.send_to_leader(&way, Topic::Close(shard), 0, Op::CloseSession { shard, session });
         true
     }
 

@@ -224,7 +224,7 @@ mod tests {
         for id in 0..20 {
             let keys = keys.clone().into();
             let op = Op::Pull { shard: ShardId(3), min_index: 0, tables_version: 1, hedge: id < 2, keys };
-            watch.request(at(100 * id), client, &Request { cluster: None, id, op });
+            watch.request(at(100 * id), client, &Request { cluster: None, relay: false, id, op });
             let rows = Response { id, leader: None, map_version: 0, result: Ok(Answer::Rows("".into())) };
             watch.output(at(100 * id + 7), &Output::Response(client, rows));
         }

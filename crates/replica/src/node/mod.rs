@@ -114,7 +114,7 @@ impl Node {
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
-            Note::Relay(push) => self.handle_relay(sender.node, push),
+            Note::Relay(request) => self.handle_relay(sender.node, request),
             Note::Relayed { process, connection, response } => {
                 self.handle_relayed(process, connection, *response)
             }

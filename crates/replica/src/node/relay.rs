@@ -4,10 +4,12 @@
 //! cost more than bytes, so a client hands all of a set's pushes to one member. That member sends them on with
 //! those of all other clients, once a beat, and the answers come back the same way.
 //!
+//! A client that cannot reach a leader at all sends everything for it this way.
+//!
 //! A relay is only part of the network. It may lose or delay what it carries, and it promises nothing.
 
-use embedps_protocol::peer::{Note, RelayedPush};
-use embedps_protocol::{Address, Decline, Response, ShardId};
+use embedps_protocol::peer::{Note, RelayedRequest};
+use embedps_protocol::{Address, Decline, Op, Response, ShardId};
 
 use super::Node;
 use crate::ConnectionId;
@@ -17,33 +19,43 @@ use crate::replica::Proposal;
 impl Node {
     /// Gives the push to this node's replica, or to its leader if the client asked for that.
     pub(super) fn submit_or_relay(&mut self, asker: Asker, shard: ShardId, push: Proposal) {
-        let Some(replica) = self.replicas.get(&shard).filter(|replica| replica.fate().is_none()) else {
+        if self.replicas.get(&shard).is_none_or(|replica| replica.fate().is_some()) {
             return self.cx.respond(asker, None, Err(Decline::NotHere));
-        };
-        let may_relay = asker.route == Route::Gathered && !replica.is_leader() && !self.cx.stopping;
-        match (may_relay.then(|| replica.leader_hint(&self.cx)).flatten(), push) {
+        }
+        match (self.next_stop(asker, shard), push) {
             (Some(leader), Proposal::Push { tag, tables_version, batch }) => {
-                let (process, connection) = (self.discovery.process, asker.connection.0);
-                let push =
-                    RelayedPush { process, connection, id: asker.id, shard, tag, tables_version, batch };
-                self.cx.send(&leader.node, Note::Relay(push));
+                self.relay(asker, &leader, Op::Push { shard, tag, tables_version, batch });
             }
             (_, push) => self.with(shard, |replica, cx| replica.submit(cx, asker, push)),
         }
     }
 
-    pub(super) fn handle_relay(&mut self, from: &Address, push: RelayedPush) {
-        let RelayedPush { process, connection, id, shard, tag, tables_version, batch } = push;
-        if shard == ShardId::CATALOG || !self.cx.map.as_ref().is_some_and(|map| map.nodes.contains_key(from))
-        {
-            return;
+    /// The leader to which the asker's request should be passed on, if any. It is passed on at most once.
+    pub(super) fn next_stop(&self, asker: Asker, shard: ShardId) -> Option<Address> {
+        if asker.route != Route::Gathered || self.cx.stopping {
+            return None;
         }
+        let replica = self.replicas.get(&shard).filter(|it| it.fate().is_none() && !it.is_leader())?;
+        Some(replica.leader_hint(&self.cx)?.node)
+    }
+
+    pub(super) fn relay(&mut self, asker: Asker, leader: &Address, op: Op) {
+        let (process, connection) = (self.discovery.process, asker.connection.0);
+        self.cx.send(leader, Note::Relay(RelayedRequest { process, connection, id: asker.id, op }));
+    }
+
+    pub(super) fn handle_relay(&mut self, from: &Address, request: RelayedRequest) {
+        let RelayedRequest { process, connection, id, op } = request;
+        let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
+        let (Some(map), Some(_)) = (map, op.for_leader_of()) else { return };
         if !self.cx.relays.contains_key(&process) {
             self.cx.relays.retain(|_, node| node != from);
             self.cx.relays.insert(process, from.clone());
         }
         let asker = Asker { connection: ConnectionId(connection), id, route: Route::Relay { process } };
-        self.pace(asker, shard, Proposal::Push { tag, tables_version, batch });
+        if let Some(result) = self.route(&map, asker, op) {
+            self.cx.respond(asker, None, result);
+        }
     }
 
     /// After a restart the same number names another client's connection, which must not get this answer.

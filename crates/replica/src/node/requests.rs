@@ -23,8 +23,7 @@ impl Node {
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.set_time(now);
-        let is_gathered = matches!(request.op, Op::Push { relay: true, .. });
-        let route = if is_gathered { Route::Gathered } else { Route::Direct };
+        let route = if request.relay { Route::Gathered } else { Route::Direct };
         let asker = Asker { connection: from, id: request.id, route };
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
@@ -41,7 +40,20 @@ impl Node {
     }
 
     /// `None` if a replica will respond.
-    fn route(&mut self, map: &Arc<ClusterMap>, asker: Asker, op: Op) -> Option<Result<Answer, Decline>> {
+    pub(super) fn route(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        asker: Asker,
+        op: Op,
+    ) -> Option<Result<Answer, Decline>> {
+        // Pushes are paced first.
+        if !matches!(op, Op::Push { .. })
+            && let Some(leader) = op.for_leader_of().and_then(|shard| self.next_stop(asker, shard))
+        {
+            self.cx.cover("a command is relayed");
+            self.relay(asker, &leader, op);
+            return None;
+        }
         let refuse = |why: String| Some(Ok(Answer::Refused(Refusal::Invalid(why))));
         let command = |shard, command| (shard, Proposal::Command(command));
         let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
@@ -76,7 +88,7 @@ impl Node {
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
-            Op::Push { shard, tag, tables_version, batch, .. } => {
+            Op::Push { shard, tag, tables_version, batch } => {
                 self.pace(asker, shard, Proposal::Push { tag, tables_version, batch });
                 return None;
             }

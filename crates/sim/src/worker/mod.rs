@@ -5,7 +5,7 @@
 mod steps;
 mod trials;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_client::{CallId, Core, Output, TableCall};
@@ -28,6 +28,8 @@ const TABLE_TIMEOUT: Duration = ms(3000);
 pub(crate) enum WorkerEvent {
     Response(usize, Response),
     Disconnect(usize),
+    /// What it sent to the node across a partition has gone unconfirmed for too long, unless that has ended.
+    Unconfirmed(usize),
     Wake,
     Step,
     DropScratch,
@@ -41,6 +43,8 @@ pub(crate) struct Worker {
     seeds: Vec<Address>,
     clock: Clock,
     wakes_at: Option<Duration>,
+    /// The nodes for which [`WorkerEvent::Unconfirmed`] is on the agenda.
+    unconfirmed: BTreeSet<usize>,
     tables: [Option<Table>; 3],
     /// The open call for a table, and which.
     opening: Option<(CallId, usize)>,
@@ -88,6 +92,7 @@ impl World {
             seeds: self.contacts(),
             clock,
             wakes_at: None,
+            unconfirmed: BTreeSet::new(),
             tables: Default::default(),
             opening: None,
             pulls: BTreeMap::new(),
@@ -117,6 +122,11 @@ impl World {
         }
     }
 
+    fn is_cut_off(&self, worker: usize, node: usize) -> bool {
+        let (worker, node) = (Host::Worker(worker), Host::Node(node));
+        self.network.is_cut(worker, node) || self.network.is_cut(node, worker)
+    }
+
     pub(crate) fn run_worker(&mut self, number: usize, event: WorkerEvent) {
         let Some(mut worker) = self.workers[number].take() else { return };
         crate::trace::enter(self.now, Host::Worker(number));
@@ -127,6 +137,11 @@ impl World {
             }
             WorkerEvent::Disconnect(node) => {
                 worker.core.handle_disconnect(now, &self.machines[node].address, "connection refused");
+            }
+            WorkerEvent::Unconfirmed(node) => {
+                if worker.unconfirmed.remove(&node) && self.is_cut_off(number, node) {
+                    worker.core.handle_disconnect(now, &self.machines[node].address, "timed out");
+                }
             }
             WorkerEvent::Wake => drop(worker.wakes_at.take_if(|due| *due == self.now)),
             WorkerEvent::Step if !worker.resting => {
@@ -163,7 +178,12 @@ impl World {
         for output in worker.core.poll(now).collect::<Vec<_>>() {
             match output {
                 Output::Send(address, request) => {
-                    self.request(Host::Worker(number), self.numbers[&address], request)
+                    let node = self.numbers[&address];
+                    if self.is_cut_off(number, node) && worker.unconfirmed.insert(node) {
+                        let due = self.now + 2 * self.plan.client_limits.outage;
+                        self.agenda.add(due, Event::Worker(number, WorkerEvent::Unconfirmed(node)));
+                    }
+                    self.request(Host::Worker(number), node, request)
                 }
                 Output::Pulled(call, result) if !worker.pulls.contains_key(&call) => {
                     self.judge_trial(worker, call, result)

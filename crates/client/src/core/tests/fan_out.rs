@@ -70,7 +70,7 @@ fn pushes_go_round_a_paused_relay_straight_to_their_leaders() {
     let again = story.take();
     assert_eq!(again.len(), 2, "the set's third shard is led by the relay itself");
     for (node, request) in again {
-        let Op::Push { shard, relay: false, .. } = request.op else { panic!("{request:?}") };
+        let Request { relay: false, op: Op::Push { shard, .. }, .. } = request else { panic!("{request:?}") };
         assert!(shard.0 < 3 && node == story.map.shards[shard.0 as usize].target[0]);
     }
 }

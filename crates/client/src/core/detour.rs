@@ -1,0 +1,52 @@
+//! Reaches a leader through another replica, when only this client cannot reach it.
+//!
+//! A leader that has died is replaced within a second. If no connection to one can be had for longer, while a replica
+//! still names it, then the way from here is broken, and no election will come. That replica is a *witness*, and can
+//! pass requests on. The leader is probed meanwhile, and its first answer ends the detour.
+//!
+//! Silence on a connection that stands is not enough: behind a slow link or a busy node, a detour only adds copies.
+
+use embedps_protocol::{Address, LeaderHint, ShardId, Time};
+
+use super::context::Context;
+
+/// How a request gets to a leader.
+pub(super) struct Way {
+    pub leader: LeaderHint,
+    /// The node that is asked to pass it on. That may be the leader too.
+    pub relay: Option<Address>,
+}
+
+impl Way {
+    pub(super) fn first_stop(&self) -> &Address {
+        self.relay.as_ref().unwrap_or(&self.leader.node)
+    }
+}
+
+/// Of one leader of one shard.
+#[derive(Default)]
+pub(super) struct Detour {
+    /// The last other node to name that leader, and when.
+    pub witness: Option<(Address, Time)>,
+    is_taken: bool,
+}
+
+impl Context {
+    /// Straight to the leader, or round it, or `None` while it must be searched for.
+    pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
+        if let Some(leader) = self.leader(shard) {
+            self.route(shard).detour.is_taken = false;
+            return Some(Way { leader, relay: None });
+        }
+        let route = self.route(shard);
+        let (leader, is_taken) = (route.leader.clone()?, route.detour.is_taken);
+        let (witness, named_at) = route.detour.witness.clone()?;
+        self.nodes.failure(&leader.node)?;
+        let is_due = is_taken || named_at >= self.nodes.silent_since(&leader.node)? + self.limits.resend;
+        if !is_due || self.is_silent(&witness, shard, self.limits.silence) {
+            return None;
+        }
+        self.route(shard).detour.is_taken = true;
+        Some(Way { leader, relay: Some(witness) })
+    }
+}

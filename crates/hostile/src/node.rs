@@ -190,8 +190,9 @@ impl<'a> Attack<'a> {
             Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
             Some(op) => {
                 let (node, cluster) = (self.dice.below(8), self.dice.one_in(16).then_some(ClusterId(1)));
+                let relay = self.dice.one_in(4);
                 for to in (0..self.cluster.machines.len()).filter(|to| node > 3 || node == *to) {
-                    self.cluster.ask(to, Request { cluster, relay: false, id: 0, op: op.clone() });
+                    self.cluster.ask(to, Request { cluster, relay, id: 0, op: op.clone() });
                 }
             }
         }

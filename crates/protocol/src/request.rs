@@ -23,8 +23,8 @@ pub struct Request {
     pub cluster: Option<ClusterId>,
     /// The client's choice; the response repeats it.
     pub id: u64,
-    /// What is for a leader may then go to any voter, which passes it on. That one may hold the acknowledgement
-    /// of a push for the client's next pull.
+    /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. The follower may hold the
+    /// acknowledgement of a push for the client's next pull.
     pub relay: bool,
     /// What is asked.
     pub op: Op,
@@ -95,19 +95,14 @@ pub enum Op {
 }
 
 impl Op {
-    /// The group whose leader alone can answer, if it is that kind of request.
-    pub fn for_leader_of(&self) -> Option<ShardId> {
+    /// The group to whose leader it may be relayed. A relay may deliver it at any later time, so a creation is not
+    /// among these: it could bring back a table that was dropped meanwhile.
+    pub fn relayable_to(&self) -> Option<ShardId> {
         match self {
-            Self::Push { shard, .. }
-            | Self::OpenSession { shard, .. }
-            | Self::CloseSession { shard, .. }
-            | Self::StartDigest { shard, .. }
-            | Self::Barrier { shard } => Some(*shard),
-            Self::LatestMap { .. }
-            | Self::CreateTable { .. }
-            | Self::DropTable { .. }
-            | Self::SetRate { .. }
-            | Self::SetNodeState { .. } => Some(ShardId::CATALOG),
+            Self::Push { shard, .. } | Self::OpenSession { shard, .. } | Self::CloseSession { shard, .. } => {
+                Some(*shard)
+            }
+            Self::LatestMap { .. } | Self::DropTable { .. } | Self::SetRate { .. } => Some(ShardId::CATALOG),
             _ => None,
         }
     }

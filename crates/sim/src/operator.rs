@@ -106,6 +106,11 @@ impl World {
         self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, op });
     }
 
+    /// Asks the node to relay a request, and does not wait for the response.
+    pub fn tell_through(&mut self, node: usize, op: Op) {
+        self.request(Host::Operator, node, Request { cluster: None, relay: true, id: 0, op });
+    }
+
     /// `None` if no response comes.
     pub fn ask(&mut self, node: usize, op: Op) -> Option<Result<Answer, Decline>> {
         self.tell(node, op);

@@ -33,6 +33,8 @@ pub struct Plan {
     pub weather: Weather,
     /// Whether messages are encoded and decoded on their way.
     pub codec: bool,
+    /// Whether a worker's connection across a partition times out, or only stays silent.
+    pub timeouts: bool,
     /// Whether one node is slow to hear of `embedps init`.
     pub late_founder: bool,
     /// What the nemesis picks from. One that is listed twice comes twice as often.
@@ -88,6 +90,7 @@ impl Plan {
             },
             weather: Weather::CALM,
             codec: true,
+            timeouts: false,
             late_founder: false,
             faults: Vec::new(),
             fault_gap: ms(1000),
@@ -131,6 +134,7 @@ impl Plan {
             },
             weather: Weather::draw(dice),
             codec: dice.chance(0.25),
+            timeouts: seed % 7 < 3,
             late_founder: dice.chance(0.1),
             faults,
             fault_gap: dice.span(ms(100)..=ms(1600)),

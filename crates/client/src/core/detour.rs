@@ -6,6 +6,8 @@
 //!
 //! Silence on a connection that stands is not enough: behind a slow link or a busy node, a detour only adds copies.
 
+use std::time::Duration;
+
 use embedps_protocol::{Address, LeaderHint, ShardId, Time};
 
 use super::context::Context;
@@ -28,25 +30,28 @@ impl Way {
 pub(super) struct Detour {
     /// The last other node to name that leader, and when.
     pub witness: Option<(Address, Time)>,
-    is_taken: bool,
+    /// Since when the leader is known to be out of reach.
+    lost_since: Option<Time>,
 }
 
 impl Context {
     /// Straight to the leader, or round it, or `None` while it must be searched for.
     pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
         if let Some(leader) = self.leader(shard) {
-            self.route(shard).detour.is_taken = false;
+            self.route(shard).detour.lost_since = None;
             return Some(Way { leader, relay: None });
         }
-        let route = self.route(shard);
-        let (leader, is_taken) = (route.leader.clone()?, route.detour.is_taken);
-        let (witness, named_at) = route.detour.witness.clone()?;
+        let leader = self.route(shard).leader.clone()?;
         self.nodes.failure(&leader.node)?;
-        let is_due = is_taken || named_at >= self.nodes.silent_since(&leader.node)? + self.limits.resend;
-        if !is_due || self.is_silent(&witness, shard, self.limits.silence) {
+        let silent_since = self.nodes.silent_since(&leader.node).unwrap_or(self.now);
+        let (patience, detour) = (self.limits.resend, &mut self.route(shard).detour);
+        let lost_since = *detour.lost_since.get_or_insert(silent_since);
+        let (witness, named_at) = detour.witness.clone()?;
+        if named_at < lost_since + patience || self.is_silent(&witness, shard, patience) {
             return None;
         }
-        self.route(shard).detour.is_taken = true;
+        // Only the leader could say when its queue has gone.
+        self.limit_queue_time(shard, Duration::ZERO);
         Some(Way { leader, relay: Some(witness) })
     }
 }

@@ -16,6 +16,8 @@ use super::context::{Context, Task};
 const MAX_LEEWAY_OUTAGES: u32 = 4;
 /// No leader is believed beyond this, so a push that was lost is sent again in the end.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(60);
+/// Nor for longer than so many times what it said.
+const QUEUE_TIMES_BELIEVED: u32 = 3;
 
 impl Context {
     /// Takes in a response from the shard's leader.
@@ -23,10 +25,9 @@ impl Context {
         match result {
             Ok(Answer::Backlog { wait }) => {
                 self.limit_queue_time(shard, *wait);
-                self.route(shard).queue_time = MAX_QUEUE_TIME.min(*wait);
-                let next_search = self.now + self.leeway(shard);
-                let route = self.route(shard);
-                route.next_search = route.next_search.max(next_search);
+                let (now, most_leeway, route) = (self.now, self.most_leeway(), self.route(shard));
+                (route.queue_time, route.queue_told_at) = (MAX_QUEUE_TIME.min(*wait), now);
+                route.next_search = route.next_search.max(now + most_leeway.min(*wait));
             }
             Ok(Answer::Done) => self.limit_queue_time(shard, Duration::ZERO),
             _ => {}
@@ -44,7 +45,9 @@ impl Context {
     }
 
     pub(super) fn queue_time(&self, shard: ShardId) -> Duration {
-        self.routes.get(&shard).map_or(Duration::ZERO, |route| route.queue_time)
+        let route = self.routes.get(&shard);
+        let recent = route.filter(|it| self.now - it.queue_told_at <= it.queue_time * QUEUE_TIMES_BELIEVED);
+        recent.map_or(Duration::ZERO, |route| route.queue_time)
     }
 
     /// How long to put off questions about the shard's leader, and how much later its answers may come.

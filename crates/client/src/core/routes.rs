@@ -29,6 +29,7 @@ pub(super) struct Route {
     pub places: Places,
     /// How long pushes wait at the leader, by its own word. Its heir is sent them all, and so inherits this.
     pub queue_time: Duration,
+    pub queue_told_at: Time,
     pub next_search: Time,
     pub leader: Option<LeaderHint>,
     pub detour: Detour,

@@ -112,11 +112,13 @@ impl Flight {
     /// Whether its way is open, and still goes where `now` does.
     fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &Way) -> bool {
         let Way { leader, relay } = &self.way;
+        // A gathered round has the direct way to fall back on. A detour has only another like it.
+        let patience = if self.is_detour { cx.limits.resend } else { cx.limits.silence };
         leader.node == now.leader.node
             && (leader.term == now.leader.term || leader.term == 0)
             && self.is_detour == now.relay.is_some()
             && self.connection == cx.nodes.connection(self.way.first_stop())
-            && !relay.as_ref().is_some_and(|relay| cx.is_silent(relay, shard, cx.limits.silence))
+            && !relay.as_ref().is_some_and(|relay| cx.is_silent(relay, shard, patience))
     }
 
     /// Called while the oldest part is late, before each probe.
@@ -226,6 +228,7 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             if !flight.is_on_course(cx, self.shard, &way) {
+                self.failures += u32::from(flight.is_detour && way.relay.is_some());
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
                 self.failures += 1;

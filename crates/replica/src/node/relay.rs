@@ -4,7 +4,7 @@
 //! cost more than bytes, so a client hands all of a set's pushes to one member. That member sends them on with
 //! those of all other clients, once a beat, and the answers come back the same way.
 //!
-//! A client that cannot reach a leader at all sends everything for it this way.
+//! A client that cannot reach a leader at all opens its sessions and sends all its pushes this way.
 //!
 //! A relay is only part of the network. It may lose or delay what it carries, and it promises nothing.
 
@@ -47,7 +47,7 @@ impl Node {
     pub(super) fn handle_relay(&mut self, from: &Address, request: RelayedRequest) {
         let RelayedRequest { process, connection, id, op } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
-        let (Some(map), Some(_)) = (map, op.for_leader_of()) else { return };
+        let (Some(map), Some(_)) = (map, op.relayable_to()) else { return };
         if !self.cx.relays.contains_key(&process) {
             self.cx.relays.retain(|_, node| node != from);
             self.cx.relays.insert(process, from.clone());

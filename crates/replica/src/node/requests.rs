@@ -48,7 +48,7 @@ impl Node {
     ) -> Option<Result<Answer, Decline>> {
         // Pushes are paced first.
         if !matches!(op, Op::Push { .. })
-            && let Some(leader) = op.for_leader_of().and_then(|shard| self.next_stop(asker, shard))
+            && let Some(leader) = op.relayable_to().and_then(|shard| self.next_stop(asker, shard))
         {
             self.cx.cover("a command is relayed");
             self.relay(asker, &leader, op);

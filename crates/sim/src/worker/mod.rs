@@ -179,7 +179,8 @@ impl World {
             match output {
                 Output::Send(address, request) => {
                     let node = self.numbers[&address];
-                    if self.is_cut_off(number, node) && worker.unconfirmed.insert(node) {
+                    if self.plan.timeouts && self.is_cut_off(number, node) && worker.unconfirmed.insert(node)
+                    {
                         let due = self.now + 2 * self.plan.client_limits.outage;
                         self.agenda.add(due, Event::Worker(number, WorkerEvent::Unconfirmed(node)));
                     }

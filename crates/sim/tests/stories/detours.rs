@@ -1,9 +1,13 @@
 //! A worker cannot reach a leader that all the nodes can.
 
-use embedps_protocol::ShardId;
-use embedps_sim::{Host, World, ms};
+use embedps_protocol::{Answer, Op, ShardId};
+use embedps_sim::{Host, Plan, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, tell};
+
+fn one_worker(plan: &mut Plan) {
+    (plan.workload.workers, plan.timeouts) = (1, true);
+}
 
 fn relayed(world: &World) -> u64 {
     world.coverage().get("push answered through a relay").copied().unwrap_or(0)
@@ -11,39 +15,58 @@ fn relayed(world: &World) -> u64 {
 
 #[test]
 fn a_worker_that_is_cut_off_from_the_leader_alone_pushes_through_a_follower() {
-    tell(
-        |plan| plan.workload.workers = 1,
-        |world| {
-            let [leader, ..] = cast(world);
-            let cut = world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
-            world.run_for(ms(4500));
-            assert_no_errors(world, |_| ());
-            assert_eq!(world.leader(SHARD), Some(leader));
+    tell(one_worker, |world| {
+        let [leader, ..] = cast(world);
+        let cut = world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
+        world.run_for(ms(4500));
+        assert_no_errors(world, |_| ());
+        assert_eq!(world.leader(SHARD), Some(leader));
 
-            world.mend(cut);
-            world.run_for(ms(1000));
-            let before = relayed(world);
-            assert_no_errors(world, |_| ());
-            assert_eq!(relayed(world), before, "the detour has outlasted the cut");
-        },
-    );
+        world.mend(cut);
+        world.run_for(ms(1000));
+        let before = relayed(world);
+        assert_no_errors(world, |_| ());
+        assert_eq!(relayed(world), before, "the detour has outlasted the cut");
+    });
 }
 
 #[test]
 fn a_worker_that_has_never_reached_the_leaders_opens_its_tables_and_sessions_through_followers() {
+    tell(one_worker, |world| {
+        let leader = world.leader(ShardId::CATALOG).unwrap();
+        let nodes: Vec<_> = world.running().into_iter().map(Host::Node).collect();
+        world.cut(&[Host::Worker(0)], &nodes, true, None);
+        let (since, newcomer) = (world.now() + ms(1), world.add_worker());
+        world.cut(&[Host::Worker(newcomer)], &[Host::Node(leader)], true, None);
+        world.run_for(ms(7000));
+        for shard in world.shards() {
+            assert!(world.service(shard, since).pushes_saved > 0, "shard {shard}");
+        }
+        assert_eq!(world.leader(ShardId::CATALOG), Some(leader));
+    });
+}
+
+/// The first copy of a creation waits at the relay. Its client tries elsewhere, and then drops the table.
+#[test]
+fn a_paused_relay_brings_no_dropped_table_back() {
     tell(
-        |plan| plan.workload.workers = 1,
+        |_| (),
         |world| {
             let leader = world.leader(ShardId::CATALOG).unwrap();
-            let nodes: Vec<_> = world.running().into_iter().map(Host::Node).collect();
-            world.cut(&[Host::Worker(0)], &nodes, true, None);
-            let (since, newcomer) = (world.now() + ms(1), world.add_worker());
-            world.cut(&[Host::Worker(newcomer)], &[Host::Node(leader)], true, None);
-            world.run_for(ms(7000));
-            for shard in world.shards() {
-                assert!(world.service(shard, since).pushes_saved > 0, "shard {shard}");
-            }
-            assert_eq!(world.leader(ShardId::CATALOG), Some(leader));
+            let relay = world.voters(ShardId::CATALOG).into_iter().find(|it| *it != leader).unwrap();
+            let spec = world.map().unwrap().tables.tables[0].spec;
+            let create = Op::CreateTable { name: "ghost".into(), spec };
+            world.pause(relay);
+            world.tell_through(relay, create.clone());
+            world.run_for(ms(2500));
+            let Some(Ok(Answer::Table { table, .. })) = world.ask(leader, create) else {
+                panic!("not created")
+            };
+            assert_eq!(world.ask(leader, Op::DropTable { id: table.id }), Some(Ok(Answer::Done)));
+            world.run_for(ms(500));
+            world.resume(relay);
+            world.run_for(ms(2000));
+            assert!(world.map().unwrap().tables.named("ghost").is_none(), "a dropped table is back");
         },
     );
 }

@@ -1,6 +1,7 @@
 //! Stories of one core and three nodes, `a`, `b` and `c`, whose every answer the test writes.
 
 mod catalog;
+mod detour;
 mod fan_out;
 mod leeway;
 mod many_faults;

@@ -126,11 +126,12 @@ pub enum Body {
         round: u64,
     },
     /// `committed` is `None` while the sender may have forgotten what it knew before a restart.
-    /// `fit` is whether it could take over as leader.
+    /// `fit` is whether it could take over as leader, and `brisk` whether its node gets entries through promptly.
     Echo {
         round: u64,
         committed: Option<Position>,
         fit: bool,
+        brisk: bool,
     },
 
     /// From a replica that cannot prove its disk current.

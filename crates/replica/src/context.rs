@@ -11,6 +11,7 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::choking::Choking;
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::receipts::Receipts;
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     /// When that was last so.
     pub(crate) last_strained: Option<Time>,
     pub(crate) congestion: Congestion,
+    pub(crate) choking: Choking,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
@@ -108,6 +110,7 @@ impl Context {
             strained: false,
             last_strained: None,
             congestion: Congestion::default(),
+            choking: Choking::default(),
             checkpoint_credit_bytes: 0,
             replicas: 0,
             next_piece_at: now,

@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod choking;
 mod config;
 mod congestion;
 mod context;

@@ -238,6 +238,7 @@ impl Node {
             self.touched.insert(*shard);
         }
         self.keep_within_bounds();
+        self.watch_link();
         self.wait_for_stragglers();
         self.tend_cluster();
         self.announce();

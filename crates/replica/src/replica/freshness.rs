@@ -140,7 +140,8 @@ impl Replica {
         let fit = self.proofs.cover(cx.now)
             && self.is_able(cx)
             && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
-        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit });
+        let brisk = self.is_able(cx) && cx.choking.is_brisk();
+        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit, brisk });
     }
 
     pub(super) fn handle_echo(
@@ -149,11 +150,12 @@ impl Replica {
         from: ReplicaId,
         round: u64,
         committed: Option<Position>,
-        fit: bool,
+        (fit, brisk): (bool, bool),
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
         (peer.echoed_round, peer.echo_lag_rounds) = (Some(round), self.proofs.rounds_since(round));
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        peer.brisk = brisk;
         if let Some(committed) = committed {
             peer.note_progress(committed.index, cx.now);
             self.proofs.record(round, from, committed.index);

@@ -1,7 +1,7 @@
 //! When a leader lets another voter lead.
 //!
 //! It *hands over* to the voter that the catalog prefers, or when its node stops. It *gives way* when its own
-//! disk or node holds the group up. Either ends in an election, so neither bears on safety.
+//! disk, link or node holds the group up. Either ends in an election, so neither bears on safety.
 
 use embedps_protocol::{Address, Member, ReplicaId, ShardId};
 use raft::eraftpb::{Message, MessageType};
@@ -21,20 +21,38 @@ impl Replica {
             cx.cover("leader gives way to its disk");
             return true;
         }
-        if cx.strained && self.shard != ShardId::CATALOG && self.is_dispensable(cx) {
+        if self.shard == ShardId::CATALOG {
+            return false;
+        }
+        if cx.strained && self.is_dispensable(cx) {
             tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
             cx.cover("leader gives way under strain");
+            return true;
+        }
+        if cx.choking.is_choked(&cx.limits) && self.is_outvoted(cx) && self.brisk_voters(cx).next().is_some()
+        {
+            tracing::warn!(shard = %self.shard, "entries barely leave this node; giving up leadership");
+            cx.cover("choked leader gives way");
             return true;
         }
         false
     }
 
+    /// Whether an heir could win without this replica's vote.
+    fn is_outvoted(&self, cx: &Context) -> bool {
+        self.state.members.is_majority(|id| id != self.meta.id && self.is_present(cx, id))
+    }
+
+    fn brisk_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
+        let is_brisk = |id| self.is_present(cx, id) && self.peers.get(id).is_some_and(|peer| peer.brisk);
+        self.state.members.voters.iter().filter(move |voter| is_brisk(voter.id))
+    }
+
     /// A node that is only busy may be no worse than its peers, so it takes a majority of fit voters. For one that
-    /// keeps freezing one heir will do, if that can win without this replica's vote.
+    /// keeps freezing one heir will do, if that can win.
     fn is_dispensable(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
-        let is_outvoted = members.is_majority(|id| id != self.meta.id && self.is_present(cx, id));
-        let enough = if cx.freezing && is_outvoted { 1 } else { members.voters.len() / 2 + 1 };
+        let enough =
+            if cx.freezing && self.is_outvoted(cx) { 1 } else { self.state.members.voters.len() / 2 + 1 };
         self.fit_voters(cx).count() >= enough
     }
 
@@ -99,7 +117,9 @@ impl Replica {
 
     /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
     pub(super) fn give_way(&mut self, cx: &mut Context) {
-        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
+        // A choked leader leaves its followers too short of entries to call themselves fit.
+        let brisk = self.brisk_voters(cx).filter(|_| cx.choking.is_choked(&cx.limits));
+        let heir = self.fit_voters(cx).chain(brisk).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
         let Some(raft) = self.engine.raft_mut() else { return };
         heir.inspect(|heir| raft.send_timeout_now(heir.0));
         let term = raft.term;

@@ -19,6 +19,9 @@ use super::state::Outcome;
 use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
 use crate::context::{Asker, Context};
 
+/// This fraction of a leader's queue is kept for clients that have not had a turn lately.
+const RESERVED_SHARE: usize = 4;
+
 /// What a client wants in the log.
 pub(crate) enum Proposal {
     Push { tag: PushTag, tables_version: u64, batch: Bytes },
@@ -93,6 +96,15 @@ impl Leader {
         self.inbox_bytes + self.throttle.unanswered_bytes()
     }
 
+    /// Those who have just been served push again at once, while those who were declined pause ever longer. So that
+    /// the first cannot keep the queue to themselves, its end is not for them.
+    fn is_full_for(&self, proposal: &Proposal, bound_bytes: usize) -> bool {
+        let had_a_turn =
+            || matches!(proposal, Proposal::Push { tag, .. } if self.throttle.has_counted(tag.session));
+        let bytes = self.pending_bytes();
+        bytes >= bound_bytes || (bytes >= bound_bytes - bound_bytes / RESERVED_SHARE && had_a_turn())
+    }
+
     pub(super) fn tick(&mut self, cx: &Context) {
         let waiting = self.inbox.iter().filter_map(|(_, proposal, _)| match proposal {
             Proposal::Push { tag, .. } => Some(tag.session),
@@ -120,7 +132,7 @@ impl Replica {
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
             Some(leader)
-                if leader.pending_bytes() >= cx.queue_bound(cx.limits.pending_push_bytes)
+                if leader.is_full_for(&proposal, cx.queue_bound(cx.limits.pending_push_bytes))
                     || (is_push && self.durable && cx.log_full) =>
             {
                 cx.cover("push declined as busy");
@@ -145,6 +157,14 @@ impl Replica {
     pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
         let (.., arrived) = self.leader.as_ref()?.inbox.front()?;
         (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - *arrived)
+    }
+
+    /// The size of the clients' entries that are in the log and not yet answered, and when the first went in.
+    pub(crate) fn under_way(&self) -> Option<(usize, Time)> {
+        let leader = self.leader.as_ref()?;
+        let oldest =
+            leader.unacknowledged.front().map(|(pending, _)| pending).or(leader.unapplied.front())?;
+        Some((leader.throttle.unanswered_bytes(), oldest.admitted))
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -276,5 +296,25 @@ impl Replica {
 
     pub(super) fn leader_mut(&mut self) -> &mut Leader {
         self.leader.as_mut().expect("only called while leading")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_end_of_the_queue_is_for_those_who_have_not_had_a_turn() {
+        let (served, other) = (SessionId { index: 1, key: 0 }, SessionId { index: 2, key: 0 });
+        let mut leader = Leader::new(1, 1, Time::default());
+        leader.throttle.count_pusher(served);
+        let declined = [700, 800, 1000].map(|inbox_bytes| {
+            leader.inbox_bytes = inbox_bytes;
+            [served, other].map(|session| {
+                let tag = PushTag { session, sequence: 0, answered_below: 0 };
+                leader.is_full_for(&Proposal::Push { tag, tables_version: 0, batch: Bytes::new() }, 1000)
+            })
+        });
+        assert_eq!(declined, [[false, false], [true, false], [true, true]]);
     }
 }

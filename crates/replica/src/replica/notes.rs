@@ -81,7 +81,9 @@ impl Replica {
             }
             Body::Knows { index } => self.peers.knows(from, index),
             Body::Probe { round } => self.handle_probe(cx, from, round),
-            Body::Echo { round, committed, fit } => self.handle_echo(cx, from, round, committed, fit),
+            Body::Echo { round, committed, fit, brisk } => {
+                self.handle_echo(cx, from, round, committed, (fit, brisk))
+            }
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
             Body::Fetch { nonce, committed, begun, rows_from } => {

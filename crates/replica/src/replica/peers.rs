@@ -31,6 +31,8 @@ pub(super) struct Peer {
     pub(super) echo_lag_rounds: u64,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
+    /// See [`crate::choking`].
+    pub(super) brisk: bool,
     /// When it last gave up leading though it is preferred, unless it has been away since.
     pub(super) gave_way: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
@@ -91,6 +93,7 @@ impl Peers {
             echoed_round: None,
             echo_lag_rounds: 0,
             fit_since: None,
+            brisk: false,
             gave_way: None,
             stuck_since: None,
             progress: 0,

@@ -68,7 +68,10 @@ impl Replica {
         };
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
-            let behind_ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
+            let ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
+            // One that is too far away to serve anyway is not behind by the time that its word takes.
+            let distance_ticks = Some(peer.echo_lag_rounds as usize).filter(|ticks| *ticks >= BEHIND_TICKS);
+            let behind_ticks = ticks.saturating_sub(distance_ticks.unwrap_or(0));
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
             if peer.chase.tick(cx, is_behind.then(|| self.applied.saturating_sub(peer.progress))) {
                 need.begin_spell |= behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);

@@ -8,6 +8,7 @@ use crate::{SHARD, cast, tell};
 
 /// One way. No probe is answered in time, and no gap is long enough for an election.
 const CHOKED: Duration = ms(150);
+const TRICKLE_BYTES_PER_S: f64 = 20e3;
 const GIVES_WAY: &str = "leader gives way under strain";
 
 fn one_shard(plan: &mut Plan) {
@@ -223,4 +224,41 @@ fn a_leader_is_elected_though_every_round_trip_outlasts_the_timeout() {
             assert!(world.service(SHARD, since).pushes_saved > 0);
         });
     }
+}
+
+/// The workers push several times [`TRICKLE_BYTES_PER_S`] to each node.
+fn three_busy_shards(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (3, ms(10));
+    plan.limits.working_push_bytes = 32 << 10;
+}
+
+#[test]
+fn a_leader_whose_entries_alone_are_choked_gives_way() {
+    tell(three_busy_shards, |world| {
+        world.run_for(ms(4000));
+        let [leader, ..] = cast(world);
+        world.narrow_uplink(leader, TRICKLE_BYTES_PER_S);
+        world.run_for(ms(1000));
+        assert_replaced(world, &[leader]);
+    });
+}
+
+#[test]
+fn leaders_stay_when_the_entries_of_all_are_choked() {
+    tell(three_busy_shards, |world| {
+        world.run_for(ms(4000));
+        world.running().into_iter().for_each(|node| world.narrow_uplink(node, TRICKLE_BYTES_PER_S));
+        world.run_for(ms(20_000));
+        assert!(!world.coverage().contains_key("choked leader gives way"));
+        world.running().into_iter().for_each(|node| world.narrow_uplink(node, f64::INFINITY));
+    });
+}
+
+#[test]
+fn distance_is_no_reason_to_hold_pushes_back() {
+    tell(one_shard, |world| {
+        world.running().into_iter().for_each(|node| choke(world, node, 2 * CHOKED));
+        world.run_for(ms(30_000));
+        assert!(!world.coverage().contains_key("congested node waits for a straggler"));
+    });
 }

@@ -16,6 +16,10 @@ const MIN_WINDOWS: f64 = 1.5;
 /// A calm period is evidence for this many more. Its workers may be held up by the choked node meanwhile.
 const TRUSTED_PERIODS: u32 = 3;
 
+pub(crate) fn window_time(limits: &Limits) -> Duration {
+    limits.peer_patience / WINDOWS_PER_PATIENCE
+}
+
 #[derive(Default)]
 pub(crate) struct Choking {
     /// In a row. Small entries look stuck for a moment when a large one before them has just been answered.
@@ -29,7 +33,7 @@ impl Choking {
     /// Takes in the size of all the entries that the node's leaders have not answered, and the age of the oldest.
     /// If a period of [`crate::congestion`] with any entries has just ended, also whether that was calm.
     pub(crate) fn tick(&mut self, limits: &Limits, bytes: usize, age: Duration, calm_period: Option<bool>) {
-        let window_time = limits.peer_patience / WINDOWS_PER_PATIENCE;
+        let window_time = window_time(limits);
         let windows = (bytes as f64 / limits.working_push_bytes as f64).max(MIN_WINDOWS);
         let is_stuck = age.div_duration_f64(window_time) > windows;
         self.stuck_ticks = if is_stuck { self.stuck_ticks + 1 } else { 0 };

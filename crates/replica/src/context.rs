@@ -11,7 +11,7 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::choking::Choking;
+use crate::choking::{Choking, window_time};
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::receipts::Receipts;
@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub(crate) last_strained: Option<Time>,
     pub(crate) congestion: Congestion,
     pub(crate) choking: Choking,
+    /// When a leader last gave way because of that.
+    pub(crate) last_choked: Option<Time>,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
@@ -111,6 +113,7 @@ impl Context {
             last_strained: None,
             congestion: Congestion::default(),
             choking: Choking::default(),
+            last_choked: None,
             checkpoint_credit_bytes: 0,
             replicas: 0,
             next_piece_at: now,
@@ -239,6 +242,15 @@ impl Context {
 
     /// Whether the disk is full, hung, or too slow to lead from.
     pub(crate) fn disk_trouble(&self) -> bool {
-        self.unsynced.front().is_some_and(|(_, since)| self.now - *since > self.limits.disk_patience)
+        self.disk_wait() > self.limits.disk_patience
+    }
+
+    /// Whether the node is known to get its entries through promptly, and nothing holds them up now.
+    pub(crate) fn is_brisk(&self) -> bool {
+        self.choking.is_brisk() && self.disk_wait() <= window_time(&self.limits) / 2
+    }
+
+    fn disk_wait(&self) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |(_, since)| self.now - *since)
     }
 }

@@ -106,9 +106,9 @@ impl World {
         self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, op });
     }
 
-    /// Asks the node to relay a request, and does not wait for the response.
-    pub fn tell_through(&mut self, node: usize, op: Op) {
-        self.request(Host::Operator, node, Request { cluster: None, relay: true, id: 0, op });
+    /// Sends a request that may ask to be relayed, and does not wait for the response.
+    pub fn tell_as(&mut self, node: usize, relay: bool, op: Op) {
+        self.request(Host::Operator, node, Request { cluster: None, relay, id: 0, op });
     }
 
     /// `None` if no response comes.

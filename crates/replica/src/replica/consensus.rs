@@ -7,6 +7,7 @@ use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
 use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
+use super::handover::node_was_choked;
 use super::leader::Leader;
 use super::log::outline;
 use super::{Replica, Stage};
@@ -290,8 +291,9 @@ impl Replica {
         // The library would draw this from an unseeded generator. One tick more than the least lets the
         // other followers' trust in the old leader run out first.
         if raft.election_elapsed == 0 {
-            let least = cx.limits.election_ticks + 1;
-            self.election_ticks = cx.rng.random_range(least..=least + cx.limits.election_ticks / 2);
+            let spread = cx.limits.election_ticks / 2;
+            let least = cx.limits.election_ticks + 1 + if node_was_choked(cx) { spread } else { 0 };
+            self.election_ticks = cx.rng.random_range(least..=least + spread);
         }
         raft.set_randomized_election_timeout(self.election_ticks);
         if may_stand || raft.state == StateRole::Leader {

@@ -17,6 +17,7 @@ use std::time::Duration;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
 
+use super::handover::node_was_choked;
 use super::{Replica, Stage};
 use crate::context::Context;
 
@@ -134,13 +135,14 @@ impl Replica {
 
     pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
         // When all nodes are overloaded, each catches up now and then. That must not pass leadership round and round.
-        let was_strained = cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience);
+        let was_strained =
+            cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience) || node_was_choked(cx);
         // But a leader that is being moved away needs an heir, and does not come back.
         let is_leaving = self.peers.get(from).is_some_and(|peer| self.is_leaving(cx, &peer.node));
         let fit = self.proofs.cover(cx.now)
             && self.is_able(cx)
             && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
-        let brisk = self.is_able(cx) && cx.choking.is_brisk();
+        let brisk = self.is_able(cx) && cx.is_brisk();
         self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit, brisk });
     }
 

@@ -3,15 +3,25 @@
 //! It *hands over* to the voter that the catalog prefers, or when its node stops. It *gives way* when its own
 //! disk, link or node holds the group up. Either ends in an election, so neither bears on safety.
 
-use embedps_protocol::{Address, Member, ReplicaId, ShardId};
+use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use crate::choking::window_time;
 use crate::context::Context;
 
 /// A slow node may keep up as a follower and not as a leader, and each try holds up its pushes. So one that gave way
 /// is not handed the lead for this many times `peer_patience`.
 const RETRY_PATIENCES: u32 = 15;
+
+fn is_recent(cx: &Context, gave_way: Option<Time>) -> bool {
+    gave_way.is_some_and(|at| cx.now - at < cx.limits.peer_patience * RETRY_PATIENCES)
+}
+
+/// If so, its replicas leave the lead to others where they can.
+pub(super) fn node_was_choked(cx: &Context) -> bool {
+    is_recent(cx, cx.last_choked)
+}
 
 impl Replica {
     /// If so, it logs why.
@@ -29,13 +39,18 @@ impl Replica {
             cx.cover("leader gives way under strain");
             return true;
         }
-        if cx.choking.is_choked(&cx.limits) && self.is_outvoted(cx) && self.brisk_voters(cx).next().is_some()
-        {
+        if self.is_choked(cx) && self.is_outvoted(cx) && self.brisk_voters(cx).next().is_some() {
             tracing::warn!(shard = %self.shard, "entries barely leave this node; giving up leadership");
             cx.cover("choked leader gives way");
             return true;
         }
         false
+    }
+
+    /// Not if it has just given way for that, and leads again all the same: the others may be no better.
+    fn is_choked(&self, cx: &Context) -> bool {
+        let is_stuck = self.under_way().is_some_and(|(_, since)| cx.now - since > window_time(&cx.limits));
+        is_stuck && cx.choking.is_choked(&cx.limits) && !is_recent(cx, self.choked_at)
     }
 
     /// Whether an heir could win without this replica's vote.
@@ -85,11 +100,9 @@ impl Replica {
         // A handover holds up pushes for a moment, so it waits until both sides have been steady. After a cut,
         // some of the heir's connections come back up to two seconds later than ours to it.
         let (patience, peer) = (cx.limits.peer_patience / 2, self.peers.get(best.id)?);
-        let may_retry =
-            peer.gave_way.is_none_or(|at| cx.now - at >= cx.limits.peer_patience * RETRY_PATIENCES);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
             && cx.now - peer.fit_since? >= patience
-            && (may_retry || self.is_leaving(cx, &cx.address))
+            && (!is_recent(cx, peer.gave_way) || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
@@ -118,8 +131,12 @@ impl Replica {
     /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
     pub(super) fn give_way(&mut self, cx: &mut Context) {
         // A choked leader leaves its followers too short of entries to call themselves fit.
-        let brisk = self.brisk_voters(cx).filter(|_| cx.choking.is_choked(&cx.limits));
+        let is_choked = self.is_choked(cx);
+        let brisk = self.brisk_voters(cx).filter(|_| is_choked);
         let heir = self.fit_voters(cx).chain(brisk).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
+        if is_choked {
+            (self.choked_at, cx.last_choked) = (Some(cx.now), Some(cx.now));
+        }
         let Some(raft) = self.engine.raft_mut() else { return };
         heir.inspect(|heir| raft.send_timeout_now(heir.0));
         let term = raft.term;

@@ -90,6 +90,8 @@ pub(crate) struct Replica {
     applied: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
+    /// When it last gave up leading because its node was [choked](crate::choking).
+    choked_at: Option<Time>,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
     client_rows: u64,
 
@@ -163,6 +165,7 @@ impl Replica {
             state: State::default(),
             applied: 0,
             applied_lately: VecDeque::new(),
+            choked_at: None,
             client_rows: 0,
             peers,
             journal: Journal::default(),

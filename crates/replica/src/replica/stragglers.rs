@@ -28,6 +28,8 @@ pub(super) struct Chase {
     spell_began: Option<Time>,
     /// When it last failed to gain on a node that was not congested. Then the fault is its own.
     slow_at: Option<Time>,
+    /// An index that the best peer had and this one has not, and for how many ticks that has been so.
+    trailing: (u64, usize),
 }
 
 /// What a node's stragglers ask of it.
@@ -38,6 +40,12 @@ pub(crate) struct Need {
 }
 
 impl Chase {
+    fn trail(&mut self, progress: u64, best: u64) -> usize {
+        let (index, ticks) = self.trailing;
+        self.trailing = if progress >= index { (best, 0) } else { (index, ticks + 1) };
+        self.trailing.1
+    }
+
     /// `lag_entries` is `None` if the peer is level. Returns whether the congestion may be to blame.
     fn tick(&mut self, cx: &Context, lag_entries: Option<u64>) -> bool {
         if std::mem::replace(&mut self.spell_began, cx.congestion.spell_began()) != self.spell_began {
@@ -66,12 +74,14 @@ impl Replica {
             }
             Standing::Lost => false,
         };
+        // With even the majority far away, the word of each is old. Only falling behind the best then counts.
+        let best = self.state.members.members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
+        let is_far = self.raft_tick_stride(cx) > 1;
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
+            let trailing_ticks = peer.chase.trail(peer.progress, best.unwrap_or(0));
             let ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
-            // One that is too far away to serve anyway is not behind by the time that its word takes.
-            let distance_ticks = Some(peer.echo_lag_rounds as usize).filter(|ticks| *ticks >= BEHIND_TICKS);
-            let behind_ticks = ticks.saturating_sub(distance_ticks.unwrap_or(0));
+            let behind_ticks = if is_far { ticks.min(trailing_ticks) } else { ticks };
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
             if peer.chase.tick(cx, is_behind.then(|| self.applied.saturating_sub(peer.progress))) {
                 need.begin_spell |= behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);

@@ -46,9 +46,8 @@ fn a_worker_that_has_never_reached_the_leaders_opens_its_tables_and_sessions_thr
     });
 }
 
-/// The first copy of a creation waits at the relay. Its client tries elsewhere, and then drops the table.
-#[test]
-fn a_paused_relay_brings_no_dropped_table_back() {
+/// The first copy of a creation waits at a paused node. Its client tries elsewhere, and then drops the table.
+fn late_creation(at_relay: bool) {
     tell(
         |_| (),
         |world| {
@@ -56,17 +55,30 @@ fn a_paused_relay_brings_no_dropped_table_back() {
             let relay = world.voters(ShardId::CATALOG).into_iter().find(|it| *it != leader).unwrap();
             let spec = world.map().unwrap().tables.tables[0].spec;
             let create = Op::CreateTable { name: "ghost".into(), spec };
-            world.pause(relay);
-            world.tell_through(relay, create.clone());
+            let paused = if at_relay { relay } else { leader };
+            world.pause(paused);
+            world.tell_as(paused, at_relay, create.clone());
             world.run_for(ms(2500));
+            let leader = world.leader(ShardId::CATALOG).unwrap();
             let Some(Ok(Answer::Table { table, .. })) = world.ask(leader, create) else {
                 panic!("not created")
             };
             assert_eq!(world.ask(leader, Op::DropTable { id: table.id }), Some(Ok(Answer::Done)));
             world.run_for(ms(500));
-            world.resume(relay);
+            assert!(world.map().unwrap().tables.named("ghost").is_none());
+            world.resume(paused);
             world.run_for(ms(2000));
             assert!(world.map().unwrap().tables.named("ghost").is_none(), "a dropped table is back");
         },
     );
+}
+
+#[test]
+fn a_paused_leader_brings_no_dropped_table_back() {
+    late_creation(false);
+}
+
+#[test]
+fn a_paused_relay_brings_no_dropped_table_back() {
+    late_creation(true);
 }

@@ -9,6 +9,7 @@ use crate::{SHARD, cast, tell};
 /// One way. No probe is answered in time, and no gap is long enough for an election.
 const CHOKED: Duration = ms(150);
 const TRICKLE_BYTES_PER_S: f64 = 20e3;
+const CHOKES: &str = "choked leader gives way";
 const GIVES_WAY: &str = "leader gives way under strain";
 
 fn one_shard(plan: &mut Plan) {
@@ -249,8 +250,33 @@ fn leaders_stay_when_the_entries_of_all_are_choked() {
         world.run_for(ms(4000));
         world.running().into_iter().for_each(|node| world.narrow_uplink(node, TRICKLE_BYTES_PER_S));
         world.run_for(ms(20_000));
-        assert!(!world.coverage().contains_key("choked leader gives way"));
+        assert!(!world.coverage().contains_key(CHOKES));
         world.running().into_iter().for_each(|node| world.narrow_uplink(node, f64::INFINITY));
+    });
+}
+
+#[test]
+fn two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro() {
+    tell(three_busy_shards, |world| {
+        world.run_for(ms(4000));
+        (0..2).for_each(|node| world.narrow_uplink(node, TRICKLE_BYTES_PER_S));
+        let before = elections(world);
+        world.run_for(ms(60_000));
+        assert!(elections(world) - before <= 12, "{} elections", elections(world) - before);
+        (0..2).for_each(|node| world.narrow_uplink(node, f64::INFINITY));
+    });
+}
+
+#[test]
+fn a_short_stall_of_both_followers_disks_deposes_no_sound_leader() {
+    tell(three_busy_shards, |world| {
+        world.run_for(ms(4000));
+        let [_, followers @ ..] = cast(world);
+        for (health, span) in [(DiskHealth::Hung, ms(1500)), (DiskHealth::Sound, ms(5000))] {
+            followers.into_iter().for_each(|node| world.set_disk(node, health));
+            world.run_for(span);
+        }
+        assert!(!world.coverage().contains_key(CHOKES));
     });
 }
 

@@ -328,3 +328,16 @@ fn pushes_that_queue_for_seconds_at_their_leader_are_not_sent_again() {
         },
     );
 }
+
+#[test]
+fn a_straggler_whose_answers_are_late_is_still_waited_for() {
+    for one_way in [ms(140), ms(200)] {
+        tell(busy, |world| {
+            let [leader, fast, slow] = cast(world);
+            world.narrow(leader, fast, NARROW_BYTES_PER_S);
+            world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
+            world.delay(leader, slow, one_way);
+            assert!(world.run_until(ms(60_000), |world| world.coverage().contains_key(WAITS)));
+        });
+    }
+}

@@ -137,6 +137,20 @@ The simulator then found two more bugs:
 | 63658 | A replica told a learner of its new life ([025](025-lives.md)) before it had synced that. After a power cut its sound disk looked stale. | It speaks of no life until it is synced, and every simulated run checks that. |
 | 13407 | A follower takes an append whole, so one of the usual size took a small log far past its bound. | Appends shrink with the log. |
 
+## The checks at 44e8a15
+
+Two fresh checkers each wrote a harness of their own, and recorded 394,000 and 188,000 pushes under 1,241 and 456 faults, on one machine. Neither found a wrong
+answer. Eight of their 135 scenarios failed on time alone, for four reasons:
+
+| what happened | |
+|---|---|
+| A worker that could reach both followers, but not the leader, saved no push. | [043](043-detours.md) |
+| Of 96 clients, some waited up to 16 s at a leader that was serving the rest. | [042](042-leeway.md) |
+| Behind a leader's uplink of 3 Mbit/s, a push blocked for 12 s. | [039](039-slow-leaders.md) |
+| At a round trip of 600 ms, a worker got no acknowledgement for 20 s. | [038](038-congestion.md) |
+
+One more scenario was itself wrong: it waited for a `prefetch` without a timeout, in an outage without an end. A second reader found its replacement as strict.
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |

@@ -50,7 +50,8 @@ while nodes are killed and cut off.
 
 - While congested, a node gives up as much as two thirds of its pushes, or four fifths, and they wait up to 0.4 s for their lump.
 - A slow follower that meets lasting congestion costs that for 4 s in every 34.
-- Distance looks like congestion, from a round trip of 25 ms.
+- Distance looks like congestion, from a round trip of 25 ms. At 600 ms every follower looked behind too, and a worker got no acknowledgement for 20 s.
+  So beyond 200 ms, only trailing the best follower counts.
 - On 64 overloaded machines, servers with this skipped 39% more steps, but as many more before any spell ([the runs](../benchmarks/results/machines/README.md)).
 - Between spells the stragglers fall behind again, so `status` goes back and forth. The cure is still more bandwidth.
 

@@ -35,9 +35,27 @@ The traces showed four more faults, all older:
 leader stepped down for an heir that could not win without its vote. An earlier one had shown that the first two changes could hold up a `drain`.
 Each has a story.
 
+## A link that is narrow only outwards
+
+Such a node keeps up as a follower, and its probes get through. At 3 Mbit/s a worker's push blocked for 12 s. I had written that down as a limit,
+since to its followers it looks like a link that is simply full. But they know something that it does not: whether *their* entries get through.
+
+A node is now *choked* when its entries have waited about a second, and move at less than 2 MB/s. It gives way if another voter's node has lately led
+promptly (`replica/src/choking.rs`). In the same scenario a push then blocked for 0.26 s.
+
+As first built (debcb6c), two choked nodes of three passed the lead to and fro, up to 99 times a minute, as a reviewer showed. So a replica gives way for
+this once in 30 s, and its node meanwhile stands last. That makes 6 or 7.
+
 ## What is left
 
-- A leader whose link is narrow only *outwards*, and still carries probes in time, is replaced only if it also falls behind as a follower. At
-  10 Mbit/s it stayed in two tries of 14, and pushes blocked for up to 3.2 s. To its followers that looks like a link that is simply full.
+Three of that reviewer's stories still fail, and are not in the suite:
+
+- A choked leader stays if the other voters' nodes lead nothing, as in a cluster of one shard. With two choked nodes of three, one may keep a shard.
+- With all links equally narrow, the node that leads the most may give way: up to 9 elections in 70 s, after which one node may lead everything.
+- Hung disks at both followers of a shard can cost its sound leader one needless election.
+
+Also:
+
+- A link that is too narrow for its load, but carries more than 2 MB/s, keeps its leaders.
 - After a passing strain, leaders stay unevenly spread for 30 s.
 - When all nodes freeze at random, the simulator holds up to 14 elections in 30 s, against 6 before. One that is stopping among them costs an election.

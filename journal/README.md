@@ -52,4 +52,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [035: No copy of a push until the last one has arrived](035-slow-links.md)
 - [040: A client that nobody answers asks less](040-swamped-clients.md)
 - [041: When every answer is late](041-late-answers.md)
-- [042: Many late leaders mean overload, not faults](042-leeway.md)
+- [042: A leader says how long its queue is](042-leeway.md)
+- [043: A worker that cannot reach a leader goes through a follower](043-detours.md)

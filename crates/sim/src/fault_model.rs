@@ -2,7 +2,7 @@
 //!
 //! Any number of nodes may be paused, cut off, or left with a full or hung disk. With disk durability any
 //! number may also crash or lose power. Beyond that, each group, the catalog too, must at all times keep to
-//! three rules:
+//! four rules:
 //!
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
 //!    restart loses a shard's data.
@@ -10,6 +10,8 @@
 //!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!    With more than one replica a shard that time comes only after `recover`, so `regrowth` deals this fault.
+//! 4. Those back at stale marks are a minority of the voters of that time, even if some have been removed since.
+//!    Together they could not tell their return from a crash, after which any majority serves.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
 //! membership that a present member still goes by, and for every learner that may just have been promoted.
@@ -46,13 +48,15 @@ pub(crate) enum Harm<'a> {
 #[derive(Default)]
 pub(crate) struct FaultModel {
     hurt: BTreeMap<ReplicaId, Standing>,
+    /// Those that came back to a stale mark, and have not been repaired.
+    stale: BTreeSet<ReplicaId>,
 }
 
 impl FaultModel {
     /// Whether the nodes may all suffer these harms now. If so, takes it that they do.
     pub(crate) fn admit(&mut self, world: &World, victims: &[usize], harms: &[Harm<'_>]) -> bool {
         let mut hurt = Vec::new();
-        for shard in world.shards().into_iter().chain([ShardId::CATALOG]) {
+        for shard in groups(world) {
             let replicas: Vec<_> = (0..world.machines.len()).map(|node| world.replica(node, shard)).collect();
             let views = views(world, shard, &replicas);
             let voters = views.iter().map(|view| view.voters.len()).min().unwrap_or(0);
@@ -94,6 +98,23 @@ impl FaultModel {
         true
     }
 
+    /// Rule 4, for a node that is to come back to this disk and its mark.
+    pub(crate) fn admits_stale_mark(&mut self, world: &World, image: &Image) -> bool {
+        groups(world).all(|shard| {
+            let Some(meta) = image.meta(shard).filter(|_| world.is_on_disk(shard)) else { return true };
+            let is_stale = |voter: &&Member| {
+                let replica = world.replica(world.numbers[&voter.node], shard);
+                let standing = self.standing(world, shard, voter, replica.as_ref());
+                voter.id == meta.id || (standing != Standing::Lost && self.stale.contains(&voter.id))
+            };
+            2 * meta.members.voters.iter().filter(is_stale).count() <= meta.members.voters.len()
+        })
+    }
+
+    pub(crate) fn note_stale_mark(&mut self, world: &World, image: &Image) {
+        self.stale.extend(groups(world).filter_map(|shard| Some(image.meta(shard)?.id)));
+    }
+
     fn standing(
         &mut self,
         world: &World,
@@ -109,6 +130,7 @@ impl FaultModel {
         };
         if self.hurt.get(&member.id).is_some_and(is_repaired) {
             self.hurt.remove(&member.id);
+            self.stale.remove(&member.id);
         }
         self.hurt.get(&member.id).map_or(seen, |hurt| seen.max(*hurt))
     }
@@ -127,6 +149,10 @@ impl Harm<'_> {
             Self::Rollback(_) | Self::Damage(_) | Self::Loss => Standing::Lost,
         }
     }
+}
+
+fn groups(world: &World) -> impl Iterator<Item = ShardId> + use<> {
+    world.shards().into_iter().chain([ShardId::CATALOG])
 }
 
 /// The group's newest membership, and those that its members go by, whether they run or not.

@@ -305,8 +305,12 @@ impl<'a> Nemesis<'a> {
     }
 
     fn move_back(&mut self, node: usize, left: &LeftBehind) {
-        if left.image.is_sound() && !self.world.machines[node].destroyed {
-            self.strike(&[node], &[Harm::Rollback(&left.image)], |world, node| world.move_back(node, left));
+        if left.image.is_sound()
+            && !self.world.machines[node].destroyed
+            && self.model.admits_stale_mark(self.world, &left.image)
+            && self.strike(&[node], &[Harm::Rollback(&left.image)], |world, node| world.move_back(node, left))
+        {
+            self.model.note_stale_mark(self.world, &left.image);
         }
     }
 

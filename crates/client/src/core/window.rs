@@ -59,6 +59,8 @@ enum Session {
 struct Flight {
     way: Way,
     is_detour: bool,
+    /// It began with a copy, and has made no progress. If it breaks off too, the next one only tests the way.
+    is_repeat: bool,
     connection: u32,
     at: Time,
     /// None until the oldest part is late.
@@ -228,7 +230,7 @@ impl Window {
         };
         if let Some(flight) = &self.flight {
             if !flight.is_on_course(cx, self.shard, &way) {
-                self.failures += u32::from(flight.is_detour && way.relay.is_some());
+                self.failures += u32::from(flight.is_repeat);
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
                 self.failures += 1;
@@ -272,7 +274,7 @@ impl Window {
 
     /// A round keeps to one way, so that its parts arrive in order.
     fn send(&mut self, cx: &mut Context, mut way: Way) {
-        let (shard, is_detour) = (self.shard, way.relay.is_some());
+        let (shard, is_detour, is_repeat) = (self.shard, way.relay.is_some(), self.parts[0].sent.is_some());
         way.relay = match &self.flight {
             Some(flight) => flight.way.relay.clone(),
             None => way.relay.or_else(|| self.gathering_place(cx)),
@@ -315,7 +317,14 @@ impl Window {
             _ => {}
         }
         let connection = cx.nodes.connection(way.first_stop());
-        self.flight.get_or_insert(Flight { way, is_detour, connection, at: cx.now, delivery: None });
+        self.flight.get_or_insert(Flight {
+            way,
+            is_detour,
+            is_repeat,
+            connection,
+            at: cx.now,
+            delivery: None,
+        });
     }
 
     /// An answer is final whichever round's copy it is for.
@@ -426,7 +435,7 @@ impl Window {
     fn progress(&mut self, cx: &Context) {
         self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
         (self.waiting_since, self.failures) = (cx.now, 0);
-        self.flight.iter_mut().for_each(|flight| flight.delivery = None);
+        self.flight.iter_mut().for_each(|flight| (flight.delivery, flight.is_repeat) = (None, false));
     }
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {

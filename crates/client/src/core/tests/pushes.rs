@@ -156,6 +156,18 @@ fn a_lost_connection_is_not_waited_out() {
 }
 
 #[test]
+fn a_connection_that_keeps_breaking_is_tested_with_one_push() {
+    let (mut story, _) = Story::pushing(3, Limits::default());
+    story.expect::<3>();
+    let copies = [(); 4].map(|()| {
+        story.disconnect(&"a".into());
+        story.wait_ms(250);
+        story.take().len()
+    });
+    assert_eq!(copies, [3, 1, 1, 1]);
+}
+
+#[test]
 fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     let (mut story, old_open) = Story::pushing(3, Limits { in_flight_bytes: 500, ..Limits::default() });
     let [first, second] = story.expect();

@@ -162,7 +162,7 @@ One more scenario was itself wrong: it waited for a `prefetch` without a timeout
 ## The long runs
 
 `embedps-sim --seeds 200000` simulates about 1,000 hours, and takes some ten minutes on 32 cores. No promise was broken in
-any of these runs.
+any of these runs, inside the fault model.
 
 | commit | seeds that failed |
 |---|---|
@@ -174,3 +174,12 @@ any of these runs.
 | 3171ac2 | 34 of 60,000. Copies that had turned to a dead leader did not end ([038](038-congestion.md)). |
 | 5655d72 | None of 200,000, and none of 100,000 with `--turnover`. |
 | 240745b | None of 100,000, and none of 40,000 with `--turnover`. |
+| ae17c26 | Two of 200,000, and none of 100,000 with `--turnover`. See below. |
+
+**Seed 160386** was the client's. A connection that broke again and again had its whole window sent each time, which flooded a leader's log with repeats.
+From the second break, one push now tests the way.
+
+**Seed 184689 had two leaders in one term**, and no server can prevent it. Two nodes of three moved to other machines, and one of them was then drained.
+Both returned to the marks that they had left, while the rest were down. To them that was a crash of two nodes, after which they must serve.
+The simulator had counted only *present* members, and so took it for a minority. It no longer deals that, and a second reader agreed, after narrowing the rule.
+[The guarantees](../docs/guarantees.md#outside-the-fault-model) now name the case. It narrows the promise, since only one present member has an old disk.

@@ -10,7 +10,7 @@
 //!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
 //!    With more than one replica a shard that time comes only after `recover`, so `regrowth` deals this fault.
-//! 4. Those back at stale marks are a minority of the voters of that time, even if some have been removed since.
+//! 4. Those back at stale marks are no majority of the voters of that time, even if some have been removed since.
 //!    Together they could not tell their return from a crash, after which any majority serves.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
@@ -99,13 +99,16 @@ impl FaultModel {
     }
 
     /// Rule 4, for a node that is to come back to this disk and its mark.
-    pub(crate) fn admits_stale_mark(&mut self, world: &World, image: &Image) -> bool {
+    pub(crate) fn admits_stale_mark(&self, world: &World, image: &Image) -> bool {
         groups(world).all(|shard| {
             let Some(meta) = image.meta(shard).filter(|_| world.is_on_disk(shard)) else { return true };
             let is_stale = |voter: &&Member| {
-                let replica = world.replica(world.numbers[&voter.node], shard);
-                let standing = self.standing(world, shard, voter, replica.as_ref());
-                voter.id == meta.id || (standing != Standing::Lost && self.stale.contains(&voter.id))
+                let node = world.numbers[&voter.node];
+                let is_sound =
+                    world.standing(shard, voter, world.replica(node, shard).as_ref()) == Standing::Sound;
+                let theirs = world.machines[node].disk.image.meta(shard);
+                let is_exposed = theirs.is_some_and(|it| it.lives.of(voter.id) < meta.lives.of(voter.id));
+                voter.id == meta.id || (self.stale.contains(&voter.id) && is_sound && !is_exposed)
             };
             2 * meta.members.voters.iter().filter(is_stale).count() <= meta.members.voters.len()
         })

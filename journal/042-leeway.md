@@ -30,7 +30,15 @@ It is still an overload: the median step waits 0.7 to 2.5 s. The losers were mea
 **A reviewer** found that a queue's length was believed for ever, so that a failover an hour later took 8 s. It now lapses.
 
 **Fairness.** The outside check had 96 clients push again as soon as they were answered. Those in the leader's queue kept it full, while the declined paused
-ever longer: one waited 16 s at a leader that saved 600 pushes a second. The last quarter of the queue is now kept for sessions that have had no turn in
-the last 0.4 s, and the longest wait was 3.2 s. Where a push takes longer than that to save, this does nothing, and clients are still served unevenly.
+ever longer: one waited 16 s at a leader that saved 600 pushes a second. The last quarter of the queue is now kept back
+(`replica/turns.rs`), on one machine:
+
+| kept for | the longest wait at such a leader, s |
+|---|---|
+| nobody | 11.4 |
+| sessions with no turn in the last 0.4 s (debcb6c) | 1.5, 1.7 and 1.9 alone; 2.3 and 6.2 beside other work, which failed the next check. Whoever had paused looked new. |
+| **sessions that have been declined for 0.4 s** | 0.82, 0.84 and 0.85 alone |
+
+Where most clients wait longer than that, this does nothing, and they are still served unevenly.
 
 **Guessed wrong.** That the workers' machines were the trouble, because they were busy. They were busy asking.

@@ -17,10 +17,8 @@ use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
 use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
+use super::turns::Turns;
 use crate::context::{Asker, Context};
-
-/// This fraction of a leader's queue is kept for clients that have not had a turn lately.
-const RESERVED_SHARE: usize = 4;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -36,6 +34,7 @@ pub(super) struct Leader {
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: VecDeque<(Asker, Proposal, Time)>,
     inbox_bytes: usize,
+    turns: Turns,
     /// These two are in the log, and the throttle counts their bytes.
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Outcome)>,
@@ -64,6 +63,7 @@ impl Leader {
             first_index,
             inbox: VecDeque::new(),
             inbox_bytes: 0,
+            turns: Turns::default(),
             unapplied: VecDeque::new(),
             unacknowledged: VecDeque::new(),
             next_sequences: BTreeMap::new(),
@@ -96,13 +96,14 @@ impl Leader {
         self.inbox_bytes + self.throttle.unanswered_bytes()
     }
 
-    /// Those who have just been served push again at once, while those who were declined pause ever longer. So that
-    /// the first cannot keep the queue to themselves, its end is not for them.
-    fn is_full_for(&self, proposal: &Proposal, bound_bytes: usize) -> bool {
-        let had_a_turn =
-            || matches!(proposal, Proposal::Push { tag, .. } if self.throttle.has_counted(tag.session));
-        let bytes = self.pending_bytes();
-        bytes >= bound_bytes || (bytes >= bound_bytes - bound_bytes / RESERVED_SHARE && had_a_turn())
+    fn lets_in(&mut self, cx: &Context, proposal: &Proposal) -> bool {
+        let (bytes, bound_bytes) = (self.pending_bytes(), cx.queue_bound(cx.limits.pending_push_bytes));
+        match proposal {
+            Proposal::Push { tag, .. } => {
+                self.turns.admit(tag.session, (bytes, bound_bytes), cx.now, cx.election_timeout())
+            }
+            Proposal::Command(_) => bytes < bound_bytes,
+        }
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
@@ -111,6 +112,9 @@ impl Leader {
             Proposal::Command(_) => None,
         });
         self.throttle.tick(cx.now, cx.election_timeout(), waiting);
+        if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
+            self.turns.tick(cx.now, cx.election_timeout());
+        }
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -131,16 +135,13 @@ impl Replica {
             None if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
-            Some(leader)
-                if leader.is_full_for(&proposal, cx.queue_bound(cx.limits.pending_push_bytes))
-                    || (is_push && self.durable && cx.log_full) =>
-            {
+            Some(leader) => {
+                if !(is_push && self.durable && cx.log_full) && leader.lets_in(cx, &proposal) {
+                    leader.inbox_bytes += proposal.cost_bytes();
+                    return leader.inbox.push_back((asker, proposal, cx.now));
+                }
                 cx.cover("push declined as busy");
                 Decline::Busy
-            }
-            Some(leader) => {
-                leader.inbox_bytes += proposal.cost_bytes();
-                return leader.inbox.push_back((asker, proposal, cx.now));
             }
         };
         cx.counters.declined_pushes += u64::from(is_push);
@@ -296,25 +297,5 @@ impl Replica {
 
     pub(super) fn leader_mut(&mut self) -> &mut Leader {
         self.leader.as_mut().expect("only called while leading")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_end_of_the_queue_is_for_those_who_have_not_had_a_turn() {
-        let (served, other) = (SessionId { index: 1, key: 0 }, SessionId { index: 2, key: 0 });
-        let mut leader = Leader::new(1, 1, Time::default());
-        leader.throttle.count_pusher(served);
-        let declined = [700, 800, 1000].map(|inbox_bytes| {
-            leader.inbox_bytes = inbox_bytes;
-            [served, other].map(|session| {
-                let tag = PushTag { session, sequence: 0, answered_below: 0 };
-                leader.is_full_for(&Proposal::Push { tag, tables_version: 0, batch: Bytes::new() }, 1000)
-            })
-        });
-        assert_eq!(declined, [[false, false], [true, false], [true, true]]);
     }
 }

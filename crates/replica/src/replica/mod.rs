@@ -45,6 +45,7 @@ mod state;
 mod stragglers;
 mod tardiness;
 mod throttle;
+mod turns;
 mod vetting;
 
 use std::collections::VecDeque;

@@ -82,10 +82,6 @@ impl Throttle {
         self.pushers.0.insert(session.index);
     }
 
-    pub(super) fn has_counted(&self, session: SessionId) -> bool {
-        self.pushers.0.contains(&session.index)
-    }
-
     pub(super) fn admitted(&mut self, bytes: usize) {
         self.newest_bytes = bytes;
         self.bytes += bytes;

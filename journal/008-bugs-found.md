@@ -151,6 +151,14 @@ answer. Eight of their 135 scenarios failed on time alone, for four reasons:
 
 One more scenario was itself wrong: it waited for a `prefetch` without a timeout, in an outage without an end. A second reader found its replacement as strict.
 
+## The checks at b9f6ec2 and dc45ae9
+
+Two more checkers used the second of those harnesses, with scenarios of their own, on one machine and on seven one-core VMs. They recorded 284,000 and 299,000
+pushes under 635 and 643 faults, and found no wrong answer. At b9f6ec2 one run of 65 failed: two clients of 96 waited 5.4 and 5.9 s after a kill
+([042](042-leeway.md)). **At dc45ae9 all 69 held.** In that scenario the lead had then moved before the kill, so the checker added one that kills whoever leads: 2.5 s.
+
+That harness does not check row lifetimes, TLS, export, full disks, clock faults, stale marks or regrowth after `recover`. Only the project's own tests held those on this commit.
+
 ## A newcomer's reading of the tests
 
 | what was wrong | the fix |

@@ -6,12 +6,13 @@ WINDOW = "crates/client/src/core/window.rs"
 VETTING = f"{REPLICA}/vetting.rs"
 SESSIONS = f"{REPLICA}/sessions.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
+REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
 
 BUGS = [
     Bug(
         "retry-as-new",
         "After an election, the client sends its unanswered pushes under a new identity.",
-        [Edit(WINDOW, "let patience = cx.limits.resend", f"if reelected {{ {FORGET_TAGS} }} @")],
+        [Edit(WINDOW, "if !flight.is_on_course(", f"if {REELECTED} {{ {FORGET_TAGS} }} @")],
         Seeds("AppliedTwice"),
     ),
     Bug(

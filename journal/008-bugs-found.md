@@ -183,6 +183,8 @@ any of these runs, inside the fault model.
 | 5655d72 | None of 200,000, and none of 100,000 with `--turnover`. |
 | 240745b | None of 100,000, and none of 40,000 with `--turnover`. |
 | ae17c26 | Two of 200,000, and none of 100,000 with `--turnover`. See below. |
+| b9f6ec2 | None of 200,000, and none of 100,000 with `--turnover`. |
+| dc45ae9 | None of 150,000, and none of 50,000 with `--turnover`. All 45 planted bugs were caught. |
 
 **Seed 160386** was the client's. A connection that broke again and again had its whole window sent each time, which flooded a leader's log with repeats.
 From the second break, one push now tests the way.

@@ -101,9 +101,9 @@ fn a_backlog_of_an_hour_ago_does_not_slow_a_failover() {
     assert!(took[1] <= 500, "{took:?}");
 }
 
-#[test]
-fn a_detour_over_a_long_way_sends_no_flood_of_copies() {
-    let copies = [1, 20, 40, 80, 150, 250].map(|round_trip_ms| {
+/// For each of several round trips, the copies that the work costs directly and on a detour.
+fn copies_during(work: impl Fn(&mut Net)) -> [[u64; 2]; 6] {
+    [1, 20, 40, 80, 150, 250].map(|round_trip_ms| {
         [false, true].map(|is_cut| {
             let mut net = Net::new();
             net.round_trip = Duration::from_millis(round_trip_ms);
@@ -112,42 +112,39 @@ fn a_detour_over_a_long_way_sends_no_flood_of_copies() {
                 net.next_push_ms();
             }
             let before = net.story.core.stats().push_resends;
-            // A busy worker, and a shard that takes 600 ms to answer.
-            let mut held: BTreeMap<u64, (u64, Sent)> = BTreeMap::new();
-            for step in 0..1000 {
-                let _ = net.story.push(&[0], Skip::Nothing);
-                net.run(10);
-                for sent in std::mem::take(&mut net.pushes) {
-                    let Op::Push { tag, .. } = sent.1.op else { continue };
-                    held.entry(tag.sequence).or_insert((step + 60, sent));
-                }
-                for (_, sent) in held.values().filter(|(at, _)| *at == step) {
-                    net.story.reply(sent, Ok(SAVED));
-                }
-            }
+            work(&mut net);
             net.story.core.stats().push_resends - before
         })
+    })
+}
+
+#[test]
+fn a_detour_over_a_long_way_sends_no_flood_of_copies() {
+    let copies = copies_during(|net| {
+        // A busy worker, and a shard that takes 600 ms to answer.
+        let mut held: BTreeMap<u64, (u64, Sent)> = BTreeMap::new();
+        for step in 0..1000 {
+            let _ = net.story.push(&[0], Skip::Nothing);
+            net.run(10);
+            for sent in std::mem::take(&mut net.pushes) {
+                let Op::Push { tag, .. } = sent.1.op else { continue };
+                held.entry(tag.sequence).or_insert((step + 60, sent));
+            }
+            for (_, sent) in held.values().filter(|(at, _)| *at == step) {
+                net.story.reply(sent, Ok(SAVED));
+            }
+        }
     });
     assert!(copies.iter().all(|[_, detour]| *detour <= 100), "{copies:?}");
 }
 
 #[test]
 fn a_late_push_on_a_detour_is_not_bounced_between_followers() {
-    let copies = [1, 20, 40, 80, 150, 250].map(|round_trip_ms| {
-        [false, true].map(|is_cut| {
-            let mut net = Net::new();
-            net.round_trip = Duration::from_millis(round_trip_ms);
-            if is_cut {
-                net.cut();
-                net.next_push_ms();
-            }
-            let before = net.story.core.stats().push_resends;
-            for _ in 0..300 {
-                let _ = net.story.push(&[0], Skip::Nothing);
-                net.run(10);
-            }
-            net.story.core.stats().push_resends - before
-        })
+    let copies = copies_during(|net| {
+        for _ in 0..300 {
+            let _ = net.story.push(&[0], Skip::Nothing);
+            net.run(10);
+        }
     });
     assert!(copies.iter().all(|[_, detour]| *detour <= 10), "{copies:?}");
 }

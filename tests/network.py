@@ -66,6 +66,11 @@ class Network:
         """Drops messages one way. Dropping packets one way would soon stall TCP in both."""
         self.drop(senders, receivers, f"tcp dport {PORT}")
 
+    def hide(self, nodes: Iterable[Node]) -> None:
+        """Clients and commands no longer reach these nodes, while the other nodes do."""
+        for node in nodes:
+            shell(f"nft 'add rule ip faults in ip saddr {SUBNET}.254 drop'", node.wrapper)
+
     def heal(self) -> None:
         for node in self.holders:
             shell("nft flush chain ip faults in", node.wrapper)

@@ -57,6 +57,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "recover-asks-nobody",
+        "A node starts a group anew on the operator's word, though it serves out of the operator's sight.",
+        [Edit("crates/replica/src/node/requests.rs", "match if force {", "match if force || true {")],
+        story(
+            "disasters",
+            "a_shard_that_the_operator_cannot_see_refuses_recover",
+            "is not refused|stale replica",
+        ),
+    ),
+    Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
         [Edit(f"{REPLICA}/handover.rs", "cx.disk_trouble()", "false")],

@@ -27,10 +27,10 @@ use embedps_protocol::{Address, NodeReport, Refusal};
 
 pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
-pub use plan::{RecoveryPlan, Restart, Source};
+pub use plan::{Force, RecoveryPlan, Restart, Source};
 pub use scan::Scan;
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
-pub use survey::Survey;
+pub use survey::{Silence, Silences, Survey};
 pub use text::tables_text;
 pub use verify::{Verdict, Verification};
 

@@ -34,6 +34,24 @@ pub struct RecoveryPlan {
     pub waiting: Vec<ShardId>,
 }
 
+/// The groups that are to be started anew even if they serve, or might by themselves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Force {
+    /// These, which may be none.
+    Groups(Vec<ShardId>),
+    /// Every shard, and the catalog.
+    All,
+}
+
+impl Force {
+    fn covers(&self, group: ShardId) -> bool {
+        match self {
+            Self::Groups(groups) => groups.contains(&group),
+            Self::All => true,
+        }
+    }
+}
+
 /// One group that is started anew, with a single voter.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Restart {
@@ -47,6 +65,12 @@ pub struct Restart {
     pub above: u64,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
     pub missing: Vec<Address>,
+    /// Those of them that do not answer.
+    pub given_up: Vec<Address>,
+    /// Whether the group may not refuse.
+    pub forced: bool,
+    /// Whether it led or served when it was last seen.
+    pub alive: bool,
     /// The nodes of the voters that know their disks to have lost writes.
     pub forgetful: Vec<Address>,
     /// Whether its replicas have found that they have different histories.
@@ -69,19 +93,27 @@ pub enum Source {
 impl RecoveryPlan {
     /// `watch` holds the nodes' reports, oldest first, over several times the length of an election.
     pub fn draw(map: &ClusterMap, watch: &[Reports]) -> Self {
+        Self::draw_with(map, watch, &Force::Groups(Vec::new()))
+    }
+
+    /// As [`Self::draw`], but with the groups that are forced, whatever their state.
+    pub fn draw_with(map: &ClusterMap, watch: &[Reports], force: &Force) -> Self {
         let mut plan = Self::default();
         let views: Vec<_> = watch.iter().map(|reports| groups(map, reports)).collect();
         let (Some(reports), Some(latest)) = (watch.last(), views.last()) else { return plan };
-        for group in latest.values().filter(|group| !is_alive(group)) {
+        for group in latest.values().filter(|group| !is_alive(group) || force.covers(group.id)) {
             let history: Vec<_> = views.iter().map(|view| &view[&group.id]).collect();
-            match restart(map, group, reports).filter(|_| is_stuck(group, &history, reports)) {
-                Some(restart) => plan.restarts.push(restart),
+            let forced = force.covers(group.id);
+            // What a loading replica holds is not known yet, and it may be the best.
+            let loading = group.replicas.iter().any(|(_, replica)| replica.phase == Phase::Loading);
+            let is_due = !loading && (forced || is_stuck(group, &history, reports));
+            match restart(map, group, reports).filter(|_| is_due) {
+                Some(restart) => plan.restarts.push(Restart { forced, ..restart }),
                 None => plan.waiting.push(group.id),
             }
         }
         plan.restarts.sort_by_key(|restart| restart.shard != ShardId::CATALOG);
-        let missing = plan.restarts.iter().flat_map(|restart| &restart.missing);
-        let dead: BTreeSet<_> = missing.filter(|&node| !reports.contains_key(node)).cloned().collect();
+        let dead: BTreeSet<_> = plan.restarts.iter().flat_map(|restart| restart.given_up.clone()).collect();
         plan.dead = dead.into_iter().collect();
         plan
     }
@@ -95,7 +127,8 @@ impl Restart {
     pub fn op(&self, replica: ReplicaId, map: Arc<ClusterMap>, unix_time: Duration) -> Op {
         let by_clock = unix_time.saturating_sub(CLOCK_ORIGIN).as_millis() as u64 * INDEXES_PER_MS;
         let index = if by_clock > self.above + MIN_LEAD { by_clock } else { self.above + BLIND_LEAD };
-        Op::Recover { shard: self.shard, replica, above: self.above, index, map }
+        let (given_up, force) = (self.given_up.clone(), self.forced);
+        Op::Recover { shard: self.shard, replica, above: self.above, index, map, given_up, force }
     }
 
     fn consequence(&self) -> String {
@@ -104,6 +137,10 @@ impl Restart {
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map that a node holds.\n    \
                  MAY LOSE: tables created or dropped just before the failure."
+            ),
+            Source::Replica(_) if self.alive => format!(
+                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
+                 MAY LOSE: pushes that are acknowledged until its other replicas have heard of that."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
@@ -142,9 +179,7 @@ fn is_alive(group: &Group) -> bool {
 }
 
 fn is_stuck(group: &Group, history: &[&Group], reports: &Reports) -> bool {
-    // What a loading replica holds is not known yet, and it may be the best.
-    let loading = group.replicas.iter().any(|(_, replica)| replica.phase == Phase::Loading);
-    if loading || history.iter().any(|past| is_alive(past)) {
+    if history.iter().any(|past| is_alive(past)) {
         return false;
     }
     if !group.has_majority() {
@@ -181,12 +216,16 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
     let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
     let map_version = if group.id == ShardId::CATALOG { map.version } else { 0 };
+    let missing: Vec<_> = group.missing_witnesses().into_iter().cloned().collect();
     Some(Restart {
         shard: group.id,
         node: node.clone(),
         source,
         above: replicas.chain(relics).fold(group.members.index.max(map_version), u64::max),
-        missing: group.missing_witnesses().into_iter().cloned().collect(),
+        given_up: missing.iter().filter(|&node| !reports.contains_key(node)).cloned().collect(),
+        missing,
+        forced: false,
+        alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         forked: !group.contradicting().is_empty(),
         alone: group.is_too_small_to_prove(),
@@ -198,7 +237,9 @@ impl fmt::Display for RecoveryPlan {
         if self.restarts.is_empty() {
             writeln!(f, "Nothing needs to be recovered.")?;
         } else {
-            writeln!(f, "These cannot go on by themselves:")?;
+            let forced =
+                if self.restarts.iter().any(|restart| restart.forced) { ", or are forced" } else { "" };
+            writeln!(f, "These cannot go on by themselves{forced}:")?;
             let mut alike = BTreeMap::<String, Vec<ShardId>>::new();
             for restart in &self.restarts {
                 alike.entry(restart.consequence()).or_default().push(restart.shard);

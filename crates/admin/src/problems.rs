@@ -21,8 +21,20 @@ pub(crate) fn list(
     for group in groups.values().filter(|group| !group.is_healthy()) {
         causes.entry((group.leader().is_some(), cause(group, nodes))).or_default().push(group.id);
     }
-    let mut problems: Vec<_> =
-        causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))).collect();
+    // First, because it puts all that follows in doubt.
+    let mut problems: Vec<_> = silent(nodes, |node| node.turned_away)
+        .map(|(nodes, why)| {
+            format!(
+                "{nodes}: running, but this command is turned away{why}. Mend that first: what follows counts \
+                 such a node as down, though it may be serving"
+            )
+        })
+        .collect();
+    problems.extend(causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))));
+    let grace = settings.grace;
+    problems.extend(silent(nodes, |node| !node.turned_away && node.state == NodeState::Active).map(|(nodes, why)| {
+        format!("{nodes}: no answer{why}. Restart it, or after {grace:?} of silence its replicas are rebuilt elsewhere")
+    }));
 
     let mut note = |applies: &dyn Fn(&NodeStatus) -> bool, what: &str| {
         let struck: Vec<_> = nodes.iter().filter(|node| applies(node)).map(|node| &node.address).collect();
@@ -30,11 +42,6 @@ pub(crate) fn list(
             problems.push(format!("{}: {what}", listed(&struck)));
         }
     };
-    let grace = settings.grace;
-    note(
-        &|node| !node.up && node.state == NodeState::Active,
-        &format!("no answer. Restart it, or after {grace:?} of silence its replicas are rebuilt elsewhere"),
-    );
     note(
         &|node| node.out_of_memory,
         "at the memory limit, so pushes are refused. Add nodes, drop a table or raise --memory-limit",
@@ -50,6 +57,19 @@ pub(crate) fn list(
         problems.push(format!("{replicas} replicas need {replicas} active nodes, not {active}. Add a node"));
     }
     problems
+}
+
+/// The nodes without a report that are `wanted`, listed by their reason, which is in brackets.
+fn silent(
+    nodes: &[NodeStatus],
+    wanted: impl Fn(&NodeStatus) -> bool,
+) -> impl Iterator<Item = (String, String)> {
+    let mut alike = BTreeMap::<String, Vec<&Address>>::new();
+    for node in nodes.iter().filter(|node| !node.up && wanted(node)) {
+        let why = node.why_silent.as_ref().map(|why| format!(" ({why})"));
+        alike.entry(why.unwrap_or_default()).or_default().push(&node.address);
+    }
+    alike.into_iter().map(|(why, nodes)| (listed(&nodes), why))
 }
 
 fn cause(group: &Group, nodes: &[NodeStatus]) -> String {

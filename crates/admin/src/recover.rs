@@ -4,37 +4,45 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ReplicaId, ShardId};
-use futures_util::stream::{self, StreamExt, TryStreamExt};
+use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
 use crate::text::group_names;
-use crate::{Admin, Error, RETRY_PAUSE, RecoveryPlan, Restart, Status, Survey, without_repeats};
+use crate::{
+    Admin, Error, Force, RETRY_PAUSE, RecoveryPlan, Restart, Silences, Status, Survey, without_repeats,
+};
 
 /// Together, several times the longest election.
 const WATCH_SURVEYS: usize = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(750);
-const PARALLEL_RESTARTS: usize = 32;
+/// Each may take two seconds, while its node waits for word from the dead.
+const PARALLEL_RESTARTS: usize = 128;
 
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
-    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, Error> {
+    pub async fn plan_recovery(&self, force: &Force) -> Result<RecoveryPlan, Error> {
         let mut survey = self.survey().await?;
+        if let Force::Groups(ids) = force
+            && let Some(id) = ids.iter().find(|&&id| survey.map.placement(id).is_none())
+        {
+            return Err(Error::Invalid(format!("there is no shard {id}; `embedps status` lists them")));
+        }
         if !survey.status().healthy {
             // A group that has only just lost its majority still has a leader, and still answers.
             sleep(2 * WATCH_PAUSE).await;
             survey = self.survey_from(survey.map).await;
         }
-        let Survey { mut map, reports } = survey;
+        let Survey { mut map, reports, mut silences } = survey;
         let mut watch = vec![reports];
         loop {
-            let plan = RecoveryPlan::draw(&map, &watch);
+            let plan = RecoveryPlan::draw_with(&map, &watch, force);
             if watch.len() == WATCH_SURVEYS || plan == RecoveryPlan::default() {
-                return Ok(plan);
+                return spare_the_living(&plan, &silences).map(|()| plan);
             }
             sleep(WATCH_PAUSE).await;
             let survey = self.survey_from(map).await;
-            map = survey.map;
+            (map, silences) = (survey.map, survey.silences);
             watch.push(survey.reports);
         }
     }
@@ -50,9 +58,10 @@ impl Admin {
         let deadline = Instant::now() + timeout;
 
         // The operator may have thought for a long time, and a node may have come back meanwhile.
-        let Survey { mut map, reports } = self.survey().await?;
+        let Survey { mut map, reports, silences } = self.survey().await?;
+        spare_the_living(plan, &silences)?;
         let present = RecoveryPlan::draw(&map, &[reports]);
-        if !plan.restarts.iter().all(|restart| present.restarts.contains(restart)) {
+        if !plan.restarts.iter().all(|restart| restart.forced || present.restarts.contains(restart)) {
             let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
             return Err(Error::Invalid(why.into()));
         }
@@ -63,7 +72,9 @@ impl Admin {
         for restarts in [catalog, shards] {
             let restarts: Vec<&Restart> = restarts;
             let starting: Vec<_> = restarts.into_iter().map(|it| self.restart(it, &map, deadline)).collect();
-            stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).try_collect::<()>().await?;
+            // One group's refusal must not cut off the orders of others halfway.
+            let outcomes: Vec<_> = stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).collect().await;
+            outcomes.into_iter().collect::<Result<(), _>>()?;
         }
         for node in plan.dead.iter().filter(|&node| map.nodes.contains_key(node)) {
             progress(&format!("giving up {node}"));
@@ -111,5 +122,19 @@ impl Admin {
             }
             sleep(RETRY_PAUSE).await;
         }
+    }
+}
+
+/// The groups check for themselves too, but a node with the wrong secret is turned away just as this command is.
+fn spare_the_living(plan: &RecoveryPlan, silences: &Silences) -> Result<(), Error> {
+    let mut given_up =
+        plan.restarts.iter().filter(|restart| !restart.forced).flat_map(|restart| &restart.given_up);
+    match given_up.find_map(|node| silences.get_key_value(node).filter(|(_, silence)| silence.turned_away)) {
+        None => Ok(()),
+        Some((node, silence)) => Err(Error::Invalid(format!(
+            "nothing was changed: {node} is running and may be serving, but turns this command away ({}). Mend \
+             that, or stop the node; `--force` overrides this",
+            silence.why
+        ))),
     }
 }

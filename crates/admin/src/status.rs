@@ -9,7 +9,7 @@ use embedps_table::{TableId, TableSpec};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
-use crate::{EventStatus, HotIdStatus, Reports, Times, lately, outliers, problems};
+use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, problems};
 
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -46,6 +46,10 @@ pub struct NodeStatus {
     pub address: Address,
     /// Whether it answered.
     pub up: bool,
+    /// If not, why not.
+    pub why_silent: Option<String>,
+    /// Whether it runs, and would not talk to this command.
+    pub turned_away: bool,
     pub zone: String,
     pub state: NodeState,
     /// The shards that count it among their members.
@@ -126,6 +130,11 @@ pub struct TableStatus {
 impl Status {
     /// Judges the cluster. A node without a report is down.
     pub fn assemble(map: &ClusterMap, reports: &Reports) -> Self {
+        Self::assemble_with(map, reports, &Silences::new())
+    }
+
+    /// As [`Self::assemble`], where it is known why some nodes gave no report.
+    pub fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
         let groups = groups(map, reports);
         let mut shards: Vec<_> = groups.values().map(GroupStatus::of).collect();
         let healthy = shards.iter().all(|group| group.healthy);
@@ -134,6 +143,11 @@ impl Status {
         let mut nodes = BTreeMap::new();
         for (address, info) in &map.nodes {
             nodes.insert(address, NodeStatus::of(address, &info.zone, info.state, reports.get(address)));
+        }
+        for (address, silence) in silences {
+            if let Some(node) = nodes.get_mut(address) {
+                (node.why_silent, node.turned_away) = (Some(silence.why.clone()), silence.turned_away);
+            }
         }
         for shard in &shards {
             for member in &shard.members {
@@ -193,6 +207,8 @@ impl NodeStatus {
         Self {
             address: address.clone(),
             up: report.is_some(),
+            why_silent: None,
+            turned_away: false,
             zone: zone.to_owned(),
             state,
             replicas: 0,

@@ -1,6 +1,6 @@
 //! Finds the newest map that any node holds, and has every node in it report on itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
@@ -18,12 +18,25 @@ const PARALLEL_NODES: usize = 256;
 pub struct Survey {
     pub map: Arc<ClusterMap>,
     pub reports: Reports,
+    pub silences: Silences,
+}
+
+/// Of each node that was asked and gave no report.
+pub type Silences = BTreeMap<Address, Silence>;
+
+/// Why a node gave no report.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Silence {
+    /// In words.
+    pub why: String,
+    /// Whether a node runs there, and turned this command away. It may well be serving.
+    pub turned_away: bool,
 }
 
 impl Survey {
     /// Judges what the nodes said.
     pub fn status(&self) -> Status {
-        Status::assemble(&self.map, &self.reports)
+        Status::assemble_with(&self.map, &self.reports, &self.silences)
     }
 }
 
@@ -40,7 +53,7 @@ impl Admin {
 
     /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
     pub async fn survey_from(&self, mut map: Arc<ClusterMap>) -> Survey {
-        let mut reports = Reports::new();
+        let (mut reports, mut silences) = (Reports::new(), Silences::new());
         let mut asked = BTreeSet::new();
         loop {
             // A group may have members that the catalog has not heard of.
@@ -50,11 +63,16 @@ impl Admin {
             let nodes = members.chain(reported).map(|member| &member.node).chain(map.nodes.keys());
             let new: Vec<Address> = nodes.filter(|&node| asked.insert(node.clone())).cloned().collect();
             if new.is_empty() {
-                return Survey { map, reports };
+                return Survey { map, reports, silences };
             }
             let answers = stream::iter(new).map(|node| self.inspect(node, map.cluster));
             let answers: Vec<_> = answers.buffer_unordered(PARALLEL_NODES).collect().await;
-            reports.extend(answers.into_iter().flatten());
+            for (node, answer) in answers {
+                match answer {
+                    Ok(report) => _ = reports.insert(node, report),
+                    Err(silence) => _ = silences.insert(node, silence),
+                }
+            }
 
             if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| report.map_version)
                 && report.map_version > map.version
@@ -94,10 +112,16 @@ impl Admin {
         }
     }
 
-    async fn inspect(&self, node: Address, cluster: ClusterId) -> Option<(Address, NodeReport)> {
-        match self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await {
-            Ok(Ok(Answer::Report(report))) if report.address == node => Some((node, *report)),
-            _ => None,
-        }
+    async fn inspect(&self, node: Address, cluster: ClusterId) -> (Address, Result<NodeReport, Silence>) {
+        let (why, turned_away) = match self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await {
+            Ok(Ok(Answer::Report(report))) if report.address == node => return (node, Ok(*report)),
+            Ok(Ok(Answer::Report(report))) => (format!("the address leads to {}", report.address), false),
+            Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
+            Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
+            Ok(Err(decline)) => (decline.to_string(), false),
+            Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
+            Err(error) => (error.to_string(), error.is_permanent()),
+        };
+        (node, Err(Silence { why, turned_away }))
     }
 }

@@ -127,6 +127,7 @@ fn node_line(node: &NodeStatus) -> [String; 11] {
         (true, NodeState::Draining) => "draining",
         (true, _) if node.slow => "SLOW",
         (true, _) => "up",
+        (false, _) if node.turned_away => "unknown",
         (false, NodeState::Dead) => "dead",
         (false, _) => "down",
     };

@@ -54,7 +54,7 @@ struct Walk {
 impl Admin {
     /// It waits through elections and rebuilds, and gives a shard up after `patience` without progress.
     pub async fn verify(&self, patience: Duration) -> Result<Verification, Error> {
-        let Survey { mut map, mut reports } = self.survey().await?;
+        let Survey { mut map, mut reports, .. } = self.survey().await?;
         let mut walks: Vec<_> = map.shards.iter().map(|_| Walk::new()).collect();
         loop {
             let groups = groups(&map, &reports);
@@ -66,7 +66,7 @@ impl Admin {
                 return Ok(Verification { shards: walks.into_iter().map(|walk| walk.verdict).collect() });
             }
             sleep(RETRY_PAUSE).await;
-            Survey { map, reports } = self.survey_from(map.clone()).await;
+            Survey { map, reports, .. } = self.survey_from(map.clone()).await;
         }
     }
 

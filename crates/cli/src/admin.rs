@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 
+use embedps_admin::Force;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
@@ -62,7 +63,8 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
 pub(crate) async fn recover(args: args::Recover) -> Outcome {
     Credentials::from_env()?.require_owner()?;
     let admin = args.cluster.admin()?;
-    let plan = admin.plan_recovery().await?;
+    let force = args.force.unwrap_or(Force::Groups(Vec::new()));
+    let plan = admin.plan_recovery(&force).await?;
     show(&plan)?;
     if plan.restarts.is_empty() {
         return if plan.waiting.is_empty() {

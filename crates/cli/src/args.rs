@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::{Args, Parser, Subcommand, ValueEnum, value_parser};
-use embedps_admin::Admin;
+use embedps_admin::{Admin, Force};
 use embedps_net::Credentials;
-use embedps_protocol::{Address, Durability, Settings};
+use embedps_protocol::{Address, Durability, Settings, ShardId};
 
 /// Enough that a cluster can grow severalfold and stay balanced.
 const DEFAULT_SHARDS_PER_NODE: u32 = 4;
@@ -60,7 +60,8 @@ pub(crate) enum Command {
     /// Bring back shards that have lost their majority for good; MAY LOSE PUSHES
     ///
     /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
-    /// again with their disks, do that instead: nothing is lost then.
+    /// again with their disks, do that instead: nothing is lost then. A shard that still serves refuses, unless
+    /// --force names it.
     Recover(Recover),
     /// Write a table to Parquet files, while training goes on
     ///
@@ -247,6 +248,9 @@ pub(crate) struct Recover {
     /// Accept the loss without being asked
     #[arg(long)]
     pub(crate) yes: bool,
+    /// Start these anew even if they still serve: shard numbers or `catalog`, with commas, or `all`
+    #[arg(long, value_name = "SHARDS", value_parser = forced)]
+    pub(crate) force: Option<Force>,
     /// How long to wait for the shards to serve again
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = duration)]
     pub(crate) timeout: Duration,
@@ -289,6 +293,21 @@ impl Shape {
             },
             grace: self.grace.unwrap_or(Settings::DEFAULT_GRACE),
         }
+    }
+}
+
+fn forced(text: &str) -> Result<Force, String> {
+    let group = |word: &str| match word.trim() {
+        "catalog" => Ok(ShardId::CATALOG),
+        number => number
+            .parse()
+            .map(ShardId)
+            .map_err(|_| "give shard numbers or `catalog`, with commas, or `all`".into()),
+    };
+    if text == "all" {
+        Ok(Force::All)
+    } else {
+        text.split(',').map(group).collect::<Result<_, _>>().map(Force::Groups)
     }
 }
 

@@ -207,6 +207,8 @@ impl<'a> Attack<'a> {
             above: self.dice.number(),
             index: self.dice.number(),
             map,
+            given_up: Vec::new(),
+            force: !self.dice.one_in(4),
         };
         let request = Request { cluster: None, relay: false, id: 0, op };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)

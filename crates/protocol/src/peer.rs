@@ -79,6 +79,28 @@ pub enum Note {
         connection: u64,
         response: Box<Response>,
     },
+    /// From a node that has been ordered to start the group anew.
+    RollCall {
+        shard: ShardId,
+        nonce: u64,
+    },
+    /// Answers `RollCall`.
+    Present {
+        shard: ShardId,
+        nonce: u64,
+        holding: Holding,
+    },
+}
+
+/// What a node has of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// Nothing that a group could start from.
+    Nothing,
+    /// A whole replica, or a checkpoint.
+    Remains,
+    /// A replica that leads, or answers pulls.
+    Serving,
 }
 
 /// A client's request, with the way back to it: the relay's process, its name for the connection, and the ID.

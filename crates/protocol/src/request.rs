@@ -83,8 +83,17 @@ pub enum Op {
     ///
     /// `replica` is drawn by the asker and makes a retry harmless. `above` is the highest index of the group
     /// that any node reported, and `index`, far beyond it, is where the log starts anew. `map` is the newest that any
-    /// node holds.
-    Recover { shard: ShardId, replica: ReplicaId, above: u64, index: u64, map: Arc<ClusterMap> },
+    /// node holds. Without `force` it is refused if the group still serves, or if one of the nodes that are `given_up`,
+    /// as the asker does not hear them, is running and holds a part of it.
+    Recover {
+        shard: ShardId,
+        replica: ReplicaId,
+        above: u64,
+        index: u64,
+        map: Arc<ClusterMap>,
+        given_up: Vec<Address>,
+        force: bool,
+    },
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },

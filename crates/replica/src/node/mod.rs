@@ -8,6 +8,7 @@ mod maps;
 mod pacing;
 mod relay;
 mod requests;
+mod roll_call;
 mod steward;
 mod stragglers;
 mod upkeep;
@@ -24,6 +25,7 @@ use self::discovery::Discovery;
 use self::freezes::Freezes;
 use self::maps::Maps;
 use self::pacing::Pacing;
+use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
@@ -55,6 +57,8 @@ pub struct Node {
     discovery: Discovery,
     maps: Maps,
     pacing: Pacing,
+    /// For the orders to recover that have yet to be carried out or refused.
+    roll_calls: BTreeMap<ShardId, RollCall>,
     /// While this node leads the catalog.
     steward: Option<Steward>,
 }
@@ -84,6 +88,7 @@ impl Node {
             checkpoints: found.checkpoints,
             maps: Maps::default(),
             pacing: Pacing::default(),
+            roll_calls: BTreeMap::new(),
             steward: None,
         }
     }
@@ -117,6 +122,14 @@ impl Node {
             Note::Relay(request) => self.handle_relay(sender.node, request),
             Note::Relayed { process, connection, response } => {
                 self.handle_relayed(process, connection, *response)
+            }
+            Note::RollCall { shard, nonce } => {
+                self.cx.send(sender.node, Note::Present { shard, nonce, holding: self.holding(shard) })
+            }
+            Note::Present { shard, nonce, holding } => {
+                if let Some(call) = self.roll_calls.get_mut(&shard) {
+                    call.hear(sender.node, nonce, holding);
+                }
             }
             Note::WrongCluster => {}
         }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use embedps_protocol::peer::Holding;
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Position, Refusal,
-    Request, ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Phase, Position, Refusal,
+    ReplicaId, Request, ShardId, Time,
 };
 use embedps_table::TableSpec;
 
 use super::Node;
+use super::roll_call::{RollCall, Verdict};
 use crate::ConnectionId;
 use crate::context::{Asker, Route};
 use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
@@ -18,6 +20,7 @@ const MAX_TABLE_NAME_BYTES: usize = 255;
 const MAX_TABLES: usize = 4096;
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
+const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
 
 impl Node {
     /// A client's request has arrived.
@@ -83,8 +86,9 @@ impl Node {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
             }
             Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
-            Op::Recover { shard, replica, above, index, map } => {
-                return Some(self.recover(shard, Takeover { id: replica, index }, above, map));
+            Op::Recover { shard, replica, above, index, map, given_up, force } => {
+                let takeover = Takeover { id: replica, index };
+                return Some(self.recover(shard, takeover, above, map, given_up, force));
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
@@ -130,6 +134,8 @@ impl Node {
         takeover: Takeover,
         above: u64,
         map: Arc<ClusterMap>,
+        given_up: Vec<Address>,
+        force: bool,
     ) -> Result<Answer, Decline> {
         let refuse =
             |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
@@ -149,8 +155,8 @@ impl Node {
         self.bury(shard);
         let report =
             self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
-        match report {
-            Some((intended, report)) if intended == id => {
+        match &report {
+            Some((intended, report)) if *intended == id => {
                 return if report.fresh { Ok(Answer::Done) } else { Err(Decline::Behind) };
             }
             // A late copy of an order that has been carried out must not be carried out again.
@@ -161,7 +167,17 @@ impl Node {
             {
                 return refuse(OUTDATED_PLAN);
             }
-            Some((_, report)) if report.fresh => return refuse("it has a majority again"),
+            _ => {}
+        }
+        match if force { Verdict::GoAhead } else { self.call_the_roll(shard, id, given_up) } {
+            Verdict::Pending => return Err(Decline::Behind),
+            Verdict::Refuse(why) => {
+                self.cx.cover("recover refused by the group");
+                return refuse(&format!("{why}. {UNSEEN}"));
+            }
+            Verdict::GoAhead => {}
+        }
+        match report {
             Some((_, report)) if report.whole => {
                 self.with(shard, |replica, cx| replica.take_over(cx, takeover))
             }
@@ -172,6 +188,35 @@ impl Node {
             }
         }
         Err(Decline::Behind)
+    }
+
+    fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: Vec<Address>) -> Verdict {
+        if self.holding(shard) == Holding::Serving {
+            return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
+        }
+        let earlier = self.roll_calls.remove(&shard).filter(|call| call.is_for(&self.cx, order));
+        let mut call = earlier.unwrap_or_else(|| {
+            let own = self.replicas.get(&shard).map(|replica| replica.report(&self.cx).members);
+            let map = self.cx.map.clone();
+            let placement = map.as_ref().and_then(|map| map.placement(shard));
+            let members = own.iter().chain(placement.map(|it| &it.members)).flat_map(|it| it.members());
+            let nodes = members.map(|member| &member.node).chain(placement.iter().flat_map(|it| &it.target));
+            RollCall::new(&mut self.cx, (shard, order), nodes.cloned(), given_up)
+        });
+        let verdict = call.poll(&mut self.cx);
+        if matches!(verdict, Verdict::Pending) {
+            self.roll_calls.insert(shard, call);
+        }
+        verdict
+    }
+
+    pub(super) fn holding(&self, shard: ShardId) -> Holding {
+        match self.replicas.get(&shard).map(|replica| replica.report(&self.cx)) {
+            Some(report) if report.fresh || report.phase == Phase::Leading => Holding::Serving,
+            Some(report) if report.whole => Holding::Remains,
+            _ if self.checkpoints.contains_key(&shard) => Holding::Remains,
+            _ => Holding::Nothing,
+        }
     }
 }
 

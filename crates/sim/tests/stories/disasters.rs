@@ -1,6 +1,7 @@
 //! More is lost than the cluster promises to survive. It must say so, and make nothing up.
 
-use embedps_protocol::{Durability, MAX_STALENESS, ShardId};
+use embedps_admin::RecoveryPlan;
+use embedps_protocol::{Answer, Durability, MAX_STALENESS, ReplicaId, ShardId};
 use embedps_sim::{Moment, Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
@@ -133,4 +134,34 @@ fn a_majority_loses_its_memory() {
             },
         );
     }
+}
+
+/// Orders what an operator would who sees none of the shard's nodes, and returns why that is refused.
+fn order_blindly(world: &mut World, unseen: [usize; 3]) -> String {
+    let seen = (0..6).filter(|node| !unseen.contains(node)).filter_map(|node| world.report(node));
+    let (map, reports) = (world.map().unwrap(), seen.map(|it| (it.address.clone(), it)).collect());
+    let plan = RecoveryPlan::draw(&map, &[reports]);
+    let restart = plan.restarts.iter().find(|it| it.shard == SHARD).expect("the shard seems lost");
+    let node = (0..6).find(|node| world.report(*node).is_some_and(|it| it.address == restart.node)).unwrap();
+    let order = restart.op(ReplicaId(77), map, ms(1_800_000_000_000));
+    for _ in 0..200 {
+        match world.ask(node, order.clone()) {
+            Some(Ok(Answer::Refused(why))) => return why.to_string(),
+            Some(Ok(_)) => break,
+            _ => world.run_for(ms(50)),
+        }
+    }
+    panic!("the order is not refused");
+}
+
+#[test]
+fn a_shard_that_the_operator_cannot_see_refuses_recover() {
+    tell(wide, |world| {
+        let nodes @ [a, b, _] = cast(world);
+        assert!(order_blindly(world, nodes).contains("it still serves"));
+        // Now it does not serve, but the third has every row, and the order would start it empty.
+        [a, b].into_iter().for_each(|node| world.crash(node));
+        world.run_for(ms(1500));
+        assert!(order_blindly(world, nodes).contains("is running and holds it"));
+    });
 }

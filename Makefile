@@ -12,7 +12,7 @@ BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: benchmarks build demo movielens torch test test-rust test-sim test-python planted lint fmt clean
+.PHONY: benchmarks build demo docs wheel movielens torch test test-rust test-sim test-python planted lint fmt clean
 .NOTPARALLEL:
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
@@ -22,6 +22,14 @@ build: .venv/.run
 
 demo: build
 	target/release/embedps demo
+
+# Zig links against an old glibc, so the wheel runs on any Linux since 2014, whatever this machine has.
+wheel: .venv/.wheel
+	PATH="$(CURDIR)/$(BIN):$$PATH" maturin build --release --zig --compatibility manylinux2014 --out dist
+
+# Builds the site into target/site, and fails on a broken link. `.venv/bin/mkdocs serve` shows it.
+docs: .venv/.docs
+	$(BIN)/mkdocs build
 
 movielens: build torch
 	$(BIN)/python examples/movielens/compare.py --plot target/movielens.png
@@ -61,7 +69,7 @@ fmt: .venv/.test
 	$(BIN)/ruff format
 
 clean:
-	rm -rf target .venv $(NATIVE) .mypy_cache .pytest_cache .ruff_cache
+	rm -rf target dist .venv $(NATIVE) .mypy_cache .pytest_cache .ruff_cache
 
 # The environment imports the package from where it lies, and its `embedps` is the stand-alone program.
 .venv/.run: pyproject.toml
@@ -72,7 +80,11 @@ clean:
 	ln -sf ../../target/release/embedps $(BIN)/embedps
 	@touch $@
 
-.venv/.test: .venv/.run
+.venv/.docs .venv/.wheel: .venv/.%: .venv/.run
+	$(PIP) install --group $*
+	@touch $@
+
+.venv/.test: .venv/.docs .venv/.wheel
 	$(PIP) install --group test --group deploy
 	@touch $@
 

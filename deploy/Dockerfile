@@ -22,6 +22,8 @@ USER 65532:65532
 # The server alone.
 FROM debian:bookworm-slim
 COPY --from=build /source/target/release/embedps /usr/local/bin/embedps
+# A new volume that is mounted here takes over this owner.
+RUN install -d -o 65532 -g 65532 -m 700 /data
 USER 65532:65532
 EXPOSE 7400 7480
 ENTRYPOINT ["embedps"]

@@ -46,7 +46,7 @@ def _make_certificate(certificate: Path, key: Path, subject: str, *arguments: st
 
 
 class Authority:
-    """Signs certificates, with the commands that docs/operations.md shows."""
+    """Signs certificates, with the commands that docs/securing.md shows."""
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir()

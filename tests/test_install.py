@@ -35,7 +35,7 @@ with embedps.connect() as client:
 
 def examples() -> Iterator[tuple[str, str, list[str]]]:
     """Yields each one's place, its text, and the arguments for Python that run it from the file `example`."""
-    for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]:
+    for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/**/*.md"))]:
         if blocks := re.findall(r"^```python\n(.*?)^```", page.read_text(), re.MULTILINE | re.DOTALL):
             yield page.name, "".join(blocks), ["example"]
     for module in sorted(ROOT.glob("python/**/*.py")):

@@ -26,7 +26,7 @@ def test_promtool_accepts_the_alerts_and_their_stories() -> None:
 def test_every_alert_has_a_story_and_a_place_in_the_runbook() -> None:
     for alert in re.findall(r"alert: (\w+)", RULES.read_text()):
         assert f'"{alert}"' in RULES.with_name("alerts_test.yml").read_text()
-        assert f"`{alert}`" in (ROOT / "docs/operations.md").read_text()
+        assert f"`{alert}`" in (ROOT / "docs/monitoring.md").read_text()
 
 
 def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartCluster, tmp_path: Path) -> None:

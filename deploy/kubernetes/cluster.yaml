@@ -1,4 +1,4 @@
-# A cluster of three nodes. docs/deploying.md says how to use this, and what has been tested.
+# A cluster of three nodes. docs/kubernetes.md says how to use this, and what has been tested.
 
 apiVersion: v1
 kind: Service

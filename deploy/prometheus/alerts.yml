@@ -1,4 +1,4 @@
-# docs/operations.md says what to do about each, under its name.
+# docs/monitoring.md says what to do about each, under its name.
 groups:
   - name: embedps
     rules:

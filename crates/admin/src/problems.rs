@@ -9,7 +9,7 @@ use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
 const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile";
-const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/operations.md";
+const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/recovery.md";
 
 /// The gravest first.
 pub(crate) fn list(

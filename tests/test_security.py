@@ -15,7 +15,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 from intruder import AS_OWNER, AS_PEERS, AS_READER, AS_TRAINER, Authority, is_closed, prove, token
 from load import StartLoad
 from web import get, open_http
@@ -252,3 +252,65 @@ def test_up_hands_tls_and_the_secret_to_its_nodes_but_not_in_their_command_lines
             embedps.connect(address, PATIENCE_S).close()
         finally:
             up.terminate()
+
+
+def accepts(cluster: Cluster, secret: str) -> bool:
+    with cluster.nodes[0].dial() as connection:
+        return prove(connection, secret, AS_OWNER)
+
+
+def test_a_comment_is_no_secret(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    comments = ["# Ansible managed", f"#{secrets.token_hex(32)}"]
+    write(tmp_path / "secrets", *comments, SECRET)
+    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secrets"))
+    cluster = start_cluster(1, replicas=1)
+    assert accepts(cluster, SECRET) and not any(accepts(cluster, comment) for comment in comments)
+    assert "easy to guess" not in cluster.logs()
+
+
+def test_a_secret_is_withdrawn_while_a_tls_file_is_of_no_use(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    files = Authority(tmp_path / "authority").issue(tmp_path / "node", monkeypatch)
+    held = [secrets.token_hex(32) for _ in range(3)]
+    write(tmp_path / "secrets", *held)
+    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secrets"))
+    cluster = start_cluster(1, replicas=1)
+
+    def works(secret: str) -> bool:
+        cluster.environment.update(EMBEDPS_TOKEN_FILE="", EMBEDPS_TOKEN=secret)
+        return bool(cluster.status())
+
+    for harm in (lambda key: key.write_text("no key"), Path.unlink):
+        assert works(withdrawn := held.pop())
+        harm(files / "node.key")
+        write(tmp_path / "secrets", *held)
+        eventually(lambda withdrawn=withdrawn: not works(withdrawn), "the secret to go")  # type: ignore[misc]
+        assert works(held[0])
+    assert "EMBEDPS_TLS_KEY" in cluster.logs()
+
+
+def test_a_short_secret_draws_a_warning(start_cluster: StartCluster) -> None:
+    assert "easy to guess" in start_cluster(1, init_arguments=None, token="x").logs()
+
+
+def test_no_other_user_can_read_a_nodes_folder(start_cluster: StartCluster) -> None:
+    def prepare(node: Node) -> None:
+        node.wrapper = ["sh", "-c", 'umask 0 && exec "$@"', "sh"]
+        if node.data.parent.name == "node0":
+            node.data.mkdir(mode=0o755)
+
+    cluster = start_cluster(2, replicas=1, prepare=prepare)
+    for node in cluster.nodes:
+        node.kill()
+        paths = [node.data, *node.data.rglob("*")]
+        assert len(paths) > 4 and not [path for path in paths if path.stat().st_mode & 0o077]
+
+    # As a careless restore leaves them.
+    folders = [path for path in node.data.iterdir() if path.is_dir()]
+    for folder in folders:
+        folder.chmod(0o755)
+    node.start()
+    assert not [folder for folder in folders if folder.stat().st_mode & 0o077]

@@ -2,7 +2,8 @@
 //!
 //! A node accepts each of its secrets, and a caller tries each of its own. So a new secret is first added
 //! everywhere and the old one then removed, in any order of machines, and no two ever lack a common one.
-//! Files that turn out wrong change nothing: a slip must neither open a cluster nor shut it.
+//! A file that turns out wrong adds nothing: a slip must neither open a cluster nor shut it. But no slip keeps a
+//! secret valid that has been taken out of its file, as long as another one is left.
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::secret::Secret;
-use crate::sources::Contents;
+use crate::sources::{Certificates, MIN_LINE_BYTES, lines};
 use crate::{Error, SettingError, Sources, tls};
 
 /// A handle; its clones share what it holds. The default is the empty secret, and no TLS.
@@ -25,8 +26,11 @@ struct Shared {
     held: watch::Sender<Arc<Held>>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Held {
-    contents: Contents,
+    /// At least one, and all of one role.
+    secrets: Vec<Secret>,
+    certificates: Certificates,
     pub(crate) connector: Option<TlsConnector>,
     pub(crate) acceptor: Option<TlsAcceptor>,
 }
@@ -40,16 +44,25 @@ pub struct Pass {
     pub(crate) secret: Secret,
 }
 
+/// What came of reading the files again.
+#[derive(Debug)]
+pub struct Reloaded {
+    /// Whether other secrets or certificates are held now.
+    pub has_changed: bool,
+    /// Why the secrets or the certificates are not as their files say.
+    pub errors: Vec<SettingError>,
+}
+
 impl Held {
-    fn new(contents: Contents) -> Result<Arc<Self>, SettingError> {
-        let connector = contents.authorities.as_deref().map(tls::connector).transpose()?;
+    fn new(secrets: Vec<Secret>, certificates: Certificates) -> Result<Self, SettingError> {
+        let connector = certificates.authorities.as_deref().map(tls::connector).transpose()?;
         let acceptor =
-            contents.identity.as_ref().map(|(chain, key)| tls::acceptor(chain, key)).transpose()?;
-        Ok(Arc::new(Self { contents, connector, acceptor }))
+            certificates.identity.as_ref().map(|(chain, key)| tls::acceptor(chain, key)).transpose()?;
+        Ok(Self { secrets, certificates, connector, acceptor })
     }
 
     pub(crate) fn secrets(&self) -> &[Secret] {
-        &self.contents.secrets
+        &self.secrets
     }
 }
 
@@ -72,22 +85,46 @@ impl Credentials {
     }
 
     fn open(sources: Sources, is_node: bool) -> Result<Self, SettingError> {
-        let held = watch::Sender::new(Held::new(sources.read(is_node)?)?);
+        let certificates = sources.read_certificates(is_node)?;
+        let secrets = sources.parse_secrets(&sources.read_secrets()?)?;
+        let held = watch::Sender::new(Arc::new(Held::new(secrets, certificates)?));
         Ok(Self(Arc::new(Shared { sources, is_node, held })))
     }
 
-    /// Reads the files again, which blocks. Says whether they have changed.
-    pub fn reload(&self) -> Result<bool, SettingError> {
-        let contents = self.0.sources.read(self.0.is_node)?;
-        if contents == self.held().contents {
-            return Ok(false);
+    /// Reads the files again, which blocks. The secrets and the certificates are replaced independently.
+    pub fn reload(&self) -> Reloaded {
+        let old = self.held();
+        let mut new = Held::clone(&old);
+        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new)];
+        let has_changed = new.secrets != old.secrets || new.certificates != old.certificates;
+        if has_changed {
+            self.0.held.send_replace(Arc::new(new));
         }
-        let (old, new) = (self.role(), contents.secrets[0].role());
+        Reloaded { has_changed, errors: results.into_iter().filter_map(Result::err).collect() }
+    }
+
+    fn reload_secrets(&self, held: &mut Vec<Secret>) -> Result<(), SettingError> {
+        let (sources, text) = (&self.0.sources, self.0.sources.read_secrets()?);
+        // First, so that a fault in another line does not keep a secret that has been withdrawn.
+        let listed: Vec<_> = lines(&text).map(Secret::new).collect();
+        if held.iter().any(|secret| listed.contains(secret)) {
+            held.retain(|secret| listed.contains(secret));
+        }
+        let secrets = sources.parse_secrets(&text)?;
+        let (old, new) = (held[0].role(), secrets[0].role());
         if new != old {
-            return Err(self.0.sources.bad_secrets(format!("it held {old}, and now holds {new}")));
+            return Err(sources.bad_secrets(format!("it held {old}, and now holds {new}")));
         }
-        self.0.held.send_replace(Held::new(contents)?);
-        Ok(true)
+        *held = secrets;
+        Ok(())
+    }
+
+    fn reload_certificates(&self, held: &mut Held) -> Result<(), SettingError> {
+        let certificates = self.0.sources.read_certificates(self.0.is_node)?;
+        if certificates != held.certificates {
+            *held = Held::new(held.secrets.clone(), certificates)?;
+        }
+        Ok(())
     }
 
     /// Whether there is anything to read again.
@@ -112,6 +149,17 @@ impl Credentials {
     /// Whether there is no secret, so that anybody can prove it.
     pub fn is_open(&self) -> bool {
         self.held().secrets() == [Secret::default()]
+    }
+
+    /// What to warn of, if a secret is so short that it can be guessed.
+    pub fn weakness(&self) -> Option<SettingError> {
+        let is_weak = !self.is_open() && self.held().secrets().iter().any(|it| it.len() < MIN_LINE_BYTES);
+        is_weak.then(|| {
+            self.0.sources.bad_secrets(format!(
+                "a secret of fewer than {MIN_LINE_BYTES} characters is easy to guess; \
+                 `openssl rand -hex 32` makes a good one"
+            ))
+        })
     }
 
     /// How many secrets or tokens there are.
@@ -168,5 +216,33 @@ impl Default for Credentials {
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Credentials(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn no_slip_keeps_a_withdrawn_secret_or_leaves_none() {
+        let [a, b, c] = ["a", "b", "c"].map(|letter| letter.repeat(MIN_LINE_BYTES));
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("secrets");
+        fs::write(&file, format!("{a}\n{b}\n{c}")).unwrap();
+        let mut credentials =
+            Credentials::new(Sources { token_file: Some(file.clone()), ..Sources::default() }).unwrap();
+        Arc::get_mut(&mut credentials.0).unwrap().sources.tls_ca = Some(folder.path().join("missing"));
+
+        for (text, count, errors) in
+            [(format!("{a}\n{b}"), 2, 1), (format!("{a}\nshort"), 1, 2), (String::new(), 1, 2)]
+        {
+            fs::write(&file, text).unwrap();
+            let reloaded = credentials.reload();
+            assert_eq!(credentials.count(), count, "a withdrawn secret is still held");
+            assert_eq!(reloaded.errors.len(), errors);
+        }
+        assert!(credentials.held().secrets() == [Secret::new(a)]);
     }
 }

@@ -25,7 +25,7 @@ use embedps_protocol::{Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
 pub use connection::{Connection, accept, accept_anybody, connect, socket_for};
-pub use credentials::{Credentials, Pass};
+pub use credentials::{Credentials, Pass, Reloaded};
 pub use handshake::Purpose;
 pub use outbox::Outbox;
 pub use reader::Reader;

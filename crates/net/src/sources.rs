@@ -1,19 +1,21 @@
 //! Where secrets and certificates come from. An error names the setting, and never quotes its value or file.
 
-use std::ffi::{OsStr, OsString};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::{env, fmt, fs};
 
 use crate::secret::Secret;
 
 /// A file that is read half written, or a long secret that some tool has wrapped, must not yield an easy one.
-const MIN_LINE_BYTES: usize = 16;
+pub(crate) const MIN_LINE_BYTES: usize = 16;
+/// Some editors begin a file with it.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The settings behind [`Credentials`](crate::Credentials). The default is no secret and no TLS.
 #[derive(Clone, Default)]
 pub struct Sources {
-    /// The cluster's secrets or tokens, one a line.
+    /// The cluster's secrets or tokens, one a line. A line that starts with `#` is a comment.
     pub token: Option<OsString>,
     /// A file that holds them instead.
     pub token_file: Option<PathBuf>,
@@ -39,11 +41,9 @@ impl SettingError {
     }
 }
 
-/// What the sources held at one moment.
-#[derive(Default, PartialEq)]
-pub(crate) struct Contents {
-    /// At least one, and all of one role.
-    pub(crate) secrets: Vec<Secret>,
+/// What the files for TLS held at one moment.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Certificates {
     pub(crate) authorities: Option<Vec<u8>>,
     /// A node's certificates and key.
     pub(crate) identity: Option<(Vec<u8>, Vec<u8>)>,
@@ -74,7 +74,7 @@ impl Sources {
     }
 
     /// Only a node opens the private key, so a client may share its environment.
-    pub(crate) fn read(&self, is_node: bool) -> Result<Contents, SettingError> {
+    pub(crate) fn read_certificates(&self, is_node: bool) -> Result<Certificates, SettingError> {
         let authorities = read(Self::TLS_CA, &self.tls_ca)?;
         let mut identity = None;
         if is_node && (self.tls_ca.is_some() || self.tls_cert.is_some() || self.tls_key.is_some()) {
@@ -85,7 +85,7 @@ impl Sources {
             let key = read(Self::TLS_KEY, &self.tls_key)?.ok_or_else(|| unset(Self::TLS_KEY))?;
             identity = Some((certificates, key));
         }
-        Ok(Contents { secrets: self.read_secrets()?, authorities, identity })
+        Ok(Certificates { authorities, identity })
     }
 
     /// Blames whichever setting gives the secrets.
@@ -93,20 +93,31 @@ impl Sources {
         SettingError::new(if self.token_file.is_some() { Self::TOKEN_FILE } else { Self::TOKEN }, why)
     }
 
-    fn read_secrets(&self) -> Result<Vec<Secret>, SettingError> {
+    /// The text of whichever setting gives the secrets.
+    pub(crate) fn read_secrets(&self) -> Result<Vec<u8>, SettingError> {
         let file = read(Self::TOKEN_FILE, &self.token_file)?;
         if file.is_some() && self.token.is_some() {
             return Err(self.bad_secrets(format!("{} is set too; unset one of them", Self::TOKEN)));
         }
-        let text = file.as_deref().or(self.token.as_deref().map(OsStr::as_bytes));
-        let secrets = lines(text.unwrap_or_default());
-        let shortest = secrets.iter().map(Secret::len).min().unwrap_or(0);
-        if (file.is_some() || secrets.len() > 1) && shortest < MIN_LINE_BYTES {
+        Ok(file.or_else(|| self.token.clone().map(OsString::into_vec)).unwrap_or_default())
+    }
+
+    /// At least one, and all of one role.
+    pub(crate) fn parse_secrets(&self, text: &[u8]) -> Result<Vec<Secret>, SettingError> {
+        let lines: Vec<_> = lines(text).collect();
+        // Comments alone must not leave a cluster open.
+        let is_list = self.token_file.is_some() || lines.len() > 1;
+        let is_list = is_list || (lines.is_empty() && !text.trim_ascii().is_empty());
+        // Words may be a comment in another style, which anybody could guess.
+        let is_sound =
+            |line: &&[u8]| line.len() >= MIN_LINE_BYTES && !line.iter().any(u8::is_ascii_whitespace);
+        if is_list && (lines.is_empty() || !lines.iter().all(is_sound)) {
             return Err(self.bad_secrets(format!(
-                "it needs a secret or token a line, of at least {MIN_LINE_BYTES} characters; \
-                 `openssl rand -hex 32` makes a secret"
+                "it needs a secret or token a line, of at least {MIN_LINE_BYTES} characters and without spaces, \
+                 apart from comments that start with #; `openssl rand -hex 32` makes a secret"
             )));
         }
+        let secrets: Vec<_> = lines.into_iter().map(Secret::new).collect();
         let Some(first) = secrets.first() else { return Ok(vec![Secret::default()]) };
         if secrets.iter().any(|other| other.role() != first.role()) {
             return Err(self.bad_secrets("its lines are for different roles; keep those of one"));
@@ -121,7 +132,26 @@ fn read(variable: &'static str, path: &Option<PathBuf>) -> Result<Option<Vec<u8>
     path.as_ref().map(fs::read).transpose().map_err(unreadable)
 }
 
-fn lines(text: &[u8]) -> Vec<Secret> {
-    let lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii);
-    lines.filter(|line| !line.is_empty()).map(Secret::new).collect()
+/// Those that are neither blank nor comments.
+pub(crate) fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let lines = text.split(|&byte| byte == b'\n');
+    let lines = lines.map(|line| line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii());
+    lines.filter(|line| !line.is_empty() && !line.starts_with(b"#"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_comment_is_taken_for_a_secret() {
+        let parse = |text: &str| Sources::default().parse_secrets(text.as_bytes()).ok();
+        let secret = "0123456789abcdef";
+        for comment in ["# Ansible managed", "  #fedcba9876543210", "\u{feff}#fedcba9876543210"] {
+            let secrets = parse(&format!("{comment}\r\n{secret}\r\n"));
+            assert!(secrets == Some(vec![Secret::new(secret)]), "a comment counts: {comment}");
+            assert!(parse(comment).is_none(), "it would leave the cluster open");
+        }
+        assert!(parse(&format!("; managed by Puppet\n{secret}")).is_none());
+    }
 }

@@ -136,6 +136,9 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     if !port.is_loopback() && options.credentials.is_open() && !options.insecure {
         return Err(Error::Unprotected(options.listen));
     }
+    if let Some(weakness) = options.credentials.weakness() {
+        tracing::warn!("{weakness}");
+    }
     let http_port = match &options.http {
         Some(address) => Some(sockets::Port::bind(address).await?),
         None => None,

@@ -106,17 +106,16 @@ fn ended(from: SocketAddr, error: &Error) {
 }
 
 fn keep_reloading(credentials: &Credentials) {
-    let mut last_error = None;
+    let mut last_errors = Vec::new();
     loop {
         std::thread::sleep(RELOAD_PERIOD);
-        let result = credentials.reload();
-        match &result {
-            Ok(true) => tracing::info!(secrets = credentials.count(), "the credentials have been replaced"),
-            Err(error) if last_error.as_ref() != Some(error) => {
-                tracing::warn!("the old credentials stay in use: {error}");
-            }
-            _ => {}
+        let reloaded = credentials.reload();
+        if reloaded.has_changed {
+            tracing::info!(secrets = credentials.count(), "the credentials have been replaced");
         }
-        last_error = result.err();
+        for error in reloaded.errors.iter().filter(|error| !last_errors.contains(*error)) {
+            tracing::warn!("the old credentials stay in use for {error}");
+        }
+        last_errors = reloaded.errors;
     }
 }

@@ -5,8 +5,8 @@
 //! goes through [`Disk`], which is where tests stage errors and crashes.
 
 use std::fs;
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, OFlags};
@@ -20,11 +20,29 @@ use crate::error::Action;
 pub(crate) const BLOCK_BYTES: u64 = 4096;
 /// The most bytes in one system call that writes. Enough to keep a disk busy.
 const WRITE_BYTES: usize = 4 << 20;
+/// The files hold rows and the keys of sessions, so they are for the node's user alone.
+const FILE_MODE: u32 = 0o600;
+const FOLDER_MODE: u32 = 0o700;
 
 pub(crate) type Result<T> = std::result::Result<T, FileError>;
 
 pub(crate) fn whole_blocks(bytes: u64) -> u64 {
     bytes.next_multiple_of(BLOCK_BYTES)
+}
+
+/// Opens a file for writing, or creates it so that no other user can open it.
+pub(crate) fn private_file() -> fs::OpenOptions {
+    let mut options = fs::File::options();
+    options.write(true).create(true).mode(FILE_MODE);
+    options
+}
+
+/// Closes a folder to other users. Some filesystems have no such rights, which is no reason not to serve.
+fn make_private(folder: &Path) {
+    let is_open = fs::metadata(folder).is_ok_and(|it| it.permissions().mode() & 0o777 & !FOLDER_MODE != 0);
+    if is_open && let Err(cause) = fs::set_permissions(folder, fs::Permissions::from_mode(FOLDER_MODE)) {
+        tracing::warn!("cannot close {} to other users: {cause}; run `chmod 700` on it", folder.display());
+    }
 }
 
 pub(crate) fn random() -> u64 {
@@ -59,29 +77,32 @@ impl Disk {
 
     /// Opens a file for writing, with what it holds, or creates it.
     pub(crate) fn edit(&self, path: &Path) -> Result<File> {
-        let mut options = fs::File::options();
-        self.step(Action::Create, path, || {
-            File::new(self, path, options.write(true).create(true).open(path)?)
-        })
+        self.step(Action::Create, path, || File::new(self, path, private_file().open(path)?))
     }
 
     /// Creates or replaces a small file, durably and in one step.
     pub(crate) fn replace(&self, folder: &Path, name: &str, contents: &[u8]) -> Result<()> {
         let draft = folder.join(format!("{name}.draft"));
-        self.step(Action::Write, &draft, || fs::write(&draft, contents))?;
+        self.step(Action::Write, &draft, || private_file().truncate(true).open(&draft)?.write_all(contents))?;
         self.sync(&draft)?;
         self.rename(&draft, &folder.join(name))?;
         self.sync(folder)
     }
 
-    /// Creates a folder and those above it, durably.
+    /// Creates a folder of the node's own, durably, or closes the one that is there to other users.
     pub(crate) fn create_folder(&self, path: &Path) -> Result<()> {
+        make_private(path);
+        self.create_path(path, FOLDER_MODE)
+    }
+
+    /// Creates a folder with these rights, and those above it with the usual ones, durably.
+    fn create_path(&self, path: &Path, mode: u32) -> Result<()> {
         if path.is_dir() {
             return Ok(());
         }
         let parent = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
-        self.create_folder(parent)?;
-        self.step(Action::Create, path, || fs::create_dir_all(path))?;
+        self.create_path(parent, 0o777)?;
+        self.step(Action::Create, path, || fs::DirBuilder::new().recursive(true).mode(mode).create(path))?;
         self.sync(parent)
     }
 

@@ -11,7 +11,7 @@ use embedps_protocol::Address;
 
 use crate::checksum::checksum;
 use crate::error::Action;
-use crate::files::{Disk, random};
+use crate::files::{Disk, private_file, random};
 use crate::{FORMAT_VERSION, FileError, OpenError};
 
 const IDENTITY: &str = "identity";
@@ -29,9 +29,13 @@ impl Drop for Lock {
 
 /// Creates the folder if need be, and locks it.
 pub(crate) fn lock(disk: &Disk, folder: &Path) -> Result<Lock, OpenError> {
-    disk.create_folder(folder)?;
+    // One that holds other things, such as /var/lib, may be needed by other users. Ours within it are private.
+    let is_ours_alone = !folder.is_dir() || disk.list(folder)?.iter().all(|name| name == "lost+found");
+    if is_ours_alone {
+        disk.create_folder(folder)?;
+    }
     let path = folder.join("lock");
-    let file = fs::File::create(&path).map_err(|cause| FileError::new(Action::Create, &path, cause))?;
+    let file = private_file().open(&path).map_err(|cause| FileError::new(Action::Create, &path, cause))?;
     match file.try_lock() {
         Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(OpenError::InUse { folder: folder.into() }),

@@ -1,5 +1,6 @@
 """Admission, expiry, assignment and deletion on real processes. The simulator tries them under faults."""
 
+import itertools
 import time
 from contextlib import suppress
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 
 IDS = np.arange(2000)
 ONES = np.ones((len(IDS), 2), np.float32)
@@ -89,3 +90,23 @@ def test_a_node_at_its_memory_limit_accepts_deletions_and_then_pushes_again(
                 table.load(gradients)
             table.delete(np.arange(pushed)).result()
             eventually(is_saved, "a push that is saved")
+
+
+def test_refused_pushes_keep_their_rows_alive_while_other_rows_expire(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    pushed, idle = IDS[:1000], IDS[1000:]
+    with cluster.connect() as client:
+        table = client.table("t", 2, lifetime=embedps.Lifetime(expire_after=5))
+        ballast, blocks = client.table("ballast", 1024), itertools.count(step=500)
+        while not table.push(IDS, ONES).exception(PATIENCE_S):
+            ballast.push(next(blocks) + np.arange(500), np.ones((500, 1024), np.float32))
+
+        def only_idle_rows_have_expired() -> bool:
+            assert "memory limit" in str(table.push(pushed, ONES[:1000]).exception(PATIENCE_S))
+            has_expired = not table.pull(idle).any()
+            assert table.pull(pushed).all()
+            return has_expired
+
+        eventually(only_idle_rows_have_expired, "the idle rows' expiry")
+        with pytest.raises(embedps.PushError):
+            client.flush()

@@ -122,7 +122,8 @@ class Table:
 
         It leaves out the shards that have been failing for two seconds, or are still full after `timeout`.
         """
-        ids = as_ids(ids)
+        # A copy, so that `ok` is about the IDs that were sent, whatever other threads do.
+        ids = as_ids(ids).copy()
         ack, skipped = push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), partial=True)
         return ack, ~np.isin(self.shard_of(ids), skipped) if skipped else np.ones(len(ids), dtype=np.bool_)
 

@@ -80,7 +80,9 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
 
     // Each starts with a good section, which must not be applied either.
     let good = section(table.id, 2, &[7], &[1.0, 1.0]);
+    let foreign = (0..).find(|id| client.map().shard_of(*id) != shard).unwrap();
     let bad_sections = [
+        section(table.id, 2, &[7, foreign], &[1.0; 4]),
         section(table.id, 2, &[7], &[1.0, f32::NAN]),
         section(table.id, 2, &[7], &[f32::NEG_INFINITY, 1.0]),
         section(table.id, 1, &[7], &[1.0]),

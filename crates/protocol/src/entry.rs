@@ -35,7 +35,7 @@ pub struct PushTag {
     pub answered_below: u64,
 }
 
-/// Why a request was turned down for good. It changed nothing.
+/// Why a request was turned down for good. It changed no row's values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Refusal {
@@ -55,7 +55,8 @@ pub enum Command {
     Noop,
     /// Applies the entry's payload, a batch of gradients, assignments or deletions, if the tag is the next in its session.
     Push(PushTag),
-    /// Uses up the tag, if it is the next in its session, so that no retry can be applied either.
+    /// Uses up the tag, if it is the next in its session, so that no retry can be applied either. The payload only
+    /// keeps the push's rows from expiring.
     Refuse(PushTag, Refusal),
     /// Answers a retry as its first arrival was answered.
     Repeat(PushTag),
@@ -86,7 +87,7 @@ pub enum Command {
 pub struct Entry {
     pub position: Position,
     pub command: Command,
-    /// The batch of a [`Command::Push`], as the client sent it. Otherwise empty.
+    /// The batch of a [`Command::Push`], as the client sent it, or that of a [`Command::Refuse`]. Otherwise empty.
     #[serde(skip)]
     pub payload: Bytes,
 }

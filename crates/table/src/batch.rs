@@ -9,7 +9,7 @@
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
 
-use crate::{TableId, TableSpec, Wire};
+use crate::{TableId, TableSet, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
@@ -28,6 +28,8 @@ pub enum Action {
     Assign = 1,
     /// Deletes the row. There are no values.
     Delete = 2,
+    /// Puts off the expiry of the row, if there is one, as a push would. There are no values.
+    Keep = 3,
 }
 
 /// One table's part of a batch.
@@ -57,7 +59,7 @@ impl Section<'_> {
         match self.action {
             Action::Update => self.dim == spec.wire_words(),
             Action::Assign => self.dim == spec.dim || self.dim == spec.whole_row_floats(),
-            Action::Delete => self.dim == 0,
+            Action::Delete | Action::Keep => self.dim == 0,
         }
     }
 
@@ -109,12 +111,25 @@ pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Ma
     })
 }
 
+/// A batch that only [keeps](Action::Keep) the rows that this one names, in the tables whose rows expire.
+pub fn keeping(batch: &[u8], tables: &TableSet) -> Vec<u8> {
+    let expires = |table| tables.get(table).is_some_and(|table| table.spec.expire_after_s.is_some());
+    let mut kept = Vec::new();
+    for Section { table, ids, .. } in sections(batch).flatten().filter(|section| expires(section.table)) {
+        kept.extend(Action::Keep.header(table, 0, ids.len() as u32));
+        kept.extend_from_slice(ids.as_flattened());
+    }
+    kept
+}
+
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
-    let (dim, action) =
-        (dim & 0xffff, *[Action::Update, Action::Assign, Action::Delete].get(dim as usize >> 16)?);
+    let (dim, action) = (
+        dim & 0xffff,
+        *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(dim as usize >> 16)?,
+    );
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;
     let (values, rest) = rest.split_at_checked(count.checked_mul(dim as usize)?.checked_mul(4)?)?;
     Some((Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0 }, rest))

@@ -239,6 +239,7 @@ fn act(store: &mut Store, section: &Section, age_s: u32) {
             ids.zip(rows).for_each(|(id, row)| store.assign(id, row, age_s));
         }
         Action::Delete => store.delete(ids),
+        Action::Keep => store.keep(section.ids, age_s),
     }
 }
 

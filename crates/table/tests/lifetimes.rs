@@ -105,9 +105,13 @@ impl Source {
     }
 
     fn act(&mut self, action: Action, id: u64) {
+        if action == Action::Keep {
+            self.model.entry(id).and_modify(|(_, pushed_at_s)| *pushed_at_s = self.age_s);
+            return;
+        }
         let (count, row) = (self.counts.remove(&id).unwrap_or(0) + 1, self.model.remove(&id));
         let weight = match (action, row) {
-            (Action::Delete, _) => return,
+            (Action::Delete | Action::Keep, _) => return,
             (Action::Assign, _) => 100.0,
             (Action::Update, Some((weight, _))) => weight + 1.0,
             (Action::Update, None) if self.spec.admission.is_none_or(|rule| count == rule.pushes) => 1.0,
@@ -126,7 +130,7 @@ impl Source {
 }
 
 fn steps(most_ids: u64) -> impl Strategy<Value = Vec<Step>> {
-    let action = prop_oneof![5 => Just(Action::Update), 1 => Just(Action::Assign), 2 => Just(Action::Delete)];
+    let action = prop_oneof![5 => Just(Action::Update), 1 => Just(Action::Assign), 2 => Just(Action::Delete), 1 => Just(Action::Keep)];
     let step = prop_oneof![
         6 => (action, 0..most_ids / 2, prop_oneof![0..50u64, 0..most_ids / 2]).prop_map(|(a, b, c)| Step::Act(a, b, c)),
         2 => (1..4u8).prop_map(Step::Second),

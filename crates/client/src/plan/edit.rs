@@ -44,18 +44,21 @@ impl PushPlan {
         } else if !all.has_sound_state(&table.spec) {
             return invalid("the optimizer's state has a negative sum of squares or count");
         }
+        // Each ID is read once, because another thread of a Python program may change it meanwhile.
         let mut positions = vec![Vec::new(); map.shards.len()];
-        ids.iter().enumerate().for_each(|(at, id)| positions[map.shard_of(*id).0 as usize].push(at));
+        for (at, id) in ids.iter().copied().enumerate() {
+            positions[map.shard_of(id).0 as usize].push((at, id));
+        }
         let mut batches = vec![Vec::new(); positions.len()];
         for (shard, positions) in positions.iter().enumerate().filter(|(_, positions)| !positions.is_empty())
         {
             let batch = &mut batches[shard];
             batch.reserve(check_size(shard, HEADER_BYTES + positions.len() * (8 + 4 * width))?);
             batch.extend(action.header(table.id, dim, positions.len() as u32));
-            batch.extend(positions.iter().flat_map(|at| all.ids[*at]));
+            batch.extend(positions.iter().flat_map(|(_, id)| id.to_le_bytes()));
             positions
                 .iter()
-                .for_each(|at| batch.extend_from_slice(cast_slice(&values[at * width..][..width])));
+                .for_each(|(at, _)| batch.extend_from_slice(cast_slice(&values[at * width..][..width])));
         }
         Ok(Self { tables: vec![table.clone()], parts: parts(batches).collect() })
     }

@@ -19,10 +19,11 @@ pub(super) struct Place {
 }
 
 /// One table's IDs by shard, repeats included.
-pub(super) struct Deal<'a> {
+pub(super) struct Deal {
     /// For each ID as it was given.
     pub places: Vec<Place>,
-    ids: &'a [u64],
+    /// A copy, because another thread of a Python program may change the caller's while they are dealt.
+    ids: Vec<u64>,
     seed: u64,
     by_shard: Groups,
 }
@@ -43,12 +44,12 @@ pub(super) struct Groups {
     pub starts: Vec<u32>,
 }
 
-impl<'a> Deal<'a> {
-    pub(super) fn new(map: &ClusterMap, ids: &'a [u64]) -> Result<Self, Error> {
+impl Deal {
+    pub(super) fn new(map: &ClusterMap, ids: &[u64]) -> Result<Self, Error> {
         if ids.len() > MAX_IDS {
             return Err(Error::Invalid(format!("{} IDs are too many for one call; split it", ids.len())));
         }
-        let mut counts = vec![0; map.shards.len()];
+        let (ids, mut counts) = (ids.to_vec(), vec![0; map.shards.len()]);
         let shards = ids.iter().map(|id| map.shard_of(*id).0);
         let places: Vec<_> =
             shards.map(|shard| Place { shard, turn: count_up(&mut counts[shard as usize]) }).collect();

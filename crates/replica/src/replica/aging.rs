@@ -4,11 +4,17 @@
 //! did, or since it took office. So the age never runs ahead of true time between any two entries, whatever
 //! pauses, elections and wall clocks do: a row may expire late, but never early. While a shard has no leader,
 //! nobody can push to it, and its rows do not age.
+//!
+//! Nor may a row expire because the shard does not take its pushes. A push that is refused for good still keeps
+//! its rows, by the entry that refuses it. Any other holds up the age: a second is counted only once the pushes that
+//! came before its end have been answered. A client whose window is full sends no more, so the age stands still for
+//! the pushes behind those too. Under overload it goes slower, but does not stop.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Command, Time};
+use embedps_protocol::{Command, PushTag, SessionId, Time};
 use embedps_table::Sweep;
 
 use super::Replica;
@@ -19,11 +25,63 @@ const SECOND: Duration = Duration::from_secs(1);
 const PART_ROWS: u64 = 4096;
 /// One part goes into the log at each tick, and all must fit in a second.
 const MAX_PARTS: u64 = 32;
+/// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
+const RETRY_PATIENCE: Duration = Duration::from_secs(12);
+/// Beyond these, the others that wait will do to hold up the age.
+const MAX_TURNED_AWAY: usize = 4096;
 
-/// The last sweep that this leader proposed, and when its second began.
+/// Decides when the shard's age may be raised. It lives as long as one term of leadership.
+#[derive(Default)]
 pub(super) struct Aging {
-    last: Sweep,
-    began: Time,
+    /// The last sweep that this leader proposed, and when its second began. `None` until some table's rows expire.
+    second: Option<(Sweep, Time)>,
+    /// Of each session, the first push that was declined and has not entered the log since.
+    turned_away: BTreeMap<SessionId, TurnedAway>,
+}
+
+struct TurnedAway {
+    sequence: u64,
+    since: Time,
+    last_seen: Time,
+}
+
+impl Aging {
+    /// The push was declined, so its client will send it again.
+    pub(super) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
+        if let Some(push) = self.turned_away.get_mut(&session) {
+            push.last_seen = now;
+        } else if self.second.is_some() && self.turned_away.len() < MAX_TURNED_AWAY {
+            self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
+        }
+    }
+
+    /// The push has entered the log, to be saved or refused.
+    pub(super) fn logged(&mut self, tag: PushTag) {
+        if self.turned_away.get(&tag.session).is_some_and(|push| push.sequence <= tag.sequence) {
+            self.turned_away.remove(&tag.session);
+        }
+    }
+
+    /// The sweep that is due, if any. `unanswered` is since when the leader has held its oldest request.
+    fn poll(&mut self, now: Time, age_s: u32, rows: u64, unanswered: Option<Time>) -> Option<Sweep> {
+        let (last, began) = self.second.get_or_insert((Sweep { age_s, part: 0, parts: 1 }, now));
+        if last.part + 1 < last.parts {
+            last.part += 1;
+            return Some(*last);
+        }
+        let end = *began + SECOND;
+        if now < end {
+            return None;
+        }
+        self.turned_away.retain(|_, push| now - push.last_seen < RETRY_PATIENCE);
+        let mut waiting = self.turned_away.values().map(|push| push.since).chain(unanswered);
+        if waiting.any(|since| since < end) {
+            return None;
+        }
+        let parts = rows.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
+        (*last, *began) = (Sweep { age_s: last.age_s.saturating_add(1), part: 0, parts }, now);
+        Some(*last)
+    }
 }
 
 impl Replica {
@@ -32,18 +90,10 @@ impl Replica {
             return;
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };
-        let last = Sweep { age_s: self.state.age_s, part: 0, parts: 1 };
-        let Aging { last, began } = self.leader_mut().aging.get_or_insert(Aging { last, began: cx.now });
-        if last.part + 1 < last.parts {
-            last.part += 1;
-        } else if cx.now - *began >= SECOND {
-            let parts = rows.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
-            (*last, *began) = (Sweep { age_s: last.age_s.saturating_add(1), part: 0, parts }, cx.now);
-        } else {
-            return;
+        let (age_s, leader) = (self.state.age_s, self.leader_mut());
+        if let Some(sweep) = leader.aging.poll(cx.now, age_s, rows, leader.oldest_unanswered()) {
+            self.propose(cx, Command::Sweep(sweep), Bytes::new());
         }
-        let command = Command::Sweep(*last);
-        self.propose(cx, command, Bytes::new());
     }
 
     /// `None` if no table's rows expire.
@@ -52,5 +102,41 @@ impl Replica {
             Some(rows / u64::from(Sweep::pass_s(self.state.tables.get(*table)?.spec.expire_after_s?)))
         };
         self.row_work.counts.iter().filter_map(share).reduce(|sum, rows| sum + rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::default() + Duration::from_millis(ms)
+    }
+
+    fn push(session: u64, sequence: u64) -> PushTag {
+        PushTag { session: SessionId { index: session, key: 0 }, sequence, answered_below: 0 }
+    }
+
+    fn ages(aging: &mut Aging, ms: u64, unanswered_ms: Option<u64>) -> bool {
+        aging.poll(at(ms), 0, 0, unanswered_ms.map(at)).is_some()
+    }
+
+    #[test]
+    fn a_second_is_counted_once_the_pushes_that_came_in_it_are_answered() {
+        let aging = &mut Aging::default();
+        assert!(!ages(aging, 0, None) && !ages(aging, 999, None));
+        assert!(!ages(aging, 60_000, Some(999)), "rows age while a push is in line");
+        assert!(ages(aging, 60_000, Some(1000)), "a queue that moves does not stop the age");
+
+        aging.turned_away(push(1, 5), at(60_500));
+        aging.logged(push(1, 4));
+        aging.turned_away(push(1, 5), at(68_500));
+        assert!(!ages(aging, 76_000, None), "rows age while a push is turned away");
+        aging.turned_away(push(2, 0), at(76_100));
+        aging.logged(push(1, 5));
+        assert!(ages(aging, 76_500, None));
+
+        assert!(!ages(aging, 88_000, None));
+        assert!(ages(aging, 88_100, None), "a client that has died is not awaited for ever");
     }
 }

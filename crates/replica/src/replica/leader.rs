@@ -46,7 +46,7 @@ pub(super) struct Leader {
     pub(super) allowance_bytes: Option<f64>,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
-    pub(super) aging: Option<Aging>,
+    pub(super) aging: Aging,
 }
 
 struct Pending {
@@ -71,7 +71,7 @@ impl Leader {
             throttle: Throttle::default(),
             allowance_bytes: None,
             last_handover: now,
-            aging: None,
+            aging: Aging::default(),
         }
     }
 
@@ -117,12 +117,23 @@ impl Leader {
         }
     }
 
+    /// Since when the request that is next to be answered has been in the log, or in line for it.
+    pub(super) fn oldest_unanswered(&self) -> Option<Time> {
+        let logged = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front());
+        let in_line = self.inbox.front().map(|(.., arrived)| *arrived);
+        logged.map(|pending| pending.admitted).into_iter().chain(in_line).min()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.pending_bytes() == 0
     }
 }
 
 impl Proposal {
+    fn tag(&self) -> Option<PushTag> {
+        if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
+    }
+
     pub(crate) fn cost_bytes(&self) -> usize {
         REQUEST_COST_BYTES + if let Self::Push { batch, .. } = self { batch.len() } else { 0 }
     }
@@ -141,6 +152,9 @@ impl Replica {
                     return leader.inbox.push_back((asker, proposal, cx.now));
                 }
                 cx.cover("push declined as busy");
+                if let Some(tag) = proposal.tag() {
+                    leader.aging.turned_away(tag, cx.now);
+                }
                 Decline::Busy
             }
         };
@@ -197,12 +211,18 @@ impl Replica {
             && let Some((asker, proposal, _)) = self.leader_mut().inbox.pop_front()
         {
             self.leader_mut().inbox_bytes -= proposal.cost_bytes();
+            let tag = proposal.tag();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
                 Proposal::Push { tag, tables_version, batch } => {
                     self.vet_push(cx, tag, tables_version, batch)
                 }
             };
+            match (tag, &entry) {
+                (Some(tag), Ok(_)) => self.leader_mut().aging.logged(tag),
+                (Some(tag), Err(_)) => self.leader_mut().aging.turned_away(tag, cx.now),
+                (None, _) => {}
+            }
             match entry {
                 Ok((command, payload)) => {
                     // A repeat has left its rows behind, and must not take the place of a new push.

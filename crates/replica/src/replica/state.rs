@@ -73,7 +73,13 @@ impl Replica {
                 cx.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
             }
             Command::Push(tag) => return self.apply_push(cx, entry, tag, Intent::Apply),
-            Command::Refuse(tag, refusal) => return self.apply_push(cx, entry, tag, Intent::Refuse(refusal)),
+            Command::Refuse(tag, refusal) => {
+                if !entry.payload.is_empty() {
+                    let (ticket, kept) = (self.begin_applying(cx, entry), entry.payload.clone());
+                    cx.rows(self.shard, RowJob::Apply { ticket, index, batch: kept });
+                }
+                return self.apply_push(cx, entry, tag, Intent::Refuse(refusal));
+            }
             Command::Repeat(tag) => return self.apply_push(cx, entry, tag, Intent::Repeat),
             Command::OpenSession { key, max_sessions } => {
                 let session = SessionId { index, key: *key };

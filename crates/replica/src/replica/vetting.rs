@@ -51,13 +51,25 @@ impl Replica {
         }
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
         self.leader_mut().throttle.count_pusher(tag.session);
-        match check(&batch, self.tables_at_end()).and_then(|()| self.check_memory(cx, &batch)) {
+        let verdict = check(&batch, self.tables_at_end()).and_then(|()| self.check_ids(cx, &batch));
+        match verdict.and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),
             Err(refusal) => {
                 cx.cover("push refused");
                 cx.counters.refused_pushes += 1;
-                Ok((Command::Refuse(tag, refusal), Bytes::new()))
+                let batch = if batch.len() <= MAX_PAYLOAD_BYTES { &batch[..] } else { &[] };
+                Ok((Command::Refuse(tag, refusal), batch::keeping(batch, self.tables_at_end()).into()))
             }
+        }
+    }
+
+    /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
+    fn check_ids(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
+        let is_ours = |id: &u64| cx.map.as_ref().is_some_and(|map| map.shard_of(*id) == self.shard);
+        let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
+        match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
+            Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to shard {}", self.shard))),
+            None => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A *trial* takes an ID that nobody else uses, sends a few changes without waiting for their answers, and reads
 //! the row when all are in. The value must be one that those changes can give, each applied once and in order,
-//! if the row expires only where it may have gone for its whole time without a push.
+//! if the row expires only where it may have gone for its whole time without a push. A push that a shard refused counts too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use embedps_client::{
     CallId, Edit, Error, Gradients, Keys, Outcome, PullPlan, Pulled, PushPlan, PushReport, Skip, TableCall,
 };
+use embedps_protocol::Refusal;
 use embedps_table::{Admission, Init, Optimizer, Table, TableSpec};
 
 use super::{TABLE_TIMEOUT, Worker};
@@ -78,8 +79,16 @@ impl Row {
         Self::Present { value, last_sent: *last_sent }
     }
 
+    fn kept(self, Change { sent: last_sent, .. }: &Change) -> Self {
+        if let Self::Present { value, .. } = self {
+            Self::Present { value, last_sent: *last_sent }
+        } else {
+            self
+        }
+    }
+
     /// Itself, and what it may have become by then.
-    fn by(self, time: Duration) -> impl Iterator<Item = Self> {
+    fn by(self, time: Duration) -> impl Iterator<Item = Self> + Clone {
         let is_old = matches!(self, Self::Present { last_sent, .. } if time >= last_sent + SHORTEST_LIFE);
         [self].into_iter().chain(is_old.then_some(Self::Absent { pushes: 0 }))
     }
@@ -93,10 +102,11 @@ impl Trial {
             let (outcome, answered) =
                 change.outcome.as_ref().expect("a trial is read when all answers are in");
             let before = rows.iter().flat_map(|row| row.by(time.min(*answered)));
-            let changed: BTreeSet<_> = before.map(|row| row.after(change)).collect();
+            let changed: BTreeSet<_> = before.clone().map(|row| row.after(change)).collect();
             match outcome {
                 Outcome::Saved { .. } => rows = changed,
                 Outcome::InDoubt => rows.extend(changed),
+                Outcome::Refused(Refusal::OutOfMemory) => rows = before.map(|row| row.kept(change)).collect(),
                 Outcome::Refused(_) => {}
             }
         }

@@ -5,6 +5,7 @@
 
 mod detours;
 mod disasters;
+mod expiry;
 mod failover;
 mod freezes;
 mod lagging;

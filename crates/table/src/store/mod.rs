@@ -160,6 +160,17 @@ impl Store {
         note_age(&self.spec, record, age_s);
     }
 
+    /// Notes the age in the rows that these IDs have, and changes nothing else.
+    pub(crate) fn keep(&mut self, ids: &[[u8; 8]], age_s: u32) {
+        let mut block = Block::new();
+        for ids in ids.chunks(BLOCK_IDS) {
+            self.find(ids, 0, &mut block);
+            for (_, row) in block.found[..ids.len()].iter().flatten() {
+                note_age(&self.spec, self.records.get_mut(*row as usize), age_s);
+            }
+        }
+    }
+
     /// Counts a push of an ID that had no row when its block began.
     fn admits(&mut self, id: u64) -> bool {
         let (Some(counts), Some(rule)) = (&mut self.counts, self.spec.admission) else { return true };

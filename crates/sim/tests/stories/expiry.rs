@@ -1,0 +1,109 @@
+//! A row that is being pushed does not expire, whatever keeps the pushes from landing.
+
+use std::time::Duration;
+
+use embedps_protocol::{Answer, Op, PushTag, Refusal, SessionId};
+use embedps_sim::{DiskHealth, World};
+use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
+
+use crate::{SHARD, cast, tell};
+
+const SPEC: TableSpec =
+    TableSpec { expire_after_s: Some(4), ..TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
+const PAUSE: Duration = Duration::from_millis(200);
+const TROUBLE: Duration = Duration::from_secs(10);
+
+/// A client by hand, which adds 1 to one row with each push.
+struct Pusher {
+    table: TableId,
+    id: u64,
+    session: SessionId,
+    sequence: u64,
+    saved: u32,
+    min_index: u64,
+}
+
+impl Pusher {
+    fn new(world: &mut World) -> Self {
+        let catalog = world.leader(embedps_protocol::ShardId::CATALOG).unwrap();
+        let created = world.ask(catalog, Op::CreateTable { name: "brief".into(), spec: SPEC });
+        let Some(Ok(Answer::Table { table, .. })) = created else { panic!("{created:?}") };
+        let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 1 });
+        let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
+        let id = (0..).find(|id| world.map().unwrap().shard_of(*id) == SHARD).unwrap();
+        let mut pusher = Self { table: table.id, id, session, sequence: 0, saved: 0, min_index: 0 };
+        pusher.push_for(world, Duration::from_secs(2));
+        assert!(pusher.saved > 0);
+        pusher
+    }
+
+    fn batch(&self, values: &[f32]) -> Vec<u8> {
+        let head = batch::header(self.table, values.len() as u32, 1).into_iter().chain(self.id.to_le_bytes());
+        head.chain(values.iter().flat_map(|value| value.to_le_bytes())).collect()
+    }
+
+    /// Sends each push until it is answered, and only then the next.
+    fn push_for(&mut self, world: &mut World, span: Duration) {
+        let end = world.now() + span;
+        while world.now() < end {
+            let tag =
+                PushTag { session: self.session, sequence: self.sequence, answered_below: self.sequence };
+            let (tables_version, batch) = (self.table.0, self.batch(&[-1.0]).into());
+            let push = Op::Push { shard: SHARD, tag, tables_version, batch };
+            match world.leader(SHARD).and_then(|leader| world.ask(leader, push)) {
+                Some(Ok(Answer::Saved { index, .. })) => {
+                    (self.sequence, self.saved, self.min_index) = (self.sequence + 1, self.saved + 1, index);
+                }
+                Some(Ok(answer)) => {
+                    assert_eq!(answer, Answer::Refused(Refusal::OutOfMemory));
+                    self.sequence += 1;
+                }
+                _ => {}
+            }
+            world.run_for(PAUSE);
+        }
+    }
+
+    fn assert_no_push_is_lost(&self, world: &mut World) {
+        let Self { min_index, table: TableId(tables_version), .. } = *self;
+        let keys = self.batch(&[]).into();
+        let row = world
+            .ask(cast(world)[0], Op::Pull { shard: SHARD, min_index, tables_version, hedge: false, keys });
+        let expected = Answer::Rows((self.saved as f32).to_le_bytes().to_vec().into());
+        assert_eq!(row, Some(Ok(expected)), "a row has expired while it was pushed");
+    }
+}
+
+#[test]
+fn a_row_outlives_the_refusal_of_its_pushes() {
+    tell(
+        |_| (),
+        |world| {
+            let (mut pusher, [_, full, _]) = (Pusher::new(world), cast(world));
+            for row_bytes in [1, u64::MAX] {
+                let saved = pusher.saved;
+                world.crash(full);
+                world.set_memory_limit(full, row_bytes);
+                world.start(full);
+                pusher.push_for(world, TROUBLE);
+                assert_eq!(pusher.saved < saved + 10, row_bytes == 1);
+            }
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
+#[test]
+fn a_row_outlives_a_leader_that_cannot_commit() {
+    tell(
+        |_| (),
+        |world| {
+            let (mut pusher, [_, followers @ ..]) = (Pusher::new(world), cast(world));
+            for health in [DiskHealth::Full, DiskHealth::Sound] {
+                followers.into_iter().for_each(|node| world.set_disk(node, health));
+                pusher.push_for(world, TROUBLE);
+            }
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}

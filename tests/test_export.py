@@ -1,10 +1,14 @@
 """`embedps export` and `embedps import`, with pyarrow and pandas as the outside readers and writers."""
 
+import itertools
+import re
 import shutil
+import signal
 import subprocess
 import threading
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -184,21 +188,194 @@ def test_an_embedding_of_torch_is_loaded(client: embedps.Client, name: str) -> N
     assert np.array_equal(table.pull(np.arange(5000)), embedding.weight.detach().numpy())
 
 
-def test_the_trip_through_s3(
-    cluster: Cluster, client: embedps.Client, name: str, monkeypatch: pytest.MonkeyPatch
+def test_plain_files_that_would_be_misread_are_refused(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
 ) -> None:
-    server = pytest.importorskip("moto.server").ThreadedMotoServer("127.0.0.1", 0, verbose=False)
-    server.start()
-    try:
-        endpoint = "http://{}:{}".format(*server.get_host_and_port())
-        urllib.request.urlopen(urllib.request.Request(f"{endpoint}/bucket", method="PUT")).close()
-        for key, value in {"ENDPOINT_URL": endpoint, "ACCESS_KEY_ID": "a", "SECRET_ACCESS_KEY": "b"}.items():
-            monkeypatch.setitem(cluster.environment, f"AWS_{key}", value)
-        table = trained(client, name)
-        assert "cannot list" in refusal(cluster, "export", name, "s3://no-such-bucket/x")
-        cluster.run("export", name, "s3://bucket/a/b")
-        cluster.run("import", "s3://bucket/a/b", "--table", f"{name}-copy")
-    finally:
-        server.stop()
+    table, rows = client.table(name, 2), {"id": [7], "vector": [[1.5, 2.5]]}
+    file = tmp_path / "a.parquet"
+
+    def assert_refused(why: str) -> None:
+        assert why in refusal(cluster, "import", str(tmp_path), "--table", name)
+
+    pq.write_table(pa.table(rows), file, write_page_checksum=True, compression="none", write_statistics=False)
+    file.write_bytes(file.read_bytes().replace(np.float64(1.5).tobytes(), np.float64(3.5).tobytes()))
+    assert_refused("checksum")
+
+    for ids in (
+        pa.array([Decimal("7.00")], pa.decimal128(9, 2)),
+        pa.array([Decimal("7.00")], pa.decimal128(18, 2)),
+        pa.array([7], pa.timestamp("ns")),
+        pa.array([7], pa.date32()),
+        pa.array([{"high": 7, "low": 8}]),
+    ):
+        pq.write_table(pa.table({**rows, "id": ids}), file, store_decimal_as_integer=True)
+        assert_refused('the column "id" must hold')
+
+    pq.write_table(pa.table(rows), file)
+    (more := tmp_path / "day=2").mkdir()
+    shutil.copy(file, more)
+    assert_refused("day=2")
+    more.rename(tmp_path / "_temporary")
+    assert not table.pull([7, 700]).any()
+
+    whole = pa.array([Decimal(8)], pa.decimal128(18, 0))
+    pq.write_table(
+        pa.table({**rows, "id": whole}),
+        tmp_path / "000000_0",
+        store_decimal_as_integer=True,
+        write_page_checksum=True,
+    )
+    cluster.run("import", str(tmp_path), "--table", name)
+    eventually(lambda: table.pull([7, 8]).tolist() == [[1.5, 2.5]] * 2, "the rows of both files")
+
+
+def test_an_import_changes_a_live_tables_rate_only_when_asked_to(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    table = trained(client, name)
+    cluster.run("export", name, str(tmp_path))
+    table.set_lr(0.001)
+    said = cluster.run("import", str(tmp_path)).stdout
+    assert client.table(name).lr == 0.001
+    assert "--restore-lr" in said
+    cluster.run("import", str(tmp_path), "--restore-lr")
+    assert client.table(name).lr == 0.03
+
+
+def test_an_export_that_wakes_after_its_retry_has_finished_changes_nothing(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(2, replicas=1)
+    away = next(node for node in cluster.nodes if node is not cluster.catalog_leader())
+
+    def contents() -> dict[str, bytes]:
+        return {path.name: path.read_bytes() for path in tmp_path.iterdir()}
+
+    with cluster.connect() as client:
+        table = trained(client, "t")
+        away.pause()
+        with subprocess.Popen([PROGRAM, "export", "t", tmp_path], env=cluster.environment) as hung:
+            try:
+                eventually(lambda: any(tmp_path.iterdir()), "the first file")
+                hung.send_signal(signal.SIGSTOP)
+                away.resume()
+                table.push(IDS, GRADIENTS).result(PATIENCE_S)
+                cluster.run("export", "t", str(tmp_path))
+                finished = contents()
+                table.push(IDS, GRADIENTS).result(PATIENCE_S)
+            finally:
+                away.resume()
+                hung.send_signal(signal.SIGCONT)
+    assert contents() == finished and hung.returncode == 1
+    assert len(pq.read_table(tmp_path)) == len(IDS)
+
+
+class S3:
+    """A bucket on loopback. Requests to `hanging_endpoint` can be held up from any one on."""
+
+    def __init__(self) -> None:
+        moto, serving = pytest.importorskip("moto.server"), pytest.importorskip("werkzeug.serving")
+        application = moto.DomainDispatcherApplication(moto.create_backend_app)
+        self.hang_after(0)
+
+        def hanging(*request: Any) -> Any:
+            if next(self._countdown) <= 0:
+                self.hangs.set()
+                self.wake.wait()
+            return application(*request)
+
+        self.servers = [
+            serving.make_server("127.0.0.1", 0, it, threaded=True) for it in (application, hanging)
+        ]
+        self.endpoint, self.hanging_endpoint = (f"http://127.0.0.1:{server.port}" for server in self.servers)
+        for server in self.servers:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.call("PUT", "")
+
+    def hang_after(self, requests: int) -> None:
+        self._countdown = itertools.count(requests, -1)
+        self.hangs, self.wake = threading.Event(), threading.Event()
+
+    def call(self, method: str, rest: str) -> str:
+        request = urllib.request.Request(f"{self.endpoint}/bucket{rest}", method=method)
+        with urllib.request.urlopen(request) as response:
+            return str(response.read().decode())
+
+    def digests(self, prefix: str) -> dict[str, str]:
+        listing = self.call("GET", f"?list-type=2&prefix={prefix}/")
+        return dict(re.findall(r"<Key>.*?/(.*?)</Key>.*?<ETag>(.*?)</ETag>", listing, re.DOTALL))
+
+
+@pytest.fixture
+def s3(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3]:
+    s3 = S3()
+    for key, value in {"ENDPOINT_URL": s3.endpoint, "ACCESS_KEY_ID": "a", "SECRET_ACCESS_KEY": "b"}.items():
+        monkeypatch.setitem(cluster.environment, f"AWS_{key}", value)
+    yield s3
+    s3.wake.set()
+    for server in s3.servers:
+        server.shutdown()
+
+
+def test_the_trip_through_s3(cluster: Cluster, client: embedps.Client, name: str, s3: S3) -> None:
+    table = trained(client, name)
+    assert "cannot list" in refusal(cluster, "export", name, "s3://no-such-bucket/x")
+    cluster.run("export", name, "s3://bucket/a/b")
+    cluster.run("import", "s3://bucket/a/b", "--table", f"{name}-copy")
     copy = client.table(f"{name}-copy")
     eventually(lambda: np.array_equal(copy.pull(IDS), table.pull(IDS)), "the rows")
+
+
+def test_an_export_to_s3_may_hang_at_any_request_until_its_retry_has_finished(
+    cluster: Cluster, client: embedps.Client, name: str, s3: S3
+) -> None:
+    table = trained(client, name)
+    environment = {**cluster.environment, "AWS_ENDPOINT_URL": s3.hanging_endpoint}
+    for requests in itertools.count():
+        prefix = f"{name}-{requests}"
+        command = ["export", name, f"s3://bucket/{prefix}"]
+        s3.hang_after(requests)
+        with subprocess.Popen([PROGRAM, *command], env=environment) as hung:
+            try:
+                eventually(lambda: s3.hangs.is_set() or hung.poll() is not None, "the export to hang")
+                table.push(IDS, GRADIENTS).result(PATIENCE_S)
+                retry = cluster.run(*command, check=False)
+                assert retry.returncode == 0 or "already holds" in retry.stderr, retry.stderr
+                finished = s3.digests(prefix)
+                table.push(IDS, GRADIENTS).result(PATIENCE_S)
+            finally:
+                s3.wake.set()
+        assert s3.digests(prefix) == finished, f"it hung after {requests} requests"
+        assert len(finished) == 5, "a file for each shard, and the manifest"
+        cluster.run("import", command[-1], "--table", f"{name}-copy")
+        if not s3.hangs.is_set():
+            break
+    assert requests > 5 and hung.returncode == 0
+
+
+def test_ids_that_another_thread_changes_land_on_their_own_shards(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    """The thread changes one bit of each ID, so whenever an ID is read it is one of two."""
+    table, even = client.table(name, 1, init=embedps.Zeros()), 2 * np.arange(100_000, dtype=np.uint64)
+    ids, ones, stop = even.copy(), np.ones((len(even), 1), np.float32), threading.Event()
+
+    def change() -> None:
+        while not stop.is_set():
+            np.bitwise_xor(ids, 1, out=ids)
+
+    changer = threading.Thread(target=change)
+    changer.start()
+    try:
+        for _ in range(20):
+            table.delete(ids)
+            table.assign(ids, ones)
+            table.push(ids, ones)
+        table.assign(np.arange(2 * len(even)), np.tile(ones, (2, 1)))
+        client.flush(PATIENCE_S)
+        assert all(table.pull(ids).all() for _ in range(20))
+    finally:
+        stop.set()
+        changer.join()
+    cluster.run("export", name, str(tmp_path))
+    assert np.array_equal(np.sort(pq.read_table(tmp_path)["id"]), np.arange(2 * len(even)))

@@ -26,6 +26,9 @@ pub(crate) struct Import {
     /// The table to load into [default: the one that was exported]
     #[arg(long, value_name = "NAME")]
     table: Option<String>,
+    /// Give a table that exists the learning rate of the export
+    #[arg(long)]
+    restore_lr: bool,
 }
 
 #[derive(Args)]
@@ -46,8 +49,8 @@ pub(crate) async fn export(Export { table, transfer }: Export) -> Outcome {
     transfer.run(async |job| embedps_export::export(job, &table).await).await
 }
 
-pub(crate) async fn import(Import { table, transfer }: Import) -> Outcome {
-    transfer.run(async |job| embedps_export::import(job, table.as_deref()).await).await
+pub(crate) async fn import(Import { table, restore_lr, transfer }: Import) -> Outcome {
+    transfer.run(async |job| embedps_export::import(job, table.as_deref(), restore_lr).await).await
 }
 
 impl Transfer {

@@ -1,13 +1,14 @@
 //! Rows in Parquet: the columns `id`, `vector` and, if the optimizer has any, `state`.
 //!
-//! What is written is uint64 and lists of float32. What is read may be any integers and lists of any floats.
+//! What is written is uint64 and lists of float32. What is read may be any integers and lists of any floats. A page
+//! that has a checksum must match it.
 
 use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_table::batch::Section;
-use parquet::basic::{ConvertedType, Type};
+use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{DataType, FloatType, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
@@ -140,13 +141,22 @@ struct Column {
 impl Column {
     fn find(group: &dyn RowGroupReader, name: &'static str) -> Result<Self> {
         let leaves = group.metadata().schema_descr().columns();
-        let at = leaves.iter().position(|leaf| leaf.path().parts()[0] == name);
-        let at = at.with_context(|| format!("it has no column {name:?}"))?;
+        let mut found = (0..leaves.len()).filter(|at| leaves[*at].path().parts()[0] == name);
+        let at = found.next().with_context(|| format!("it has no column {name:?}"))?;
+        ensure!(
+            found.next().is_none(),
+            "the column {name:?} must hold one kind of value, not several fields"
+        );
         Ok(Self { name, kind: leaves[at].clone(), reader: group.get_column_reader(at)? })
     }
 
     /// Negative ones are read as the bits of an int64.
     fn integers(&mut self, rows: usize) -> Result<Vec<u64>> {
+        ensure!(
+            self.is_stored_as_it_reads(),
+            "the column {:?} must hold integers, not text, fractions, dates or times; cast it to int64",
+            self.name
+        );
         let mask =
             if self.kind.converted_type() == ConvertedType::UINT_32 { u32::MAX.into() } else { u64::MAX };
         let ids = match &mut self.reader {
@@ -157,6 +167,18 @@ impl Column {
             _ => bail!("the column {:?} must hold integers, not {}", self.name, self.kind.physical_type()),
         };
         ids.with_context(|| format!("in the column {:?}", self.name))
+    }
+
+    /// Parquet stores other things as integers too: the decimal 7.00 as 700.
+    fn is_stored_as_it_reads(&self) -> bool {
+        use ConvertedType as Is;
+        match self.kind.converted_type() {
+            Is::NONE => matches!(self.kind.logical_type_ref(), None | Some(LogicalType::Integer(_))),
+            Is::DECIMAL => self.kind.type_scale() == 0,
+            Is::INT_8 | Is::INT_16 | Is::INT_32 | Is::INT_64 => true,
+            Is::UINT_8 | Is::UINT_16 | Is::UINT_32 | Is::UINT_64 => true,
+            _ => false,
+        }
     }
 
     fn floats(&mut self, rows: usize, width: usize) -> Result<Vec<f32>> {

@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
 use crate::manifest::{Listed, Manifest, sha256};
+use crate::publish::Publisher;
 use crate::{Job, PARALLEL_FILES, progress_bar};
 
 /// A file ends once it has this many bytes of rows.
@@ -25,35 +26,53 @@ const SHARD_HASHES: u64 = 1 << 32;
 pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
     let (folder, map) = (Folder::open(job.location)?, job.client.map());
     let table = job.client.open_table(name, job.patience).await?;
-    clear_for(job, &folder).await?;
-
-    let shards: Vec<_> = (0..map.settings.shards).filter(|shard| job.part.takes(*shard as usize)).collect();
-    let bar = progress_bar("Exporting", shards.len() as u64 * SHARD_HASHES);
-    let scans = stream::iter(shards).map(|shard| export_shard(job, &folder, &table, ShardId(shard), &bar));
-    let mut files: Vec<Listed> = scans.buffer_unordered(PARALLEL_FILES).try_concat().await?;
-    files.sort_by(|a, b| a.name.cmp(&b.name));
-
-    let (rows, count) = (files.iter().map(|file| file.rows).sum::<u64>(), files.len());
-    Manifest::write(&folder, format!("{}/{}", map.cluster, table.id.0), table, job.part, files).await?;
-    Ok(format!("Exported {rows} rows of {name:?} to {count} files in {} (part {}).", job.location, job.part))
-}
-
-/// Removes what an interrupted run of this part has left. It touches nothing else, and no finished part.
-async fn clear_for(job: &Job<'_>, folder: &Folder) -> Result<()> {
-    let (present, Job { location, part, .. }) = (folder.list().await?, job);
-    ensure!(
-        !present.contains_key(&part.manifest_name()),
-        "{location} already holds part {part} of an export; name an empty folder"
-    );
+    let (publisher, Job { location, part, .. }) = (Publisher { folder: &folder, part: job.part }, job);
+    let (present, source) = (folder.list().await?, format!("{}/{}", map.cluster, table.id.0));
+    if present.contains_key(&part.manifest_name()) {
+        publisher.tidy().await?;
+        bail!("{location} already holds part {part} of an export; name an empty folder");
+    }
     if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
         bail!("{location} holds {name}, which is not of this export; name an empty folder");
     }
-    folder.delete_all(&part.rows_prefix()).await
+
+    let mut ours = None;
+    if !present.contains_key(&part.choice_name()) {
+        let offering = async {
+            let files = draft(job, &publisher, &table).await?;
+            publisher.offer(ours.insert(Manifest::new(source.clone(), table, job.part, files))).await
+        };
+        // A run that finishes first takes the drafts from under the others.
+        if let Err(error) = offering.await
+            && !publisher.is_finished().await.unwrap_or(false)
+        {
+            return Err(error);
+        }
+    }
+    let finished = publisher.finish().await?;
+    let is_resumed = present.contains_key(&part.choice_name()) && finished.source == source;
+    ensure!(
+        is_resumed || ours.as_ref() == Some(&finished),
+        "{location} already holds part {part} of an export, which another run has written"
+    );
+    let (rows, count) = (finished.files.iter().map(|file| file.rows).sum::<u64>(), finished.files.len());
+    let origin = if is_resumed { ", as an interrupted run had read them" } else { "" };
+    Ok(format!("Exported {rows} rows of {name:?} to {count} files in {location} (part {part}){origin}."))
+}
+
+async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, table: &Table) -> Result<Vec<Listed>> {
+    let shards = 0..job.client.map().settings.shards;
+    let shards: Vec<_> = shards.filter(|shard| job.part.takes(*shard as usize)).collect();
+    let bar = progress_bar("Exporting", shards.len() as u64 * SHARD_HASHES);
+    let scans = stream::iter(shards).map(|shard| export_shard(job, publisher, table, ShardId(shard), &bar));
+    let mut files: Vec<Listed> = scans.buffer_unordered(PARALLEL_FILES).try_concat().await?;
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
 }
 
 async fn export_shard(
     job: &Job<'_>,
-    folder: &Folder,
+    publisher: &Publisher<'_>,
     table: &Table,
     shard: ShardId,
     bar: &ProgressBar,
@@ -75,19 +94,20 @@ async fn export_shard(
         let is_last = next_hash.is_none() && (!columns.ids.is_empty() || shard.0 == 0);
         if is_last || columns.byte_len() >= FILE_BYTES {
             let name = format!("{}{:05}-{:05}.parquet", job.part.rows_prefix(), shard.0, files.len());
-            files.push(write(folder, name, mem::take(&mut columns), widths).await?);
+            files.push(write(publisher, name, mem::take(&mut columns), widths).await?);
         }
     }
     Ok(files)
 }
 
-async fn write(folder: &Folder, name: String, columns: Columns, widths: Widths) -> Result<Listed> {
+async fn write(publisher: &Publisher<'_>, name: String, columns: Columns, widths: Widths) -> Result<Listed> {
     let rows = columns.ids.len() as u64;
     let encode = move || {
         let bytes = Bytes::from(columns.encode(widths)?);
         anyhow::Ok((sha256(&*bytes)?, bytes))
     };
     let (sha256, bytes) = spawn_blocking(encode).await??;
-    folder.write(&name, bytes.clone()).await?;
-    Ok(Listed { name, rows, bytes: bytes.len() as u64, sha256 })
+    let file = Listed { name, rows, bytes: bytes.len() as u64, sha256 };
+    publisher.draft(&file, bytes).await?;
+    Ok(file)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{Seek, Write};
+use std::io::{ErrorKind, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use futures_util::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{GetResultPayload, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode};
 
 pub(crate) struct Folder {
     store: Box<dyn ObjectStore>,
@@ -55,26 +55,63 @@ impl Folder {
 
     /// The names and sizes of the files directly in it.
     pub(crate) async fn list(&self) -> Result<BTreeMap<String, u64>> {
-        let listing = self.store.list_with_delimiter(Some(&self.path)).await;
-        let files = listing.with_context(|| format!("cannot list {}", self.location))?.objects.into_iter();
+        let files = self.listing().await?.objects.into_iter();
+        // Some tools mark a folder in S3 by an empty object of its name.
+        let files = files.filter(|file| file.location != self.path);
         Ok(files.filter_map(|file| Some((file.location.filename()?.to_owned(), file.size))).collect())
     }
 
-    pub(crate) async fn write(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let written = self.store.put(&self.child(name)?, bytes.into()).await;
-        written.map(drop).with_context(|| format!("cannot write {name} in {}", self.location))
+    pub(crate) async fn subfolders(&self) -> Result<Vec<String>> {
+        let folders = self.listing().await?.common_prefixes;
+        Ok(folders.iter().filter_map(Path::filename).map(String::from).collect())
     }
 
-    /// Deletes the files whose names start so, and those that an interrupted write has left under such a name.
-    pub(crate) async fn delete_all(&self, prefix: &str) -> Result<()> {
-        let failed = || format!("cannot delete {prefix}* in {}", self.location);
-        for name in self.list().await?.keys().filter(|name| name.starts_with(prefix)) {
-            self.store.delete(&self.child(name)?).await.with_context(failed)?;
+    async fn listing(&self) -> Result<ListResult> {
+        let listing = self.store.list_with_delimiter(Some(&self.path)).await;
+        listing.with_context(|| format!("cannot list {}", self.location))
+    }
+
+    pub(crate) async fn has(&self, name: &str) -> Result<bool> {
+        match self.store.head(&self.child(name)?).await {
+            Ok(_) => Ok(true),
+            Err(Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(error).with_context(|| format!("cannot look for {name} in {}", self.location)),
+        }
+    }
+
+    /// Writes a file, unless there is one of that name. Of two that try at once, one has its way.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self.store.put_opts(&self.child(name)?, bytes.into(), PutMode::Create.into()).await {
+            Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) => Err(error).with_context(|| format!("cannot write {name} in {}", self.location)),
+        }
+    }
+
+    /// Renames a file, unless somebody else has done so.
+    pub(crate) async fn rename(&self, from: &str, to: &str) -> Result<()> {
+        match self.store.rename(&self.child(from)?, &self.child(to)?).await {
+            Err(Error::NotFound { .. }) if self.has(to).await? => Ok(()),
+            other => other.with_context(|| format!("cannot rename {from} to {to} in {}", self.location)),
+        }
+    }
+
+    /// Deletes the files with such names, and those that an interrupted write has left under such a name.
+    pub(crate) async fn delete_all(&self, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
+        let failed = |name: &str| format!("cannot delete {name} in {}", self.location);
+        for name in self.list().await?.keys().filter(|name| is_doomed(name)) {
+            match self.store.delete(&self.child(name)?).await {
+                Err(Error::NotFound { .. }) => {}
+                other => other.with_context(|| failed(name))?,
+            }
         }
         // The store hides the latter from its list, but readers of Parquet would stumble on them.
         for file in self.local.iter().flat_map(std::fs::read_dir).flatten().flatten() {
-            if file.file_name().to_string_lossy().starts_with(prefix) {
-                std::fs::remove_file(file.path()).with_context(failed)?;
+            let name = file.file_name().to_string_lossy().into_owned();
+            if is_doomed(&name)
+                && let Err(error) = std::fs::remove_file(file.path())
+                && error.kind() != ErrorKind::NotFound
+            {
+                return Err(error).with_context(|| failed(&name));
             }
         }
         Ok(())

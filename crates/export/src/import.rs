@@ -26,9 +26,12 @@ struct Source {
 }
 
 /// Imports this part's files, and says what it has done. `name` defaults to that of the exported table.
-pub async fn import(job: &Job<'_>, name: Option<&str>) -> Result<String> {
+///
+/// A table that exists takes the export's learning rate only with `restore_lr`.
+pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Result<String> {
     let mut folder = Folder::open(job.location)?;
     let (manifest, sources) = find_sources(&mut folder).await?;
+    ensure!(!restore_lr || manifest.is_some(), "plain files have no learning rate; leave out --restore-lr");
     let sources: Vec<_> =
         (0..).zip(sources).filter_map(|(nth, it)| job.part.takes(nth).then_some(it)).collect();
     let name = name.or(manifest.as_ref().map(|manifest| &*manifest.table));
@@ -46,12 +49,15 @@ pub async fn import(job: &Job<'_>, name: Option<&str>) -> Result<String> {
         );
     };
     let keeps_state = keeps_state(name, &spec, exported)?;
-    let table = match existing {
+    // Workers may have created the table while the files were checked.
+    let is_new = existing.is_none() && open_if_present(job, name).await?.is_none();
+    let mut table = match existing {
         Some(table) => table,
         None => job.client.create_table(name, spec, job.patience).await?,
     };
-    if let Some(manifest) = manifest.as_ref().filter(|manifest| manifest.definition == spec) {
-        job.client.set_rate(&table, manifest.lr, job.patience).await?;
+    let exported_lr = manifest.as_ref().map(|manifest| manifest.lr);
+    if let Some(lr) = exported_lr.filter(|_| is_new || restore_lr) {
+        table = job.client.set_rate(&table, lr, job.patience).await?;
     }
 
     let state = if keeps_state { spec.whole_row_floats() - spec.dim } else { 0 };
@@ -59,7 +65,10 @@ pub async fn import(job: &Job<'_>, name: Option<&str>) -> Result<String> {
     let loading = load(job, &folder, &sources, &table, widths, rows).await;
     loading.context("the import is incomplete, and can be run again")?;
     let state = if keeps_state { "" } else { ", without optimizer state" };
-    Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).", job.part))
+    let rate = exported_lr.filter(|lr| *lr != table.lr).map(|lr| {
+        format!(" It keeps its learning rate of {}; --restore-lr would set the export's, {lr}.", table.lr)
+    });
+    Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{}", job.part, rate.unwrap_or_default()))
 }
 
 async fn find_sources(folder: &mut Folder) -> Result<(Option<Manifest>, Vec<Source>)> {
@@ -74,9 +83,13 @@ async fn find_sources(folder: &mut Folder) -> Result<(Option<Manifest>, Vec<Sour
             files.map(|it| Source { name: it.name, bytes: it.bytes, sha256: Some(it.sha256) }).collect();
         return Ok((Some(manifest), sources));
     }
-    let is_data = |name: &str| name.ends_with(".parquet") && !name.starts_with(['_', '.']);
+    // As other readers of Parquet folders do, it passes over hidden names and nothing else.
+    let is_data = |name: &str| !name.starts_with(['_', '.']);
+    if let Some(name) = folder.subfolders().await?.iter().find(|name| is_data(name)) {
+        bail!("{} has the subfolder {name}; import each folder of files by itself", folder.location);
+    }
     let sources: Vec<_> = present.into_iter().filter(|(name, _)| is_data(name)).map(plain).collect();
-    ensure!(!sources.is_empty(), "there is no finished export and no .parquet file at {}", folder.location);
+    ensure!(!sources.is_empty(), "there is no finished export and no Parquet file at {}", folder.location);
     Ok((None, sources))
 }
 

@@ -1,14 +1,15 @@
 //! `embedps export` and `embedps import`: a table to and from Parquet files, while training goes on.
 //!
 //! An export is a folder of files, and for each of its parts a manifest of their checksums, which is written
-//! last. So an export is finished if and only if every manifest is there. An import only assigns rows, so doing
-//! it twice is as good as doing it once.
+//! last. So an export is finished if and only if every manifest is there, and then it never changes. An import only
+//! assigns rows, so doing it twice is as good as doing it once.
 
 mod columns;
 mod export;
 mod folder;
 mod import;
 mod manifest;
+mod publish;
 
 use std::fmt;
 use std::str::FromStr;

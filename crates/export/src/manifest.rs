@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use embedps_table::{Table, TableSpec};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -15,13 +16,15 @@ use crate::folder::Folder;
 const FORMAT: u32 = 1;
 /// Readers of Parquet folders pass over names that start with an underscore.
 const MANIFEST_PREFIX: &str = "_manifest-";
+const CHOICE_PREFIX: &str = "_chosen-";
+const DRAFT_PREFIX: &str = "_draft-";
 const ROWS_PREFIX: &str = "rows-";
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     format: u32,
     /// Names the cluster and the table for good, so that parts of different tables are told apart.
-    source: String,
+    pub(crate) source: String,
     pub(crate) table: String,
     pub(crate) definition: TableSpec,
     pub(crate) lr: f32,
@@ -32,7 +35,7 @@ pub(crate) struct Manifest {
 }
 
 /// One file of rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub(crate) name: String,
     pub(crate) rows: u64,
@@ -45,6 +48,16 @@ impl Part {
         format!("{MANIFEST_PREFIX}{}-of-{}.json", self.index, self.count)
     }
 
+    /// Of the manifest, between being chosen and being [published](crate::publish).
+    pub(crate) fn choice_name(self) -> String {
+        format!("{CHOICE_PREFIX}{}-of-{}.json", self.index, self.count)
+    }
+
+    /// The start of the names of its files of rows until they are published. Their checksums follow.
+    pub(crate) fn draft_prefix(self) -> String {
+        format!("{DRAFT_PREFIX}{}-of-{}-", self.index, self.count)
+    }
+
     /// The start of the names of its files of rows.
     pub(crate) fn rows_prefix(self) -> String {
         format!("{ROWS_PREFIX}{}-of-{}-", self.index, self.count)
@@ -52,7 +65,9 @@ impl Part {
 
     /// Whether the name is one that this part or another of the same export writes.
     pub(crate) fn may_share_folder_with(self, name: &str) -> bool {
-        let rest = name.strip_prefix(MANIFEST_PREFIX).or(name.strip_prefix(ROWS_PREFIX));
+        let rest = [MANIFEST_PREFIX, CHOICE_PREFIX, DRAFT_PREFIX, ROWS_PREFIX]
+            .iter()
+            .find_map(|it| name.strip_prefix(it));
         let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
         count == Some(&self.count.to_string())
     }
@@ -65,18 +80,20 @@ pub(crate) fn sha256(mut bytes: impl Read) -> Result<String> {
 }
 
 impl Manifest {
-    pub(crate) async fn write(
-        folder: &Folder,
-        source: String,
-        table: Table,
-        part: Part,
-        files: Vec<Listed>,
-    ) -> Result<()> {
+    pub(crate) fn new(source: String, table: Table, part: Part, files: Vec<Listed>) -> Self {
         let Table { name: table, spec: definition, lr, .. } = table;
-        let mut manifest =
-            Self { format: FORMAT, source, table, definition, lr, part, files, sha256: String::new() };
-        manifest.sha256 = sha256(&*serde_json::to_vec(&manifest)?)?;
-        folder.write(&part.manifest_name(), serde_json::to_vec_pretty(&manifest)?.into()).await
+        Self { format: FORMAT, source, table, definition, lr, part, files, sha256: String::new() }
+    }
+
+    pub(crate) fn encode(&self) -> Result<Bytes> {
+        let sealed = Self { sha256: sha256(&*serde_json::to_vec(self)?)?, ..self.clone() };
+        Ok(serde_json::to_vec_pretty(&sealed)?.into())
+    }
+
+    /// One part's, from the file of that name.
+    pub(crate) async fn read_part(folder: &Folder, name: &str) -> Result<Self> {
+        let manifest = Self::parse(name, BufReader::new(folder.read(name).await?));
+        manifest.with_context(|| format!("the export is damaged: {name} cannot be used"))
     }
 
     /// All parts as one, or `None` if the folder has no manifest. Every part must be there, and every file with
@@ -84,8 +101,7 @@ impl Manifest {
     pub(crate) async fn read(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Option<Self>> {
         let mut parts = Vec::new();
         for name in present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX)) {
-            let manifest = Self::parse(name, BufReader::new(folder.read(name).await?));
-            parts.push(manifest.with_context(|| format!("the export is damaged: {name} cannot be used"))?);
+            parts.push(Self::read_part(folder, name).await?);
         }
         let Some(first) = parts.first() else { return Ok(None) };
         let (source, count) = (&first.source, first.part.count);
@@ -115,7 +131,8 @@ impl Manifest {
         );
         let checksum = std::mem::take(&mut manifest.sha256);
         let is_intact = checksum == sha256(&*serde_json::to_vec(&manifest)?)?;
-        ensure!(is_intact && name == manifest.part.manifest_name(), "it has been changed");
+        let is_in_place = name == manifest.part.manifest_name() || name == manifest.part.choice_name();
+        ensure!(is_intact && is_in_place, "it has been changed");
         Ok(manifest)
     }
 }

@@ -1,0 +1,115 @@
+//! How one run's files become a part of an export, though other runs of that part may hang and wake at any step.
+//!
+//! A run writes its rows as *drafts*, which readers pass over, and then offers its manifest. The offer creates a file
+//! that only one can create, so one manifest is *chosen*. Any run may then publish that one, and no run any other.
+//! Each step of publishing has the same effect whoever takes it, and whenever. So a finished part never changes, and
+//! a reader never sees rows of two runs.
+//!
+//! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
+//! missing is the first one.
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::folder::Folder;
+use crate::manifest::{Listed, Manifest};
+use crate::{PARALLEL_FILES, Part};
+
+/// One part's files in a folder.
+pub(crate) struct Publisher<'a> {
+    pub(crate) folder: &'a Folder,
+    pub(crate) part: Part,
+}
+
+impl Publisher<'_> {
+    /// A draft is named for its contents, so no run can spoil another's.
+    pub(crate) async fn draft(&self, file: &Listed, bytes: Bytes) -> Result<()> {
+        self.folder.create(&self.draft_name(file), bytes).await
+    }
+
+    /// It is chosen unless another has been. All its files must have been drafted.
+    pub(crate) async fn offer(&self, manifest: &Manifest) -> Result<()> {
+        self.folder.create(&self.part.choice_name(), manifest.encode()?).await
+    }
+
+    /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
+    pub(crate) async fn finish(&self) -> Result<Manifest> {
+        let Self { folder, part } = self;
+        let chosen = Manifest::read_part(folder, &part.choice_name()).await;
+        if !self.is_finished().await?
+            && let Err(error) = async { self.publish(&chosen?).await }.await
+            // A run that finishes first takes the files from under the others.
+            && !self.is_finished().await?
+        {
+            return Err(error).context("the export is unfinished; run it again, or into an empty folder");
+        }
+        self.tidy().await?;
+        Manifest::read_part(folder, &part.manifest_name()).await
+    }
+
+    /// Deletes the choice and all runs' drafts. The part must be finished.
+    pub(crate) async fn tidy(&self) -> Result<()> {
+        let (drafts, choice) = (self.part.draft_prefix(), self.part.choice_name());
+        self.folder.delete_all(|name| name.starts_with(&drafts) || name.starts_with(&choice)).await
+    }
+
+    pub(crate) async fn is_finished(&self) -> Result<bool> {
+        self.folder.has(&self.part.manifest_name()).await
+    }
+
+    async fn publish(&self, chosen: &Manifest) -> Result<()> {
+        let Self { folder, part } = self;
+        let renames = stream::iter(&chosen.files)
+            .map(async |file| folder.rename(&self.draft_name(file), &file.name).await);
+        renames.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+        let rows = part.rows_prefix();
+        folder
+            .delete_all(|name| name.starts_with(&rows) && chosen.files.iter().all(|it| it.name != name))
+            .await?;
+        folder.create(&part.manifest_name(), chosen.encode()?).await
+    }
+
+    fn draft_name(&self, file: &Listed) -> String {
+        self.part.draft_prefix() + &file.sha256
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
+
+    use super::*;
+    use crate::manifest::sha256;
+
+    /// Drafts one file, and offers its manifest.
+    async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest {
+        let (name, sha256) = (publisher.part.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
+        let file = Listed { name, rows: 1, bytes: rows.len() as u64, sha256 };
+        publisher.draft(&file, rows.into()).await.unwrap();
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let manifest = Manifest::new(
+            "source".into(),
+            Table::new(TableId(1), "t".into(), spec),
+            publisher.part,
+            vec![file],
+        );
+        publisher.offer(&manifest).await.unwrap();
+        manifest
+    }
+
+    #[tokio::test]
+    async fn only_the_first_offer_is_ever_published() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        let publisher = Publisher { folder: &folder, part: "0/1".parse().unwrap() };
+        let first = run(&publisher, "first").await;
+        for rows in ["before the first is published", "after it"] {
+            run(&publisher, rows).await;
+            assert!(publisher.finish().await.unwrap() == first, "another run has replaced the manifest");
+            let published = std::fs::read_to_string(path.path().join(&first.files[0].name)).unwrap();
+            assert_eq!(published, "first", "another run has replaced the rows");
+            assert_eq!(folder.list().await.unwrap().len(), 2);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+"""Bugs that destroy or falsify saved rows with no fault of the hardware, or let a stranger do so."""
+
+from planted.bug import REPLICA, Bug, Edit, RustTest, story
+
+AGING = f"{REPLICA}/aging.rs"
+PUBLISH = "crates/export/src/publish.rs"
+CREDENTIALS = "crates/net/src/credentials.rs"
+SOURCES = "crates/net/src/sources.rs"
+EXPIRED = "a row has expired while it was pushed"
+FIRST_OFFER = RustTest(PUBLISH, "only_the_first_offer_is_ever_published", "another run has replaced")
+
+BUGS = [
+    Bug(
+        "refusal-lets-rows-expire",
+        "A push that is refused at the memory limit does not keep its rows.",
+        [Edit(f"{REPLICA}/state.rs", "if !entry.payload.is_empty() {", "if false {")],
+        story("expiry", "a_row_outlives_the_refusal_of_its_pushes", EXPIRED),
+    ),
+    Bug(
+        "ages-while-pushes-wait",
+        "A shard grows older while it leaves pushes unanswered.",
+        [Edit(AGING, "waiting.any(|since| since < end)", "@ && false")],
+        story("expiry", "a_row_outlives_a_leader_that_cannot_commit", EXPIRED),
+    ),
+    Bug(
+        "ages-while-pushes-are-declined",
+        "A leader forgets the pushes that it has turned away.",
+        [Edit(AGING, "self.turned_away.len() < MAX_TURNED_AWAY", "@ && false")],
+        RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "turned away"),
+    ),
+    Bug(
+        "stores-foreign-ids",
+        "A shard takes a client's word that an ID is its own.",
+        [Edit(f"{REPLICA}/vetting.rs", "map.shard_of(*id) == self.shard", "@ || true")],
+        RustTest("crates/cli/tests/hostile.rs", "a_node_refuses_what_the_client_would_have_caught", "Saved"),
+    ),
+    Bug(
+        "late-export-publishes",
+        "An export publishes its files though the part has been finished meanwhile.",
+        [Edit(PUBLISH, "if !self.is_finished().await?\n", "if true\n")],
+        FIRST_OFFER,
+    ),
+    Bug(
+        "later-offer-wins",
+        "An export overwrites the choice of another that may be publishing.",
+        [Edit("crates/export/src/folder.rs", "PutMode::Create", "PutMode::Overwrite")],
+        FIRST_OFFER,
+    ),
+    Bug(
+        "comment-is-secret",
+        "A secret that has been commented out works with `#` in front.",
+        [Edit(SOURCES, '!line.starts_with(b"#")', '!line.starts_with(b"# ")')],
+        RustTest(SOURCES, "no_comment_is_taken_for_a_secret", "a comment counts"),
+    ),
+    Bug(
+        "slip-keeps-secret",
+        "A fault in any file keeps a withdrawn secret valid.",
+        [Edit(CREDENTIALS, "if has_changed {", "if has_changed && results.iter().all(Result::is_ok) {")],
+        RustTest(CREDENTIALS, "no_slip_keeps_a_withdrawn_secret_or_leaves_none", "still held"),
+    ),
+]

@@ -284,7 +284,8 @@ def test_a_secret_is_withdrawn_while_a_tls_file_is_of_no_use(
         return bool(cluster.status())
 
     for harm in (lambda key: key.write_text("no key"), Path.unlink):
-        assert works(withdrawn := held.pop())
+        withdrawn = held.pop()
+        assert works(withdrawn)
         harm(files / "node.key")
         write(tmp_path / "secrets", *held)
         eventually(lambda withdrawn=withdrawn: not works(withdrawn), "the secret to go")  # type: ignore[misc]

@@ -87,7 +87,7 @@ impl Source {
     fn take(&mut self, step: &Step) {
         match *step {
             Step::Act(action, first, count) => {
-                let row: &[f32] = [&[-1.0][..], &[100.0], &[]][action as usize];
+                let row: &[f32] = [&[-1.0][..], &[100.0], &[], &[]][action as usize];
                 // The first is repeated.
                 let ids = (first..first + count).chain([first]);
                 self.write(Entry::Batch(section(action, ids.clone(), row)));

@@ -40,7 +40,12 @@ impl Raw {
     async fn assert_refuses(&mut self, op: Op) {
         let result = self.ask(op).await;
         assert!(
-            matches!(result, Ok(Answer::Refused(Refusal::Invalid(_) | Refusal::TableDropped(_)))),
+            matches!(
+                result,
+                Ok(Answer::Refused(
+                    Refusal::Invalid(_) | Refusal::TableDropped(_) | Refusal::TooLarge { .. }
+                ))
+            ),
             "{result:?}"
         );
     }

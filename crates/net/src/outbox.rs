@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use embedps_protocol::codec::{self, Message};
+use embedps_protocol::codec::{self, Encoded, Message};
 use tokio::sync::Notify;
 
 /// A handle to the queue; its clones share it. One [`Writer`](crate::Writer) at a time drains it.
@@ -27,7 +27,21 @@ struct State {
     chunks: VecDeque<Bytes>,
     /// Those, and what the writer has taken and not yet written.
     bytes: usize,
+    /// How many chunks the writer has taken and not yet written.
+    taken_chunks: usize,
     closed: bool,
+}
+
+/// The end of a message, and the room that the message takes.
+struct Holding<R> {
+    chunk: Bytes,
+    _room: R,
+}
+
+impl<R> AsRef<[u8]> for Holding<R> {
+    fn as_ref(&self) -> &[u8] {
+        &self.chunk
+    }
 }
 
 impl Outbox {
@@ -48,7 +62,22 @@ impl Outbox {
     /// As [`Outbox::send`], but the message may wait for [`Outbox::wake_writer`], and for others to join it.
     #[must_use]
     pub fn queue(&self, message: impl Message) -> bool {
-        let (chunks, bytes) = frame(message);
+        self.push(frame(codec::encode(message)))
+    }
+
+    /// As [`Outbox::send`]. `room` is dropped once the message has been written, or never will be.
+    #[must_use]
+    pub fn send_encoded(&self, message: Encoded, room: Option<impl Send + 'static>) -> bool {
+        let (mut chunks, bytes) = frame(message);
+        if let Some((last, room)) = chunks.last_mut().zip(room) {
+            *last = Bytes::from_owner(Holding { chunk: std::mem::take(last), _room: room });
+        }
+        let queued = self.push((chunks, bytes));
+        self.wake_writer();
+        queued
+    }
+
+    fn push(&self, (chunks, bytes): (Vec<Bytes>, usize)) -> bool {
         let mut state = self.state();
         if state.closed || (state.bytes > 0 && state.bytes + bytes > self.0.bound_bytes) {
             return false;
@@ -68,11 +97,22 @@ impl Outbox {
         self.state().bytes
     }
 
+    /// Those bytes, and the [chunks](Encoded::chunks) that they lie in. Each takes some 64 bytes of memory beside its own.
+    pub fn backlog(&self) -> (usize, usize) {
+        let state = self.state();
+        (state.bytes, state.chunks.len() + state.taken_chunks)
+    }
+
     /// Waits until no more than `bytes` are queued, or the outbox is closed.
     pub async fn drained_to(&self, bytes: usize) {
+        self.drained_until(|| self.queued_bytes() <= bytes).await;
+    }
+
+    /// Waits until so much has been written that the test passes, or the outbox is closed.
+    pub async fn drained_until(&self, is_enough: impl Fn() -> bool) {
         loop {
             let drained = self.0.drained.notified();
-            if self.queued_bytes() <= bytes || self.is_closed() {
+            if is_enough() || self.is_closed() {
                 return;
             }
             drained.await;
@@ -90,7 +130,7 @@ impl Outbox {
     pub fn clear(&self) {
         let mut state = self.state();
         state.chunks.clear();
-        state.bytes = 0;
+        (state.bytes, state.taken_chunks) = (0, 0);
         drop(state);
         self.0.drained.notify_waiters();
     }
@@ -108,12 +148,14 @@ impl Outbox {
     }
 
     pub(crate) fn take_into(&self, batch: &mut VecDeque<Bytes>) {
-        batch.append(&mut self.state().chunks);
+        let mut state = self.state();
+        batch.append(&mut state.chunks);
+        state.taken_chunks = batch.len();
     }
 
-    pub(crate) fn written(&self, bytes: usize) {
+    pub(crate) fn written(&self, bytes: usize, chunks_left: usize) {
         let mut state = self.state();
-        state.bytes = state.bytes.saturating_sub(bytes);
+        (state.bytes, state.taken_chunks) = (state.bytes.saturating_sub(bytes), chunks_left);
         drop(state);
         self.0.drained.notify_waiters();
     }
@@ -124,8 +166,7 @@ impl Outbox {
 }
 
 /// The chunks of a message behind its length, and their total size.
-pub(crate) fn frame(message: impl Message) -> (Vec<Bytes>, usize) {
-    let encoded = codec::encode(message);
+pub(crate) fn frame(encoded: Encoded) -> (Vec<Bytes>, usize) {
     let length = encoded.byte_len();
     let mut chunks = encoded.chunks;
     // The receiver refuses a length that does not fit, instead of losing its place in the stream.

@@ -70,6 +70,32 @@ impl Reader {
         }
     }
 
+    /// As [`Reader::read_bytes`], but only the message's head is kept, behind its length. So a message that is too
+    /// large to hold can still be answered. After a cancelled call the reader is of no further use.
+    pub async fn read_head(&mut self, max_head_bytes: usize) -> Result<Bytes, Error> {
+        assert!(self.partial.is_none(), "another read was cancelled");
+        while self.buffer.len() < 2 * size_of::<u32>() {
+            self.fill().await?;
+        }
+        let (mut left_bytes, head_bytes) =
+            (self.buffer.get_u32_le() as usize, codec::head_bytes(&self.buffer));
+        if head_bytes > max_head_bytes {
+            return Err(Error::Oversized { bytes: head_bytes, limit_bytes: max_head_bytes });
+        }
+        let mut head = Vec::new();
+        loop {
+            let arrived = &self.buffer[..left_bytes.min(self.buffer.len())];
+            head.extend_from_slice(&arrived[..arrived.len().min(size_of::<u32>() + head_bytes - head.len())]);
+            left_bytes -= arrived.len();
+            self.buffer.advance(arrived.len());
+            if left_bytes == 0 {
+                return Ok(head.into());
+            }
+            self.meter.share_thread().await;
+            self.fill().await?;
+        }
+    }
+
     async fn fill(&mut self) -> Result<(), Error> {
         let read_bytes = match &mut self.partial {
             Some((message, length)) if *length >= BUFFER_BYTES => {

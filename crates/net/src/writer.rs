@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 
 use bytes::{Buf, Bytes};
-use embedps_protocol::codec::Message;
+use embedps_protocol::codec::{self, Message};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::traffic::{Meter, TURN_BYTES};
@@ -28,7 +28,7 @@ impl Writer {
 
     /// Writes one message, for those who need no [`Outbox`].
     pub async fn write(&mut self, message: impl Message) -> Result<(), Error> {
-        self.batch.extend(outbox::frame(message).0);
+        self.batch.extend(outbox::frame(codec::encode(message)).0);
         while !self.batch.is_empty() {
             self.write_some().await?;
         }
@@ -46,7 +46,7 @@ impl Writer {
             if self.batch.is_empty() {
                 return Ok(());
             }
-            outbox.written(self.write_some().await?);
+            outbox.written(self.write_some().await?, self.batch.len());
         }
     }
 

@@ -1,61 +1,87 @@
 //! Clients' connections. One that does not read its responses costs bounded memory and holds up no other.
 //!
-//! First its requests are no longer read. But a few bytes of keys can ask for many rows, so the rows that
-//! wait for all clients together have a bound too. At that bound, whoever is behind is told `Busy`.
+//! First its requests are no longer read. But a few bytes can ask for many rows or a whole map, so the answers that
+//! wait for all clients together have a bound too. At that bound, whoever is behind is told `Busy`. That and other
+//! short answers need no room, and a connection for which a few hundred of them wait is not read either.
 //!
 //! Every request passes through here, and one that its connection's role does not allow goes no further.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use bytes::Bytes;
 use embedps_net::{Error, Outbox, Reader, Writer};
-use embedps_protocol::codec::{MAX_MESSAGE_BYTES, decode};
-use embedps_protocol::{Answer, Decline, Refusal, Request, Response, Role};
+use embedps_protocol::codec::{MAX_MESSAGE_BYTES, encode};
+use embedps_protocol::{Answer, Decline, Refusal, Response, Role};
 use embedps_replica::ConnectionId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::inbox::Inbox;
-use crate::quota::{Guest, Quota};
+use crate::quota::{Guest, Pool};
 
 /// While more than this waits for a client, none of its requests is read.
 const MAX_UNREAD_BYTES: usize = 16 << 20;
+/// An answer of this size is short. Acknowledgements and declines are, even with the longest name of a leader.
+const SHORT_BYTES: usize = 320;
+/// As [`MAX_UNREAD_BYTES`], for the chunks of short answers.
+const MAX_UNREAD_SHORT_CHUNKS: usize = 512;
+/// What a longer answer takes in an outbox beside its bytes.
+const OVERHEAD_BYTES: usize = 256;
 
 /// Where the responses go.
 pub(crate) struct Clients {
     outlets: BTreeMap<ConnectionId, Outlet>,
-    /// In bytes, for rows that have not been written yet.
-    room: Arc<Semaphore>,
+    /// For answers that have not been written yet.
+    room: Pool,
     /// The part of it that read tokens cannot take.
     kept_bytes: usize,
 }
 
 /// The way back to one client.
+#[derive(Clone)]
 pub(crate) struct Outlet {
     outbox: Outbox,
     role: Role,
-    quota: Option<Arc<Quota>>,
+    /// Its role's room for the answers to clients that keep up.
+    reserve: Pool,
+    /// How many chunks in the outbox have room.
+    paid_chunks: Arc<AtomicUsize>,
 }
 
-/// Rows that give their room back once the last of them is written, or dropped with its connection.
-struct Counted {
-    rows: Bytes,
+/// An answer's room, until the last of it is written, or dropped with its connection.
+struct Paid {
+    chunks: usize,
+    paid_chunks: Arc<AtomicUsize>,
     _room: OwnedSemaphorePermit,
 }
 
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.rows
+impl Drop for Paid {
+    fn drop(&mut self) {
+        self.paid_chunks.fetch_sub(self.chunks, Relaxed);
+    }
+}
+
+impl Outlet {
+    fn new(role: Role, reserve: Pool) -> Self {
+        // There is room for acknowledgements even behind the largest answer.
+        let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
+        Self { outbox, role, reserve, paid_chunks: Arc::default() }
+    }
+
+    fn pay(&self, chunks: usize, room: OwnedSemaphorePermit) -> Paid {
+        self.paid_chunks.fetch_add(chunks, Relaxed);
+        Paid { chunks, paid_chunks: self.paid_chunks.clone(), _room: room }
+    }
+
+    fn may_ask(&self) -> bool {
+        let (bytes, chunks) = self.outbox.backlog();
+        bytes <= MAX_UNREAD_BYTES && chunks <= self.paid_chunks.load(Relaxed) + MAX_UNREAD_SHORT_CHUNKS
     }
 }
 
 impl Clients {
     pub(crate) fn new(bound_bytes: usize) -> Self {
-        Self {
-            outlets: BTreeMap::new(),
-            room: Arc::new(Semaphore::new(bound_bytes)),
-            kept_bytes: bound_bytes / 2,
-        }
+        Self { outlets: BTreeMap::new(), room: Pool::new(bound_bytes), kept_bytes: bound_bytes / 2 }
     }
 
     pub(crate) fn open(&mut self, id: ConnectionId, outlet: Outlet) {
@@ -66,25 +92,33 @@ impl Clients {
         self.outlets.remove(&id);
     }
 
-    pub(crate) fn respond(&mut self, id: ConnectionId, mut response: Response) {
-        let Some(Outlet { outbox, role, quota }) = self.outlets.get(&id) else { return };
-        if let Ok(Answer::Rows(rows)) = &mut response.result {
-            let may_share =
-                *role > Role::Read || self.room.available_permits() >= self.kept_bytes + rows.len();
-            let shared = may_share.then(|| self.room.clone().try_acquire_many_owned(rows.len() as u32).ok());
-            // A client that keeps up is served whatever the others do, within its role's quota if it has one.
-            let keeps_up = || outbox.queued_bytes() == 0;
-            match shared
-                .flatten()
-                .or_else(|| quota.as_ref().filter(|_| keeps_up())?.room_for_rows(rows.len()))
-            {
-                Some(room) => *rows = Bytes::from_owner(Counted { rows: std::mem::take(rows), _room: room }),
-                None if quota.is_none() && keeps_up() => {}
-                None => response.result = Err(Decline::Busy),
-            }
+    /// A client asks again for what it does not get.
+    pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
+        let Some(outlet) = self.outlets.get(&id) else { return };
+        let Response { id, map_version, .. } = response;
+        let instead = |result| _ = outlet.outbox.send(Response { id, leader: None, map_version, result });
+        let encoded = encode(response);
+        let bytes = encoded.byte_len();
+        if !encoded.is_sendable() {
+            let why = format!("the answer would have {bytes} bytes, which are too many for one message");
+            return instead(Ok(Answer::Refused(Refusal::Invalid(why))));
         }
-        // A client asks again for what it does not get.
-        let _ = outbox.send(response);
+        let paid = if bytes <= SHORT_BYTES {
+            None
+        } else if let Some(room) = self.room_for(outlet, bytes + OVERHEAD_BYTES) {
+            Some(outlet.pay(encoded.chunks.len(), room))
+        } else {
+            return instead(Err(Decline::Busy));
+        };
+        let _ = outlet.outbox.send_encoded(encoded, paid);
+    }
+
+    fn room_for(&self, outlet: &Outlet, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let may_share = outlet.role > Role::Read || self.room.free_bytes() >= self.kept_bytes + bytes;
+        // A client that keeps up is served whatever those of other roles do, and those who are behind.
+        let keeps_up = || outlet.paid_chunks.load(Relaxed) == 0;
+        (may_share.then(|| self.room.try_take(bytes)).flatten())
+            .or_else(|| keeps_up().then(|| outlet.reserve.try_take(bytes)).flatten())
     }
 
     pub(crate) fn queued_bytes(&self) -> usize {
@@ -101,13 +135,13 @@ impl Clients {
 /// Tells the driver when a connection has ended, even if its task was cancelled.
 struct Open<'a> {
     id: ConnectionId,
-    outbox: Outbox,
+    outlet: Outlet,
     inbox: &'a Inbox,
 }
 
 impl Drop for Open<'_> {
     fn drop(&mut self) {
-        self.outbox.close();
+        self.outlet.outbox.close();
         self.inbox.closed(self.id);
     }
 }
@@ -120,28 +154,28 @@ pub(crate) async fn serve(
     guest: Guest,
     inbox: &Inbox,
 ) -> Result<(), Error> {
-    // There is room for acknowledgements even behind the largest answer.
-    let open = Open { id, outbox: Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES), inbox };
-    inbox.opened(id, Outlet { outbox: open.outbox.clone(), role: guest.role, quota: guest.quota() });
+    let open = Open { id, outlet: Outlet::new(guest.role, guest.reserve()), inbox };
+    inbox.opened(id, open.outlet.clone());
     tokio::select! {
         result = read_requests(&open, &guest, &mut reader) => result,
-        result = writer.drain(&open.outbox) => result,
+        result = writer.drain(&open.outlet.outbox) => result,
     }
 }
 
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
     loop {
-        open.outbox.drained_to(MAX_UNREAD_BYTES).await;
-        let (bytes, _quota) = guest.read(reader).await?;
-        let room = open.inbox.room_for_request(&bytes).await;
-        let request: Request = decode(bytes)?;
+        open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
+        let (arrival, _quota) = guest.read(reader).await?;
+        let room = open.inbox.room_for_request(&arrival.bytes).await;
+        let request = arrival.decode()?;
         let needed = request.op.needs();
         if guest.role >= needed {
             open.inbox.request(open.id, request, room);
         } else {
             let why = format!("this needs {needed}, and the client has {}", guest.role);
             let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-            let _ = open.outbox.send(Response { id: request.id, leader: None, map_version: 0, result });
+            let _ =
+                open.outlet.outbox.send(Response { id: request.id, leader: None, map_version: 0, result });
         }
     }
 }
@@ -150,40 +184,53 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
 mod tests {
     use super::*;
 
+    fn rows() -> Response {
+        Response { id: 0, leader: None, map_version: 0, result: Ok(Answer::Rows(vec![0; 4000].into())) }
+    }
+
+    fn open(clients: &mut Clients, id: u64, role: Role, reserve: &Pool) -> Outlet {
+        let outlet = Outlet::new(role, reserve.clone());
+        clients.open(ConnectionId(id), outlet.clone());
+        outlet
+    }
+
     #[test]
     fn a_client_that_does_not_read_is_bounded_and_starves_nobody() {
-        let mut clients = Clients::new(10_000);
-        let (stalled, prompt) = (Outbox::new(usize::MAX), Outbox::new(usize::MAX));
-        clients.open(ConnectionId(1), Outlet { outbox: stalled.clone(), role: Role::Owner, quota: None });
-        clients.open(ConnectionId(2), Outlet { outbox: prompt.clone(), role: Role::Owner, quota: None });
-        let rows = Ok(Answer::Rows(vec![0; 4000].into()));
-        let rows = Response { id: 0, leader: None, map_version: 0, result: rows };
+        let (mut clients, reserve) = (Clients::new(10_000), Pool::new(5000));
+        let [stalled, prompt] = [1, 2].map(|id| open(&mut clients, id, Role::Owner, &reserve).outbox);
 
-        (0..20).for_each(|_| clients.respond(ConnectionId(1), rows.clone()));
+        (0..20).for_each(|_| clients.respond(ConnectionId(1), rows()));
         assert!((8000..10_000).contains(&stalled.queued_bytes()));
-        clients.respond(ConnectionId(2), rows.clone());
+        clients.respond(ConnectionId(2), rows());
         assert!(prompt.queued_bytes() > 4000);
 
         stalled.clear();
-        clients.respond(ConnectionId(2), rows);
+        clients.respond(ConnectionId(2), rows());
         assert!(prompt.queued_bytes() > 8000, "the room has come back");
     }
 
     #[test]
     fn many_readers_that_do_not_read_are_bounded_together_and_leave_room_for_trainers() {
-        let (mut clients, readers) = (Clients::new(20_000), Quota::new(0, 0, 10_000));
-        let rows = Ok(Answer::Rows(vec![0; 4000].into()));
-        let rows = Response { id: 0, leader: None, map_version: 0, result: rows };
-        for id in (1..=50).map(ConnectionId) {
-            let outbox = Outbox::new(usize::MAX);
-            clients.open(id, Outlet { outbox, role: Role::Read, quota: Some(readers.clone()) });
-            clients.respond(id, rows.clone());
+        let (mut clients, readers) = (Clients::new(20_000), Pool::new(10_000));
+        for id in 1..=50 {
+            open(&mut clients, id, Role::Read, &readers);
+            clients.respond(ConnectionId(id), rows());
         }
         assert!((16_000..20_000).contains(&clients.queued_bytes()));
 
-        let (trainer, quota) = (Outbox::new(usize::MAX), Some(Quota::new(0, 0, 0)));
-        clients.open(ConnectionId(0), Outlet { outbox: trainer.clone(), role: Role::Train, quota });
-        (0..3).for_each(|_| clients.respond(ConnectionId(0), rows.clone()));
-        assert!(trainer.queued_bytes() > 12_000);
+        let trainer = open(&mut clients, 0, Role::Train, &Pool::new(5000));
+        (0..2).for_each(|_| clients.respond(ConnectionId(0), rows()));
+        assert!(trainer.outbox.queued_bytes() > 8000);
+    }
+
+    #[test]
+    fn a_client_is_read_while_rows_wait_for_it_but_not_once_short_answers_pile_up() {
+        let mut clients = Clients::new(1 << 20);
+        let outlet = open(&mut clients, 0, Role::Owner, &Pool::new(5000));
+        (0..200).for_each(|_| clients.respond(ConnectionId(0), rows()));
+        assert!(outlet.may_ask());
+        (0..2000)
+            .for_each(|_| clients.respond(ConnectionId(0), Response { result: Ok(Answer::Done), ..rows() }));
+        assert!(!outlet.may_ask());
     }
 }

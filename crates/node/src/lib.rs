@@ -190,7 +190,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         node,
         store,
         clients,
-        peers: Peers::new(options.credentials, express),
+        peers: Peers::new(options.credentials, express, budget.lane_bytes()),
         rows: Rows::new(threads, inbox),
     };
     driver.run(inputs, signals).await

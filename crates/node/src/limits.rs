@@ -4,6 +4,7 @@
 //! pushes that were already under way when the limit was reached, for the allocator and for the kernel's
 //! socket buffers: a node must refuse pushes before the kernel would kill it.
 
+use embedps_protocol::codec::MAX_MESSAGE_BYTES;
 use embedps_replica::Limits;
 
 use crate::machine::{Disk, descriptor_limit};
@@ -17,6 +18,8 @@ const MAX_HANDSHAKES: usize = 4096;
 const MAX_HTTP_CONNECTIONS: usize = 256;
 /// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
+/// `load` and `import` send up to 16 MiB at once, and their users cannot split that.
+const MIN_PUSH_BYTES: usize = 17 << 20;
 const MIN_LOG_BYTES: u64 = 16 << 20;
 /// A filesystem smaller than this was most likely made for the node alone.
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
@@ -38,7 +41,7 @@ impl Budget {
         self.share(64, 32 << 20) as u32
     }
 
-    /// For the rows that wait to be written to clients.
+    /// For the answers that wait to be written to clients.
     pub(crate) fn response_bytes(&self) -> usize {
         self.share(8, 1 << 30)
     }
@@ -56,11 +59,18 @@ impl Budget {
     pub(crate) fn quotas(&self) -> Quotas {
         let most = ((self.row_bytes + self.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
         let connections = |divisor| most.min(descriptor_limit() / divisor);
-        let share = |divisor| self.share(divisor, 512 << 20);
+        let push_bytes = self.share(8, MAX_MESSAGE_BYTES).max(MIN_PUSH_BYTES);
+        let answer_bytes = self.share(32, 512 << 20);
         Quotas {
-            train: Quota::new(connections(2), share(16), share(32)),
-            read: Quota::new(connections(8), share(64), share(32)),
+            owner: Quota::new(usize::MAX, push_bytes, answer_bytes),
+            train: Quota::new(connections(2), push_bytes, answer_bytes),
+            read: Quota::new(connections(8), self.share(32, MAX_MESSAGE_BYTES), answer_bytes),
         }
+    }
+
+    /// For each lane to each other node, which may have a lower bound of its own.
+    pub(crate) fn lane_bytes(&self) -> usize {
+        self.share(4, usize::MAX)
     }
 
     pub(crate) fn limits(&self, log_bytes: u64) -> Limits {
@@ -69,6 +79,9 @@ impl Budget {
             row_bytes: self.row_bytes,
             log_cache_bytes: self.share(6, usual.log_cache_bytes),
             queue_bytes: self.share(3, usize::MAX),
+            reserve_bytes: self.share(8, usize::MAX),
+            pull_bytes: self.share(32, usual.pull_bytes),
+            session_bytes: (self.row_bytes / 4) as usize,
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
             log_bytes,
@@ -104,6 +117,7 @@ mod tests {
             let budget = Budget::new(memory_bytes);
             let limits = budget.limits(GIB);
             let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
+            let node = node + 2 * limits.reserve_bytes;
             assert!(limits.row_bytes + ((limits.queue_bytes + node) as u64) < memory_bytes);
             assert!(limits.row_bytes >= memory_bytes / 2);
         }

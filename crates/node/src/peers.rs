@@ -34,19 +34,20 @@ fn bound_bytes(lane: Lane) -> usize {
 pub(crate) struct Peers {
     credentials: Credentials,
     express: Express,
+    max_lane_bytes: usize,
     /// Each with whether it was used since the last sweep.
     links: BTreeMap<(Address, Lane), (Outbox, bool)>,
     next_sweep: Time,
 }
 
 impl Peers {
-    pub(crate) fn new(credentials: Credentials, express: Express) -> Self {
-        Self { credentials, express, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+    pub(crate) fn new(credentials: Credentials, express: Express, max_lane_bytes: usize) -> Self {
+        Self { credentials, express, max_lane_bytes, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
         let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
-            let outbox = Outbox::new(bound_bytes(lane));
+            let outbox = Outbox::new(bound_bytes(lane).min(self.max_lane_bytes));
             let link = keep_link(to.clone(), lane, outbox.clone(), self.credentials.clone());
             self.express.spawn(lane == Lane::Control, link);
             (outbox, true)

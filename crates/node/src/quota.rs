@@ -1,16 +1,18 @@
-//! Bounds what the holders of tokens can make a node hold: connections, requests under way and unread rows.
+//! Bounds what clients can make a node hold: connections, requests under way and unread answers.
 //!
 //! Each role has a quota of its own, so readers that misbehave take nothing from trainers, and neither can
 //! lock out nodes and operators. Those hold the cluster's secret, with which one may as well stop the
-//! cluster, so they have no quota and pay nothing for this.
+//! cluster, so they may have any number of connections, and their requests wait for nobody's.
+//!
+//! Of a request that is too large for the node, only the head is kept. That is enough to refuse it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
-use embedps_protocol::Role;
-use embedps_protocol::codec::{MAX_MESSAGE_BYTES, head_bytes};
+use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
+use embedps_protocol::{Request, Role};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -18,8 +20,6 @@ use crate::lobby::complain;
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
-/// Four million IDs for one shard.
-const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 /// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
 const SMALL_BYTES: usize = 16 << 10;
 /// A request that holds room must arrive within this, and a second more for each [`SLOWEST_BYTES_PER_S`].
@@ -27,6 +27,7 @@ const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
 const SLOWEST_BYTES_PER_S: u64 = 4 << 20;
 
 pub(crate) struct Quotas {
+    pub(crate) owner: Arc<Quota>,
     pub(crate) train: Arc<Quota>,
     pub(crate) read: Arc<Quota>,
 }
@@ -34,13 +35,15 @@ pub(crate) struct Quotas {
 /// What all connections of one role share.
 pub(crate) struct Quota {
     connections: Arc<Semaphore>,
+    max_request_bytes: usize,
+    /// For two of the largest, so that a sender that stalls does not stop the rest.
     requests: Pool,
-    rows: Pool,
+    answers: Pool,
 }
 
-/// Room, in bytes. One message takes half of it at most, so it fits however large it is, and a sender that
-/// stalls does not stop the rest.
-struct Pool {
+/// Room, in bytes. Its clones share it.
+#[derive(Clone)]
+pub(crate) struct Pool {
     room: Arc<Semaphore>,
     bound_bytes: usize,
 }
@@ -48,14 +51,22 @@ struct Pool {
 /// One client's connection.
 pub(crate) struct Guest {
     pub(crate) role: Role,
-    place: Option<(Arc<Quota>, OwnedSemaphorePermit)>,
+    quota: Arc<Quota>,
+    _place: OwnedSemaphorePermit,
+}
+
+/// A request that has been read.
+pub(crate) struct Arrival {
+    pub(crate) bytes: Bytes,
+    /// The limit that it is over, if only its head was kept.
+    over_bytes: Option<usize>,
 }
 
 impl Quotas {
     /// `None` if the role has too many connections.
     pub(crate) fn admit(&self, role: Role) -> Option<Guest> {
         let quota = match role {
-            Role::Owner => return Some(Guest { role, place: None }),
+            Role::Owner => &self.owner,
             Role::Train => &self.train,
             Role::Read => &self.read,
         };
@@ -63,49 +74,75 @@ impl Quotas {
             complain(format_args!("too many connections with {role}; raise `ulimit -n` or --memory-limit"));
             return None;
         };
-        Some(Guest { role, place: Some((quota.clone(), permit)) })
+        Some(Guest { role, quota: quota.clone(), _place: permit })
     }
 }
 
 impl Quota {
-    pub(crate) fn new(connections: usize, request_bytes: usize, row_bytes: usize) -> Arc<Self> {
-        let pool = |bound_bytes| Pool { room: Arc::new(Semaphore::new(bound_bytes)), bound_bytes };
-        let connections = Arc::new(Semaphore::new(connections));
-        Arc::new(Self { connections, requests: pool(request_bytes), rows: pool(row_bytes) })
-    }
-
-    pub(crate) fn room_for_rows(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.rows.room.clone().try_acquire_many_owned(self.rows.price(bytes)).ok()
+    pub(crate) fn new(connections: usize, max_request_bytes: usize, answer_bytes: usize) -> Arc<Self> {
+        let connections = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
+        let (requests, answers) = (Pool::new(2 * max_request_bytes), Pool::new(answer_bytes));
+        Arc::new(Self { connections, max_request_bytes, requests, answers })
     }
 }
 
 impl Pool {
+    pub(crate) fn new(bound_bytes: usize) -> Self {
+        Self { room: Arc::new(Semaphore::new(bound_bytes)), bound_bytes }
+    }
+
+    pub(crate) fn free_bytes(&self) -> usize {
+        self.room.available_permits()
+    }
+
+    pub(crate) fn try_take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.room.clone().try_acquire_many_owned(self.price(bytes)).ok()
+    }
+
+    async fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.room.clone().acquire_many_owned(self.price(bytes)).await.ok()
+    }
+
+    /// A message that is larger than the whole pool must have it to itself, or it could never be sent.
     fn price(&self, bytes: usize) -> u32 {
-        bytes.min(self.bound_bytes / 2) as u32
+        bytes.min(self.bound_bytes) as u32
     }
 }
 
 impl Guest {
-    pub(crate) fn quota(&self) -> Option<Arc<Quota>> {
-        self.place.as_ref().map(|(quota, _)| quota.clone())
+    pub(crate) fn reserve(&self) -> Pool {
+        self.quota.answers.clone()
     }
 
     /// The next request, which is safe to decode, and the room to keep until the inbox has taken it.
     pub(crate) async fn read(
         &self,
         reader: &mut Reader,
-    ) -> Result<(Bytes, Option<OwnedSemaphorePermit>), Error> {
-        let Some((quota, _)) = &self.place else { return Ok((reader.read_bytes().await?, None)) };
-        let length = reader.announced_bytes().await?;
-        if length <= SMALL_BYTES {
-            return Ok((reader.read_bytes().await?, None));
+    ) -> Result<(Arrival, Option<OwnedSemaphorePermit>), Error> {
+        let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
+        let over_bytes = Some(self.quota.max_request_bytes).filter(|max_bytes| length > *max_bytes);
+        if length <= SMALL_BYTES || (is_owner && over_bytes.is_none()) {
+            return Ok((Arrival { bytes: reader.read_bytes().await?, over_bytes: None }, None));
         }
         at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })?;
-        let room = quota.requests.room.clone().acquire_many_owned(quota.requests.price(length)).await.ok();
+        let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
+        if over_bytes.is_some() {
+            return Ok((Arrival { bytes: reader.read_head(max_head_bytes).await?, over_bytes }, None));
+        }
+        let room = self.quota.requests.take(length).await;
         let patience = ARRIVAL_PATIENCE + Duration::from_secs(length as u64 / SLOWEST_BYTES_PER_S);
         let bytes = timeout(patience, reader.read_bytes()).await.map_err(|_| Error::TimedOut)??;
-        at_most(head_bytes(&bytes), MAX_HEAD_BYTES)?;
-        Ok((bytes, room))
+        at_most(head_bytes(&bytes), max_head_bytes)?;
+        Ok((Arrival { bytes, over_bytes }, room))
+    }
+}
+
+impl Arrival {
+    pub(crate) fn decode(self) -> Result<Request, DecodeError> {
+        match self.over_bytes {
+            None => codec::decode(self.bytes),
+            Some(max_bytes) => codec::decode_without_payloads(self.bytes, max_bytes),
+        }
     }
 }
 

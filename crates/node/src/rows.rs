@@ -112,7 +112,8 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Apply { batch, .. } => batch.len() > LONG_BATCH_BYTES,
         RowJob::Gather { keys, .. } => keys.len() > LONG_KEYS_BYTES,
         // These two may give gigabytes back to the kernel.
-        RowJob::Reset { .. } | RowJob::Tables(_) => true,
+        RowJob::Reset { .. } => true,
+        RowJob::ChangeTables { changes, .. } => !changes.dropped.is_empty(),
         _ => false,
     }
 }

@@ -7,6 +7,9 @@
 //! The head is the message and the lengths of its payloads, in postcard's encoding. The payloads are the
 //! bulk fields, which serde skips: they are sent from the buffers they lie in, and decoded as slices of the
 //! buffer they arrived in.
+//!
+//! Whoever needs a size asks here, and the answer comes from the encoding itself. So a field that is added to a
+//! message counts without anybody having to remember it.
 
 use bytes::{Buf, Bytes};
 use serde::Serialize;
@@ -14,10 +17,17 @@ use serde::de::DeserializeOwned;
 
 /// The most bytes in one shard's part of a push, or in its answer to a pull.
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
-/// The most bytes in a head. Decoded, a head takes many times its size, so it has a bound of its own.
-pub const MAX_HEAD_BYTES: usize = 8 << 20;
+/// The most bytes in a head: enough for the map of the largest cluster. Decoded, a head takes many times its size,
+/// so a node allows the holders of tokens far less.
+pub const MAX_HEAD_BYTES: usize = 64 << 20;
 /// The most bytes in an encoded message.
-pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 20);
+pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_HEAD_BYTES;
+
+/// The most bytes in a request from the holder of a read token: four million IDs.
+pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
+
+/// Opens what stands for a payload that was left out. With the limit behind it, that is too short to be a batch.
+const LEFT_OUT: &[u8; 7] = b"omitted";
 
 /// Something that can be sent or stored.
 pub trait Message: Serialize + DeserializeOwned {
@@ -45,10 +55,33 @@ impl Encoded {
         self.chunks.iter().map(Bytes::len).sum()
     }
 
+    /// Whether the receiver will take it.
+    pub fn is_sendable(&self) -> bool {
+        head_bytes(&self.chunks[0]) <= MAX_HEAD_BYTES && self.byte_len() <= MAX_MESSAGE_BYTES
+    }
+
     /// Copies the whole into one buffer.
     pub fn to_bytes(&self) -> Bytes {
         self.chunks.concat().into()
     }
+}
+
+/// What a value takes in a head or on the disk. Its payloads come on top.
+pub fn encoded_bytes(value: &(impl Serialize + ?Sized)) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every value can be measured")
+}
+
+/// What a list takes, in memory or encoded: its items, and their encoding for all that they point to.
+pub fn list_bytes(list: &[impl Serialize]) -> usize {
+    size_of_val(list) + encoded_bytes(list)
+}
+
+/// What a message adds to the encoding of another that holds it. It is not changed.
+pub fn message_bytes(message: &mut impl Message) -> usize {
+    let mut bytes = encoded_bytes(message);
+    message.payloads(&mut |payload| bytes += encoded_bytes(&payload.len()) + payload.len());
+    bytes
 }
 
 /// Encodes a message.
@@ -77,15 +110,7 @@ pub fn head_bytes(encoded: &[u8]) -> usize {
 
 /// Decodes exactly one message. Safe on hostile bytes.
 pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
-    let head_bytes = bytes.try_get_u32_le().map_err(|_| DecodeError("it has no head"))? as usize;
-    if head_bytes > bytes.len().min(MAX_HEAD_BYTES) {
-        return Err(DecodeError("its head is too long"));
-    }
-    let Ok(((mut message, lengths), [])) = postcard::take_from_bytes::<(M, Vec<usize>)>(&bytes[..head_bytes])
-    else {
-        return Err(DecodeError("its head does not parse"));
-    };
-    bytes.advance(head_bytes);
+    let (mut message, lengths) = take_head::<M>(&mut bytes)?;
     let mut lengths = lengths.into_iter();
     let mut fits = true;
     message.payloads(&mut |payload| match lengths.next() {
@@ -98,6 +123,34 @@ pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
     } else {
         Err(DecodeError("its payloads do not match its head"))
     }
+}
+
+/// Decodes the head of a message whose payloads were not read, because it is over `max_bytes`. In their place it
+/// has what [`left_out`] recognizes, so it can go the usual way and be refused in its turn.
+pub fn decode_without_payloads<M: Message>(mut head: Bytes, max_bytes: usize) -> Result<M, DecodeError> {
+    let (mut message, _) = take_head::<M>(&mut head)?;
+    message.payloads(&mut |payload| {
+        *payload = [&LEFT_OUT[..], &(max_bytes as u64).to_le_bytes()].concat().into()
+    });
+    Ok(message)
+}
+
+/// If the payload was left out by [`decode_without_payloads`], the limit that it was over.
+pub fn left_out(payload: &[u8]) -> Option<u64> {
+    Some(u64::from_le_bytes(payload.strip_prefix(LEFT_OUT)?.try_into().ok()?))
+}
+
+/// The message without its payloads, and their lengths.
+fn take_head<M: Message>(bytes: &mut Bytes) -> Result<(M, Vec<usize>), DecodeError> {
+    let head_bytes = bytes.try_get_u32_le().map_err(|_| DecodeError("it has no head"))? as usize;
+    if head_bytes > bytes.len().min(MAX_HEAD_BYTES) {
+        return Err(DecodeError("its head is too long"));
+    }
+    let Ok((head, [])) = postcard::take_from_bytes(&bytes[..head_bytes]) else {
+        return Err(DecodeError("its head does not parse"));
+    };
+    bytes.advance(head_bytes);
+    Ok(head)
 }
 
 impl Message for embedps_table::Piece {

@@ -1,10 +1,10 @@
 //! The entries of a shard's log.
 
 use bytes::Bytes;
-use embedps_table::{Cursor, Sweep, TableId, TableSet};
+use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Message;
+use crate::codec::{Message, encoded_bytes, list_bytes};
 use crate::{Change, Member};
 
 /// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
@@ -45,6 +45,11 @@ pub enum Refusal {
     OutOfMemory,
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "one shard's part of the call is over the {max_bytes} bytes that its node takes at once; split the call, or \
+         raise --memory-limit"
+    )]
+    TooLarge { max_bytes: u64 },
 }
 
 /// What an entry does.
@@ -60,14 +65,16 @@ pub enum Command {
     Refuse(PushTag, Refusal),
     /// Answers a retry as its first arrival was answered.
     Repeat(PushTag),
-    /// Opens a session, and ends the least recently used ones beyond `max_sessions`.
+    /// Opens a session, and ends the least recently used ones beyond `max_sessions`. From here on the shard keeps at
+    /// most `max_refusal_bytes` of refusals.
     OpenSession {
         key: u64,
         max_sessions: u32,
+        max_refusal_bytes: u32,
     },
     CloseSession(SessionId),
     /// Brings the shard's tables up to date with the catalog's.
-    Tables(TableSet),
+    Tables(TableChanges),
     /// Replaces the group's members. It differs from the last such entry by one member.
     Members {
         voters: Vec<Member>,
@@ -92,10 +99,23 @@ pub struct Entry {
     pub payload: Bytes,
 }
 
+impl Command {
+    /// What it takes beyond its own fields, in memory or encoded.
+    pub fn extra_bytes(&self) -> usize {
+        match self {
+            Self::Noop | Self::Push(_) | Self::Repeat(_) => 0,
+            Self::Tables(changes) => list_bytes(&changes.defined) + list_bytes(&changes.dropped),
+            Self::Members { voters, learners } => list_bytes(voters) + list_bytes(learners),
+            Self::Catalog(changes) => list_bytes(changes),
+            other => encoded_bytes(other),
+        }
+    }
+}
+
 impl Entry {
-    /// Roughly what the entry takes, in memory or on disk.
+    /// What the entry takes, in memory or encoded.
     pub fn cost_bytes(&self) -> usize {
-        size_of::<Self>() + self.payload.len()
+        size_of::<Self>() + self.command.extra_bytes() + self.payload.len()
     }
 }
 

@@ -256,14 +256,24 @@ pub struct Testimony {
 /// The next part of a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Parcel {
-    /// In the first parcel: where the copy starts, and everything but the rows as of there.
-    pub start: Option<(Position, Bytes)>,
+    /// In the first parcel.
+    pub start: Option<Start>,
     /// Committed entries that follow the asker's log.
     pub entries: Vec<Entry>,
     /// The next rows, unless the asker has them all.
     pub piece: Option<Piece>,
     /// How far the sender has applied its log.
     pub applied: u64,
+}
+
+/// Where a copy starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Start {
+    /// Of the last entry that is in the state.
+    pub position: Position,
+    /// Everything but the rows.
+    #[serde(skip)]
+    pub state: Bytes,
 }
 
 impl Note {
@@ -286,6 +296,7 @@ impl Message for Note {
                 message.entries.iter_mut().for_each(|entry| entry.payloads(visit));
             }
             Self::Replica { body: Body::Parcel { parcel: Some(parcel), .. }, .. } => {
+                parcel.start.iter_mut().for_each(|start| visit(&mut start.state));
                 parcel.entries.iter_mut().for_each(|entry| entry.payloads(visit));
                 parcel.piece.iter_mut().for_each(|piece| piece.payloads(visit));
             }

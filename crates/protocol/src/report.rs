@@ -16,7 +16,7 @@ pub struct NodeReport {
     pub uptime: Duration,
     /// 0 before `embedps init`.
     pub map_version: u64,
-    /// Held by rows and their indexes.
+    /// Held by the shards: their rows and indexes, sessions and tables.
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,
     /// Whether the node's shards refuse pushes for lack of memory.
@@ -101,6 +101,7 @@ pub struct ReplicaReport {
     pub awaited: Vec<Member>,
     /// Only while that keeps it from voting.
     pub forgot: Option<Forgot>,
+    /// Of each table that has any.
     pub rows: Vec<(TableId, u64)>,
     pub row_bytes: u64,
     pub sessions: u64,

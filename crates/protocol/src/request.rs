@@ -98,6 +98,7 @@ pub enum Op {
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },
     /// To the leader, for an [`Answer::Saved`] whose index is past every push acknowledged before the request.
+    /// The catalog answers as it does [`Op::LatestMap`]. Neither writes to a log.
     Barrier { shard: ShardId },
     /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
     Scan { shard: ShardId, min_index: u64, from: Cursor },

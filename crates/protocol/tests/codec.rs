@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode};
-use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage};
+use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage, Start};
 use embedps_protocol::{
     Answer, ClusterId, Command, Decline, Entry, Op, Position, PushTag, ReplicaId, Request, Response,
     SessionId, ShardId,
@@ -35,7 +35,7 @@ fn frame() -> Frame {
         entries: vec![entry("first"), entry(""), entry("third")],
     };
     let piece = Piece { from: Cursor::START, to: Cursor::END, stamp: 9, table: None, rows: "rows".into() };
-    let start = Some((position, "state".into()));
+    let start = Some(Start { position, state: "state".into() });
     let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
     let note = |body| Note::Replica {
         shard: ShardId::CATALOG,

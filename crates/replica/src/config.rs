@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use embedps_protocol::Address;
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 
 /// Who a node is.
 #[derive(Clone, Debug)]
@@ -35,10 +36,14 @@ pub struct Limits {
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
-    /// The memory that rows may take before the node's shards refuse pushes.
+    /// The memory that rows, sessions and tables may take before the node's shards refuse pushes.
     pub row_bytes: u64,
     /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
     pub queue_bytes: usize,
+    /// For the node, on top of that: pulls that are larger than their shard's whole queue. And as much for pushes.
+    pub reserve_bytes: usize,
+    /// The keys and the rows of one pull. A client asks for more in slices.
+    pub pull_bytes: usize,
     /// For each shard: pushes that its leader has taken and not yet answered.
     pub pending_push_bytes: usize,
     /// For each shard: the part of those that is in the log, besides what only waits for a disk.
@@ -53,6 +58,8 @@ pub struct Limits {
     pub log_cache_bytes: usize,
     /// For each shard: sessions, beyond which the least recently used end.
     pub sessions: u32,
+    /// For the node: the sessions of all its shards together. With many shards it tightens the bound above.
+    pub session_bytes: usize,
 
     /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
     pub log_bytes: u64,
@@ -79,6 +86,8 @@ impl Default for Limits {
             hot_rows_per_s: 50_000,
             row_bytes: u64::MAX,
             queue_bytes: usize::MAX,
+            reserve_bytes: usize::MAX,
+            pull_bytes: MAX_PAYLOAD_BYTES,
             pending_push_bytes: 64 << 20,
             working_push_bytes: 1 << 20,
             pending_pull_bytes: 64 << 20,
@@ -86,6 +95,7 @@ impl Default for Limits {
             replication_bytes: 16 << 20,
             log_cache_bytes: 512 << 20,
             sessions: 65_536,
+            session_bytes: usize::MAX,
             log_bytes: 16 << 30,
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
     Address, Answer, ClusterMap, Counters, Decline, LeaderHint, MapDelta, Response, ShardId, Time,
@@ -15,6 +16,7 @@ use crate::choking::{Choking, window_time};
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::receipts::Receipts;
+use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
@@ -70,6 +72,8 @@ pub(crate) struct Context {
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
     pub(crate) replicas: usize,
+    pub(crate) pull_reserve: Reserve,
+    pub(crate) push_reserve: Reserve,
     /// When the node may next ask for a piece of a copy.
     pub(crate) next_piece_at: Time,
     pub(crate) counters: Counters,
@@ -116,6 +120,8 @@ impl Context {
             last_choked: None,
             checkpoint_credit_bytes: 0,
             replicas: 0,
+            pull_reserve: Reserve::new(config.limits.reserve_bytes),
+            push_reserve: Reserve::new(config.limits.reserve_bytes),
             next_piece_at: now,
             counters: Counters::default(),
             coverage: BTreeMap::new(),
@@ -211,8 +217,7 @@ impl Context {
     pub(crate) fn write(&mut self, record: Record) -> Ticket {
         let bytes = match &record {
             Record::Entry(_, entry) => entry.cost_bytes(),
-            Record::Map(map) => size_of_val(map.shards.as_slice()),
-            Record::Meta(..) | Record::Clear(_) => size_of::<Record>(),
+            Record::Map(_) | Record::Meta(..) | Record::Clear(_) => encoded_bytes(&record),
         };
         self.log_offset += bytes as u64;
         self.counters.disk_written_bytes += bytes as u64;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId};
-use embedps_table::{Cursor, Digest, Piece, Sweep, TableId, TableSet};
+use embedps_table::{Cursor, Digest, Piece, Sweep, TableChanges, TableId, TableSet};
 
 use crate::disk::{CheckpointOp, LogOp, Ticket};
 
@@ -37,7 +37,13 @@ pub enum RowJob {
         seed: u64,
         whole: bool,
     },
+    /// The shard's tables, after a reset.
     Tables(TableSet),
+    /// Ends in [`RowResult::Applied`].
+    ChangeTables {
+        ticket: Ticket,
+        changes: TableChanges,
+    },
     /// The shard's age in seconds, after a reset.
     Age(u32),
     /// Ends in [`RowResult::Applied`].

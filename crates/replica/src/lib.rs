@@ -15,6 +15,7 @@ mod node;
 mod placement;
 mod receipts;
 mod replica;
+mod reserve;
 mod worker;
 
 pub use config::{Config, Limits};

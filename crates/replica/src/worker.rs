@@ -27,6 +27,10 @@ impl RowWorker {
                 rows.set_tables(&tables);
                 return None;
             }
+            RowJob::ChangeTables { ticket, changes } => {
+                rows.change_tables(&changes);
+                (ticket, RowResult::Applied)
+            }
             RowJob::Age(age_s) => {
                 rows.set_age(age_s);
                 return None;

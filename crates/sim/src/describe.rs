@@ -91,7 +91,7 @@ fn body(body: &Body) -> String {
         ),
         Body::Parcel { parcel: Some(it), .. } => format!(
             "Parcel start={:?} applied={} {} {}",
-            it.start.as_ref().map(|(position, _)| position),
+            it.start.as_ref().map(|start| start.position),
             it.applied,
             span(&it.entries),
             it.piece.as_ref().map(range).unwrap_or_default(),

@@ -28,5 +28,7 @@ pub use hash::mix;
 pub use init::initial_row;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rows::Rows;
-pub use spec::{Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableId, TableSet, TableSpec};
+pub use spec::{
+    Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
+};
 pub use wire::Wire;

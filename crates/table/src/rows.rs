@@ -12,7 +12,7 @@ use bytes::Bytes;
 use crate::batch::{Action, Section, sections};
 use crate::hash::Order;
 use crate::store::{Span, Store, check_encoded, encoded_row_bytes};
-use crate::{BadPiece, Cursor, Digest, Piece, Sweep, TableId, TableSet, TableSpec, mix};
+use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
 const MAX_DIGEST_ROWS: usize = 16 << 10;
@@ -68,7 +68,24 @@ impl Rows {
     pub fn set_tables(&mut self, set: &TableSet) {
         self.tables_version = set.version;
         self.tables.retain(|id, _| id.0 > set.version || set.get(*id).is_some());
-        let specs = set.tables.iter().map(|table| (table.id, table.present_spec()));
+        self.define(&set.tables);
+    }
+
+    /// As [`Rows::set_tables`], for the set that these changes make of the last one.
+    pub fn change_tables(&mut self, changes: &TableChanges) {
+        // A table that came with a piece may have been dropped before any set named it.
+        let passed =
+            self.tables.range((Excluded(TableId(self.tables_version)), Unbounded)).map(|(id, _)| *id);
+        let is_gone = |id: &TableId| id.0 <= changes.version && changes.defined.iter().all(|it| it.id != *id);
+        for id in passed.filter(is_gone).collect::<Vec<_>>().iter().chain(&changes.dropped) {
+            self.tables.remove(id);
+        }
+        self.tables_version = changes.version;
+        self.define(&changes.defined);
+    }
+
+    fn define(&mut self, tables: &[Table]) {
+        let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
             let store = self.tables.entry(id).or_insert_with(|| Store::new(spec, self.order));
             if store.fits(&spec) {

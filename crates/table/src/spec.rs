@@ -244,7 +244,39 @@ pub struct TableSet {
     pub tables: Vec<Table>,
 }
 
+/// What turns one [`TableSet`] into a later one. Its size is that of the change, however many tables there are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableChanges {
+    /// Of the later set.
+    pub version: u64,
+    /// The tables that are new or different.
+    pub defined: Vec<Table>,
+    /// Those that are gone.
+    pub dropped: Vec<TableId>,
+}
+
 impl TableSet {
+    /// What [`Self::apply`] needs to make `later` of this set.
+    pub fn changes_to(&self, later: &Self) -> TableChanges {
+        TableChanges {
+            version: later.version,
+            defined: later.tables.iter().filter(|table| self.get(table.id) != Some(table)).cloned().collect(),
+            dropped: self.tables.iter().map(|table| table.id).filter(|id| later.get(*id).is_none()).collect(),
+        }
+    }
+
+    /// Makes the changes.
+    pub fn apply(&mut self, changes: &TableChanges) {
+        self.version = changes.version;
+        self.tables.retain(|table| !changes.dropped.contains(&table.id));
+        for table in &changes.defined {
+            match self.tables.binary_search_by_key(&table.id, |table| table.id) {
+                Ok(at) => self.tables[at].clone_from(table),
+                Err(at) => self.tables.insert(at, table.clone()),
+            }
+        }
+    }
+
     /// The table with this ID.
     pub fn get(&self, id: TableId) -> Option<&Table> {
         self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])

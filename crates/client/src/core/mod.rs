@@ -14,6 +14,7 @@ mod nodes;
 mod pull;
 mod push;
 mod routes;
+mod slices;
 mod swamp;
 mod tables;
 #[cfg(test)]

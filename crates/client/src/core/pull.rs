@@ -12,15 +12,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use embedps_protocol::codec::MAX_READ_REQUEST_BYTES;
 use embedps_protocol::{Address, Answer, Decline, Op, Refusal, ShardId, Time};
 use embedps_table::{Table, batch};
 use rand::Rng;
 
 use super::context::{Attempt, Context, Task, Topic};
 use super::latency::Latency;
+use super::slices::Slices;
 use super::{CallId, Output, Skip};
 use crate::{Error, Limits, PullPlan, Pulled};
 
+/// A node hangs up on a read token that sends much more than this at once.
+const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
 /// The copies of a part whose answers are still accepted.
 const MAX_COPIES: usize = 8;
 /// A gathered part leaves its place for a node that is at least this many times as fast.
@@ -59,6 +63,7 @@ struct Part {
     shard: ShardId,
     keys: Bytes,
     answer_bytes: usize,
+    slices: Slices,
     min_index: u64,
     tables_version: u64,
     skip: Skip,
@@ -102,11 +107,12 @@ impl Pulls {
         let place = cx.place_of_pull(plan);
         let mut serials = Vec::with_capacity(plan.parts.len());
         for (shard, keys, answer_bytes) in plan.parts.iter().cloned() {
-            let part = Part {
+            let mut part = Part {
                 call: Some(call),
                 shard,
                 keys,
                 answer_bytes,
+                slices: Slices::default(),
                 min_index: cx.route(shard).saved_index,
                 tables_version,
                 skip,
@@ -119,6 +125,9 @@ impl Pulls {
                 pauses: 0,
                 paused_until: cx.now,
             };
+            if part.keys.len() > MAX_KEY_BYTES && part.slices.cut(&part.keys, &plan.tables, MAX_KEY_BYTES) {
+                part.begin_next_slice(cx.now);
+            }
             let serial = cx.serial();
             self.parts.insert(serial, part);
             serials.push(serial);
@@ -189,11 +198,18 @@ impl Pulls {
                 cx.note_round_trip(cx.now - part.copies[at].at);
                 self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
                 cx.route(shard).unavailable_at = None;
+                let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.remove(cx, serial);
                 self.record(cx, call, |pulled| drop(pulled.rows.insert(shard, rows)));
             }
             Ok(Answer::Refused(refusal)) => {
                 cx.route(shard).unavailable_at = None;
+                if let Refusal::TooLarge { max_bytes } = refusal
+                    && let Some(call) = call.and_then(|call| self.calls.get(&call))
+                    && part.slices.cut(&part.keys, &call.tables, max_bytes as usize)
+                {
+                    return self.go_on(cx, serial);
+                }
                 self.remove(cx, serial);
                 call.into_iter().for_each(|call| self.refuse(cx, call, refusal.clone()));
             }
@@ -219,6 +235,17 @@ impl Pulls {
         self.parts.clear();
         let calls = std::mem::take(&mut self.calls).into_keys();
         cx.outputs.extend(calls.map(|call| Output::Pulled(call, Err(Error::Closed))));
+    }
+
+    /// Asks for a part's next slice. That gets a new serial number, so no late answer to another can pass for its own.
+    fn go_on(&mut self, cx: &mut Context, serial: u64) {
+        let Some(mut part) = self.take(cx, serial) else { return };
+        let Some(call) = part.call.and_then(|call| self.calls.get_mut(&call)) else { return };
+        let next = cx.serial();
+        call.serials.iter_mut().filter(|it| **it == serial).for_each(|it| *it = next);
+        part.begin_next_slice(cx.now);
+        self.parts.insert(next, part);
+        cx.wake(Task::Pull(next));
     }
 
     /// Adds to a call's result, and ends the call if that was all it lacked.
@@ -253,21 +280,33 @@ impl Pulls {
         }
         (part.call, part.answer_bytes, part.skip, part.deadline) =
             (None, 0, Skip::Nothing, cx.now + Duration::MAX);
+        part.slices = Slices::default();
         self.canaries.insert(part.shard, serial);
         cx.wake(Task::Pull(serial));
     }
 
     fn remove(&mut self, cx: &mut Context, serial: u64) {
-        let Some(part) = self.parts.remove(&serial) else { return };
-        part.copies.iter().for_each(|copy| cx.nodes.pull_ended(&copy.node));
-        cx.timers.remove(Task::Pull(serial));
-        if part.call.is_none() {
+        if let Some(part) = self.take(cx, serial).filter(|part| part.call.is_none()) {
             self.canaries.remove(&part.shard);
         }
+    }
+
+    fn take(&mut self, cx: &mut Context, serial: u64) -> Option<Part> {
+        let part = self.parts.remove(&serial)?;
+        part.copies.iter().for_each(|copy| cx.nodes.pull_ended(&copy.node));
+        cx.timers.remove(Task::Pull(serial));
+        Some(part)
     }
 }
 
 impl Part {
+    fn begin_next_slice(&mut self, now: Time) {
+        (self.keys, self.answer_bytes) = self.slices.take_next().expect("only called when one is left");
+        (self.started, self.paused_until, self.attempts, self.pauses) = (now, now, 0, 0);
+        self.copies.clear();
+        self.declined.clear();
+    }
+
     /// Sends a copy if one is called for, and says when to look again.
     fn advance(
         &mut self,

@@ -17,6 +17,7 @@ use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_table::batch;
 
 pub use self::edit::Edit;
+pub(crate) use self::pull::row_bytes;
 pub use self::pull::{Keys, PullPlan, Pulled, Rows};
 pub use self::push::{Gradients, PushPlan};
 use crate::Error;

@@ -197,6 +197,6 @@ fn scatter<T>(
     }
 }
 
-fn row_bytes(table: &Table) -> usize {
+pub(crate) fn row_bytes(table: &Table) -> usize {
     4 * table.spec.wire_words() as usize
 }

@@ -94,7 +94,7 @@ fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
         ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
         ("ready", is_ready.into(), "1 while /readyz says so"),
         ("map_version", node.map_version, "Of the cluster map here; 0 before init"),
-        ("row_bytes", node.row_bytes, "Memory held by rows and their indexes"),
+        ("row_bytes", node.row_bytes, "Memory held by rows, their indexes, sessions and tables"),
         ("row_limit_bytes", node.memory_limit_bytes, "Memory that rows may take"),
         ("resident_bytes", node.counters.resident_bytes, "Memory held by the process"),
         ("log_bytes", node.log_bytes, "Log on disk that is still needed"),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use embedps_protocol::codec::list_bytes;
 use embedps_protocol::peer::{Frame, Note};
 use embedps_protocol::{Address, Change, ClusterMap, MapDelta, MapUpdate, Placement, ShardId, Time};
 
@@ -15,12 +16,27 @@ use crate::replica::Replica;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
+/// And so does one who lacks more than this.
+const MAX_DELTA_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Maps {
     next_request: Time,
     /// Those that led to the present map, oldest first.
     deltas: VecDeque<MapDelta>,
+    delta_bytes: usize,
+}
+
+impl Maps {
+    fn keep(&mut self, delta: MapDelta) {
+        self.delta_bytes += list_bytes(&delta.changes);
+        self.deltas.push_back(delta);
+        while (self.deltas.len() > MAX_DELTAS || self.delta_bytes > MAX_DELTA_BYTES)
+            && let Some(oldest) = self.deltas.pop_front()
+        {
+            self.delta_bytes -= list_bytes(&oldest.changes);
+        }
+    }
 }
 
 impl Node {
@@ -97,11 +113,9 @@ impl Node {
             if let Some(map) = self.cx.map.as_mut().filter(|map| map.version == delta.from)
                 && Arc::make_mut(map).apply(&delta)
             {
-                self.maps.deltas.push_back(delta);
+                self.maps.keep(delta);
             }
         }
-        let excess = self.maps.deltas.len().saturating_sub(MAX_DELTAS);
-        self.maps.deltas.drain(..excess);
         if self.cx.map_version() > before {
             self.map_changed();
         }
@@ -115,7 +129,7 @@ impl Node {
             return;
         }
         self.cx.map = Some(map.clone());
-        self.maps.deltas.clear();
+        (self.maps.deltas, self.maps.delta_bytes) = Default::default();
         self.map_changed();
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");

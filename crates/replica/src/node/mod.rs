@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::codec::Message;
+use embedps_protocol::codec::message_bytes;
 use embedps_protocol::peer::{Body, Frame, Lane, Lives, Note};
 use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
 
@@ -35,8 +35,6 @@ use crate::{Config, Output, RowResult};
 /// A frame takes no more notes once it holds this much, so that one shard's entry, kept in memory, does
 /// not keep a large buffer of other shards' with it.
 const FRAME_BYTES: usize = 1 << 20;
-/// What a note is reckoned to take besides its payloads.
-const NOTE_BYTES: usize = 256;
 
 /// All the logic of a server. Feed it inputs through the `handle_` methods, then carry out what
 /// [`Node::poll`] returns.
@@ -287,8 +285,8 @@ impl Node {
     fn pack_frames(&mut self) {
         let mut open: BTreeMap<(Address, Lane), (usize, Vec<Note>)> = BTreeMap::new();
         for (to, mut note) in std::mem::take(&mut self.cx.notes) {
-            let mut note_bytes = NOTE_BYTES;
-            note.payloads(&mut |payload| note_bytes += payload.len() + NOTE_BYTES);
+            // Decoded, the smallest notes take many times their encoding.
+            let note_bytes = size_of::<Note>() + message_bytes(&mut note);
             let key = (to, note.lane());
             if open.get(&key).is_some_and(|(bytes, _)| bytes + note_bytes > FRAME_BYTES) {
                 let (_, notes) = open.remove(&key).expect("just seen");
@@ -345,7 +343,7 @@ impl Node {
             zone: self.zone.clone(),
             uptime: now - self.started,
             map_version: cx.map_version(),
-            row_bytes: self.row_bytes(),
+            row_bytes: self.memory_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),

@@ -13,7 +13,7 @@ use super::Node;
 use super::roll_call::{RollCall, Verdict};
 use crate::ConnectionId;
 use crate::context::{Asker, Route};
-use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted};
+use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted, opening};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
@@ -85,6 +85,12 @@ impl Node {
             Op::ReadDigest { shard, index } => {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
             }
+            Op::Barrier { shard } => {
+                return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker));
+            }
+            Op::LatestMap { .. } => {
+                return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker));
+            }
             Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
             Op::Recover { shard, replica, above, index, map, given_up, force } => {
                 let takeover = Takeover { id: replica, index };
@@ -97,12 +103,14 @@ impl Node {
                 return None;
             }
             Op::OpenSession { shard, key } => {
-                command(shard, Command::OpenSession { key, max_sessions: self.cx.limits.sessions })
+                let room_bytes = self.cx.limits.session_bytes / self.replicas.len().max(1);
+                command(shard, opening(key, self.cx.limits.sessions, room_bytes))
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
-            Op::Barrier { shard } => command(shard, Command::Noop),
-            Op::LatestMap { .. } => edit(Vec::new()),
+            Op::CreateTable { name, .. } if self.cx.out_of_memory && map.tables.named(&name).is_none() => {
+                return Some(Ok(Answer::Refused(Refusal::OutOfMemory)));
+            }
             Op::CreateTable { name, spec } => match check_table(map, &name, &spec) {
                 Ok(()) => edit(vec![Change::CreateTable(name, spec)]),
                 Err(why) => return refuse(why),

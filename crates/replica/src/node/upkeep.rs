@@ -11,7 +11,13 @@ use crate::replica::Replica;
 const LOG_PER_ROW_BYTE: u64 = 5;
 
 impl Node {
-    pub(super) fn row_bytes(&self) -> u64 {
+    /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
+    pub(super) fn memory_bytes(&self) -> u64 {
+        let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);
+        self.row_bytes() + self.replicas.values().map(Replica::state_bytes).chain(head_bytes).sum::<u64>()
+    }
+
+    fn row_bytes(&self) -> u64 {
         self.replicas.values().map(Replica::row_bytes).sum()
     }
 
@@ -26,15 +32,16 @@ impl Node {
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.replicas = self.replicas.len();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
-        let out_of_memory = row_bytes >= limits.row_bytes;
+        let memory_bytes = self.memory_bytes();
+        let out_of_memory = memory_bytes >= limits.row_bytes;
         if out_of_memory != self.cx.out_of_memory {
             if out_of_memory {
                 tracing::error!(
-                    row_bytes,
+                    memory_bytes,
                     "at the memory limit, and refusing pushes; add nodes or drop a table"
                 );
             } else {
-                tracing::info!(row_bytes, "below the memory limit again");
+                tracing::info!(memory_bytes, "below the memory limit again");
             }
         }
         let span_bytes = (row_bytes * LOG_PER_ROW_BYTE)

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Parcel};
+use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId, ShardId, Time};
 use embedps_table::Cursor;
 
@@ -189,7 +189,7 @@ impl Replica {
 
     /// `None` if the parcel does not fit what has come before.
     fn unpack(&mut self, cx: &mut Context, parcel: Parcel) -> Option<()> {
-        if let Some((position, state)) = parcel.start {
+        if let Some(Start { position, state }) = parcel.start {
             let Stage::Copying(copy @ Copy { intake: None, .. }) = &mut self.stage else { return None };
             let plausible = (self.meta.origin.position().index.max(1)..MAX_INDEX).contains(&position.index);
             self.state =

@@ -29,6 +29,10 @@ pub(super) struct Proofs {
     /// Those that could still extend the lease, oldest first.
     rounds: VecDeque<Round>,
     lease_end: Option<Time>,
+    /// The number of the round on which the lease rests.
+    proven: Option<u64>,
+    /// Rounds from this one on are of use however long they take. See [`super::barriers`].
+    pub(super) awaited: Option<u64>,
 }
 
 struct Round {
@@ -47,12 +51,18 @@ impl Round {
 
 impl Proofs {
     pub(super) fn new(first_round: u64) -> Self {
-        Self { next_round: first_round, rounds: VecDeque::new(), lease_end: None }
+        Self {
+            next_round: first_round,
+            rounds: VecDeque::new(),
+            lease_end: None,
+            proven: None,
+            awaited: None,
+        }
     }
 
     pub(super) fn clear(&mut self) {
         self.rounds.clear();
-        self.lease_end = None;
+        (self.lease_end, self.proven) = (None, None);
     }
 
     /// Whether the rows hold every push acknowledged more than 200 ms before `time`.
@@ -65,12 +75,22 @@ impl Proofs {
         self.lease_end.map(|end| (now + LEASE) - end)
     }
 
+    pub(super) fn next_round(&self) -> u64 {
+        self.next_round
+    }
+
+    /// Whether the rows hold every push acknowledged before that round began.
+    pub(super) fn has_proven(&self, round: u64) -> bool {
+        self.proven.is_some_and(|proven| is_no_earlier(proven, round))
+    }
+
     pub(super) fn rounds_since(&self, round: u64) -> u64 {
         self.next_round.wrapping_sub(round).wrapping_sub(1)
     }
 
     fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
-        self.rounds.retain(|round| now - round.asked_at < LEASE);
+        let is_awaited = |round: &Round| self.awaited.is_some_and(|first| is_no_earlier(round.number, first));
+        self.rounds.retain(|round| now - round.asked_at < LEASE || is_awaited(round));
         let number = self.next_round;
         self.next_round = number.wrapping_add(1);
         self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
@@ -92,9 +112,15 @@ impl Proofs {
         });
         if let Some(at) = proven {
             self.lease_end = Some(self.rounds[at].asked_at + LEASE);
+            self.proven = Some(self.rounds[at].number);
             self.rounds.drain(..=at);
         }
     }
+}
+
+/// The numbers of rounds may wrap.
+fn is_no_earlier(round: u64, other: u64) -> bool {
+    round.wrapping_sub(other) as i64 >= 0
 }
 
 impl Replica {

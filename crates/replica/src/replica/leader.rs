@@ -5,12 +5,12 @@
 //! itself fresh without the leader.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{Answer, Change, ClusterMap, Command, Decline, Entry, PushTag, SessionId, Time};
-use embedps_table::TableSet;
 
 use super::Replica;
 use super::aging::Aging;
@@ -19,6 +19,7 @@ use super::state::Outcome;
 use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
 use super::turns::Turns;
 use crate::context::{Asker, Context};
+use crate::reserve::Loan;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -32,15 +33,16 @@ pub(super) struct Leader {
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
     first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
-    inbox: VecDeque<(Asker, Proposal, Time)>,
+    inbox: VecDeque<(Asker, Proposal, Time, Loan)>,
     inbox_bytes: usize,
     turns: Turns,
     /// These two are in the log, and the throttle counts their bytes.
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Outcome)>,
-    /// Sessions' next sequence numbers and the tables, as they will be at the end of the log.
+    /// Sessions' next sequence numbers, as they will be at the end of the log.
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
-    pub(super) tables: Option<TableSet>,
+    /// The last map whose tables it has put into the log.
+    pub(super) proposed_map: Option<Arc<ClusterMap>>,
     pub(super) throttle: Throttle,
     /// What it may still admit, while its node slows down for [`super::stragglers`].
     pub(super) allowance_bytes: Option<f64>,
@@ -54,6 +56,7 @@ struct Pending {
     asker: Asker,
     cost_bytes: usize,
     admitted: Time,
+    _loan: Loan,
 }
 
 impl Leader {
@@ -67,7 +70,7 @@ impl Leader {
             unapplied: VecDeque::new(),
             unacknowledged: VecDeque::new(),
             next_sequences: BTreeMap::new(),
-            tables: None,
+            proposed_map: None,
             throttle: Throttle::default(),
             allowance_bytes: None,
             last_handover: now,
@@ -96,18 +99,20 @@ impl Leader {
         self.inbox_bytes + self.throttle.unanswered_bytes()
     }
 
-    fn lets_in(&mut self, cx: &Context, proposal: &Proposal) -> bool {
+    fn lets_in(&mut self, cx: &Context, proposal: &Proposal) -> Option<Loan> {
         let (bytes, bound_bytes) = (self.pending_bytes(), cx.queue_bound(cx.limits.pending_push_bytes));
-        match proposal {
+        let loan = cx.push_reserve.cover(proposal.cost_bytes(), bound_bytes)?;
+        let has_room = match proposal {
             Proposal::Push { tag, .. } => {
                 self.turns.admit(tag.session, (bytes, bound_bytes), cx.now, cx.election_timeout())
             }
             Proposal::Command(_) => bytes < bound_bytes,
-        }
+        };
+        has_room.then_some(loan)
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
-        let waiting = self.inbox.iter().filter_map(|(_, proposal, _)| match proposal {
+        let waiting = self.inbox.iter().filter_map(|(_, proposal, ..)| match proposal {
             Proposal::Push { tag, .. } => Some(tag.session),
             Proposal::Command(_) => None,
         });
@@ -120,7 +125,7 @@ impl Leader {
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(super) fn oldest_unanswered(&self) -> Option<Time> {
         let logged = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front());
-        let in_line = self.inbox.front().map(|(.., arrived)| *arrived);
+        let in_line = self.inbox.front().map(|(.., arrived, _)| *arrived);
         logged.map(|pending| pending.admitted).into_iter().chain(in_line).min()
     }
 
@@ -135,7 +140,21 @@ impl Proposal {
     }
 
     pub(crate) fn cost_bytes(&self) -> usize {
-        REQUEST_COST_BYTES + if let Self::Push { batch, .. } = self { batch.len() } else { 0 }
+        REQUEST_COST_BYTES
+            + match self {
+                Self::Push { batch, .. } => batch.len(),
+                Self::Command(command) => command.extra_bytes(),
+            }
+    }
+
+    /// Whether it may go into a full log. That takes the cluster's secret, and may be what makes room.
+    fn is_an_operators(&self) -> bool {
+        match self {
+            Self::Command(Command::Catalog(changes)) => {
+                changes.iter().all(|change| matches!(change, Change::DropTable(_) | Change::Node(..)))
+            }
+            other => matches!(other, Self::Command(Command::Digest(_))),
+        }
     }
 }
 
@@ -147,9 +166,10 @@ impl Replica {
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
             Some(leader) => {
-                if !(is_push && self.durable && cx.log_full) && leader.lets_in(cx, &proposal) {
+                let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
+                if fits_in_log && let Some(loan) = leader.lets_in(cx, &proposal) {
                     leader.inbox_bytes += proposal.cost_bytes();
-                    return leader.inbox.push_back((asker, proposal, cx.now));
+                    return leader.inbox.push_back((asker, proposal, cx.now, loan));
                 }
                 cx.cover("push declined as busy");
                 if let Some(tag) = proposal.tag() {
@@ -170,7 +190,7 @@ impl Replica {
 
     /// How long the first in line has waited for room in the log, if there is a line.
     pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
-        let (.., arrived) = self.leader.as_ref()?.inbox.front()?;
+        let (.., arrived, _) = self.leader.as_ref()?.inbox.front()?;
         (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - *arrived)
     }
 
@@ -188,8 +208,7 @@ impl Replica {
 
     /// The map, if this replica leads the catalog and no change to it is under way.
     pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
-        let is_change =
-            |entry: &Entry| matches!(&entry.command, Command::Catalog(changes) if !changes.is_empty());
+        let is_change = |entry: &Entry| matches!(&entry.command, Command::Catalog(_));
         self.state
             .map
             .as_deref()
@@ -208,7 +227,7 @@ impl Replica {
         }
         self.propose_tables(cx);
         while self.has_admissible(cx)
-            && let Some((asker, proposal, _)) = self.leader_mut().inbox.pop_front()
+            && let Some((asker, proposal, _, _loan)) = self.leader_mut().inbox.pop_front()
         {
             self.leader_mut().inbox_bytes -= proposal.cost_bytes();
             let tag = proposal.tag();
@@ -226,12 +245,12 @@ impl Replica {
             match entry {
                 Ok((command, payload)) => {
                     // A repeat has left its rows behind, and must not take the place of a new push.
-                    let cost_bytes = REQUEST_COST_BYTES + payload.len();
+                    let cost_bytes = REQUEST_COST_BYTES + command.extra_bytes() + payload.len();
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.throttle.admitted(cost_bytes);
                     leader.allowance_bytes = leader.allowance_bytes.map(|bytes| bytes - cost_bytes as f64);
-                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now });
+                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += 1;

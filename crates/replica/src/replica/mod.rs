@@ -14,6 +14,7 @@
 
 mod aging;
 mod amnesia;
+mod barriers;
 mod checkpoint;
 mod consensus;
 mod copy;
@@ -34,6 +35,7 @@ mod notes;
 mod peers;
 mod pulls;
 mod recovery;
+mod refusals;
 mod regrowth;
 mod report;
 mod rest;
@@ -56,6 +58,7 @@ use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Durability, Membership, Position, ReplicaId, ShardId, Time,
 };
 
+use self::barriers::Barriers;
 use self::checkpoint::Checkpoints;
 use self::copy::Copy;
 use self::engine::Engine;
@@ -72,6 +75,7 @@ use self::pulls::Pulls;
 pub(crate) use self::pulls::{Pull, Wanted};
 use self::recovery::Recovery;
 use self::row_work::RowWork;
+pub(crate) use self::sessions::opening;
 use self::source::Source;
 use self::state::State;
 pub(crate) use self::stragglers::Need;
@@ -100,6 +104,7 @@ pub(crate) struct Replica {
     journal: Journal,
     proofs: Proofs,
     pulls: Pulls,
+    barriers: Barriers,
     row_work: RowWork,
     checkpoints: Checkpoints,
     source: Source,
@@ -172,6 +177,7 @@ impl Replica {
             journal: Journal::default(),
             proofs: Proofs::new(cx.nonce()),
             pulls: Pulls::default(),
+            barriers: Barriers::default(),
             row_work: RowWork::default(),
             checkpoints: Checkpoints::new(0, cx.now),
             source: Source::default(),
@@ -262,6 +268,7 @@ impl Replica {
             self.proofs.conclude(&self.state.members, self.applied);
         }
         self.serve_waiting_pulls(cx);
+        self.serve_barriers(cx);
         self.serve_fetches(cx);
         self.continue_checkpoint(cx);
         self.finish_journal(cx);

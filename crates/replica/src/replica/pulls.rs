@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::codec;
 use embedps_protocol::{Answer, Decline, Refusal, Time};
 use embedps_table::{Cursor, TableSet, batch};
 
@@ -11,15 +11,16 @@ use super::Replica;
 use crate::RowJob;
 use crate::context::{Asker, Context};
 use crate::disk::Ticket;
+use crate::reserve::Loan;
 
 /// What a queued request is charged besides its bytes, so that empty ones are bounded too.
 pub(super) const REQUEST_COST_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Pulls {
-    waiting: Vec<Pull>,
-    gathering: VecDeque<(Ticket, Asker, usize)>,
-    /// The keys of those that wait, and the rows of those being gathered.
+    waiting: Vec<(Pull, Loan)>,
+    gathering: VecDeque<(Ticket, Asker, usize, Loan)>,
+    /// The keys of those that wait, and the keys and rows of those being gathered.
     pub(super) pending_bytes: usize,
     pub(super) last_arrival: Time,
 }
@@ -38,6 +39,19 @@ pub(crate) enum Wanted {
     Page(Cursor),
 }
 
+impl Pulls {
+    /// Counts what a pull is about to hold, if there is room.
+    fn charge(&mut self, cx: &mut Context, bytes: usize) -> Option<Loan> {
+        let bound_bytes = cx.queue_bound(cx.limits.pending_pull_bytes);
+        let loan = cx.pull_reserve.cover(bytes, bound_bytes).filter(|_| self.pending_bytes < bound_bytes);
+        match loan {
+            Some(_) => self.pending_bytes += bytes,
+            None => cx.cover("pull declined as busy"),
+        }
+        loan
+    }
+}
+
 impl Pull {
     fn waiting_bytes(&self) -> usize {
         REQUEST_COST_BYTES + if let Wanted::Keys(keys) = &self.wanted { keys.len() } else { 0 }
@@ -51,9 +65,6 @@ impl Replica {
             Decline::Stopping
         } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
-        } else if self.pulls.pending_bytes >= cx.queue_bound(cx.limits.pending_pull_bytes) {
-            cx.cover("pull declined as busy");
-            Decline::Busy
         } else {
             return self.serve_or_hold(cx, pull);
         };
@@ -79,10 +90,10 @@ impl Replica {
     }
 
     pub(super) fn serve_waiting_pulls(&mut self, cx: &mut Context) {
-        for pull in std::mem::take(&mut self.pulls.waiting) {
-            self.pulls.pending_bytes -= pull.waiting_bytes();
-            self.serve_or_hold(cx, pull);
-        }
+        // Each must find room anew, since its rows take far more than its keys did.
+        let pulls: Vec<_> = self.pulls.waiting.drain(..).map(|(pull, _)| pull).collect();
+        self.pulls.pending_bytes -= pulls.iter().map(Pull::waiting_bytes).sum::<usize>();
+        pulls.into_iter().for_each(|pull| self.serve_or_hold(cx, pull));
     }
 
     fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
@@ -91,24 +102,29 @@ impl Replica {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
         }
         if !caught_up {
-            self.pulls.pending_bytes += pull.waiting_bytes();
-            return self.pulls.waiting.push(pull);
+            return match self.pulls.charge(cx, pull.waiting_bytes()) {
+                Some(loan) => self.pulls.waiting.push((pull, loan)),
+                None => self.decline_pull(cx, pull.asker, Decline::Busy),
+            };
         }
         let (tables, max_bytes) = (&self.state.tables, cx.limits.piece_bytes);
         let size = match &pull.wanted {
-            Wanted::Keys(keys) => measure(keys, tables),
+            Wanted::Keys(keys) => measure(keys, tables, cx.limits.pull_bytes),
             Wanted::Page(from) => {
                 tables.get(from.table).map(|_| (0, max_bytes)).ok_or(Refusal::TableDropped(from.table))
             }
         };
         match size {
             Ok((rows, bytes)) => {
+                let cost_bytes = pull.waiting_bytes() + bytes;
+                let Some(loan) = self.pulls.charge(cx, cost_bytes) else {
+                    return self.decline_pull(cx, pull.asker, Decline::Busy);
+                };
                 cx.counters.pulls += 1;
                 cx.counters.pulled_rows += rows as u64;
                 self.client_rows += rows as u64;
-                let (ticket, cost_bytes) = (cx.ticket(), bytes + REQUEST_COST_BYTES);
-                self.pulls.pending_bytes += cost_bytes;
-                self.pulls.gathering.push_back((ticket, pull.asker, cost_bytes));
+                let ticket = cx.ticket();
+                self.pulls.gathering.push_back((ticket, pull.asker, cost_bytes, loan));
                 let job = match pull.wanted {
                     Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
                     Wanted::Page(from) => RowJob::Scan { ticket, from, max_bytes },
@@ -129,7 +145,8 @@ impl Replica {
     }
 
     pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
-        if let Some((_, asker, cost_bytes)) = self.pulls.gathering.pop_front_if(|(ours, ..)| *ours == ticket)
+        if let Some((_, asker, cost_bytes, _)) =
+            self.pulls.gathering.pop_front_if(|(ours, ..)| *ours == ticket)
         {
             self.pulls.pending_bytes -= cost_bytes;
             self.respond(cx, asker, Ok(Answer::Rows(rows)));
@@ -143,7 +160,10 @@ impl Replica {
 }
 
 /// The rows that the keys ask for, and their bytes.
-fn measure(keys: &[u8], tables: &TableSet) -> Result<(usize, usize), Refusal> {
+fn measure(keys: &[u8], tables: &TableSet, max_bytes: usize) -> Result<(usize, usize), Refusal> {
+    if let Some(left_out_over_bytes) = codec::left_out(keys) {
+        return Err(Refusal::TooLarge { max_bytes: left_out_over_bytes.min(max_bytes as u64) });
+    }
     let (mut rows, mut bytes) = (0, 0);
     for section in batch::sections(keys) {
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -154,10 +174,8 @@ fn measure(keys: &[u8], tables: &TableSet) -> Result<(usize, usize), Refusal> {
         rows += section.ids.len();
         bytes += section.ids.len() * table.spec.wire_words() as usize * size_of::<f32>();
     }
-    if bytes > MAX_PAYLOAD_BYTES {
-        return Err(Refusal::Invalid(format!(
-            "{bytes} bytes are too many for one pull from one shard; split it"
-        )));
+    if keys.len() + bytes > max_bytes {
+        return Err(Refusal::TooLarge { max_bytes: max_bytes as u64 });
     }
     Ok((rows, bytes))
 }

@@ -51,7 +51,7 @@ impl Replica {
             missing: self.missing(cx, &self.meta.members.voters),
             awaited: self.awaited(),
             forgot: self.forgot(),
-            rows: self.row_work.counts.clone(),
+            rows: self.row_work.counts.iter().copied().filter(|(_, rows)| *rows > 0).collect(),
             row_bytes: self.row_work.bytes,
             sessions: self.state.sessions.len() as u64,
             checkpoints: self.checkpoints.count,

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{Answer, Decline, Entry};
 use embedps_table::{Cursor, Digest, TableId, mix};
 
@@ -25,6 +26,8 @@ pub(super) struct RowWork {
     pub(super) changed: bool,
     measuring: Option<Ticket>,
     pub(super) bytes: u64,
+    /// What the state's tables take, unless they have changed since they were measured.
+    pub(super) table_bytes: Option<usize>,
     pub(super) counts: Vec<(TableId, u64)>,
 }
 
@@ -56,10 +59,17 @@ impl Replica {
         cx.rows(self.shard, RowJob::Reset { seed, whole });
         cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
         cx.rows(self.shard, RowJob::Age(self.state.age_s));
+        self.row_work.table_bytes = None;
         self.row_work.changed = true;
     }
 
+    /// What the replica holds besides its rows and its log.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        (self.state.sessions.memory_bytes() + self.row_work.table_bytes.unwrap_or(0)) as u64
+    }
+
     pub(super) fn measure_rows(&mut self, cx: &mut Context) {
+        self.row_work.table_bytes.get_or_insert_with(|| list_bytes(&self.state.tables.tables));
         if self.row_work.measuring.is_none() && std::mem::take(&mut self.row_work.changed) {
             let ticket = cx.ticket();
             self.row_work.measuring = Some(ticket);

@@ -2,29 +2,46 @@
 //!
 //! Sessions are part of the replicated state. They end only by an entry of the log, never by a timer,
 //! which an outage would trip.
+//!
+//! A killed worker never closes its session, and a broken one never reads its refusals. So both have a bound, which
+//! the leader sets from its node's memory. A session that ends for it leaves pushes in doubt, but repeats none.
 
-use std::collections::BTreeMap;
-
-use embedps_protocol::{PushTag, Refusal, SessionId};
+use embedps_protocol::{Command, PushTag, Refusal, SessionId};
 use serde::{Deserialize, Serialize};
 
-/// A client that leaves this many refusals unread is broken, and loses its session.
-const MAX_REFUSALS: usize = 4096;
+use super::refusals::Refusals;
+
+/// What a session takes at most: its place in a list that has an eighth to spare, and its encoding in the head of a
+/// checkpoint, which stays in memory too.
+const SESSION_BYTES: usize = size_of::<Session>() * 9 / 8 + 5 * 10;
+/// Refusals get one part in so many of a shard's room...
+const REFUSAL_SHARE: usize = 4;
+/// ...up to this, which is enough for every session to have one.
+const MAX_REFUSAL_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sessions {
-    by_index: BTreeMap<u64, Session>,
+    /// In order of index.
+    open: Vec<Session>,
+    /// Every other push of a session from `answered_below` up to `next` was saved.
+    refusals: Refusals,
+    max_refusal_bytes: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Session {
-    key: u64,
+    id: SessionId,
     next: u64,
     answered_below: u64,
     /// The index of the last entry that named it.
     used: u64,
-    /// Every other push from `answered_below` up to `next` was saved.
-    refusals: BTreeMap<u64, Refusal>,
+}
+
+/// The entry that opens a session, in a shard that may have `max_sessions` and keep them in `room_bytes`.
+pub(crate) fn opening(key: u64, max_sessions: u32, room_bytes: usize) -> Command {
+    let refusal_bytes = (room_bytes / REFUSAL_SHARE).min(MAX_REFUSAL_BYTES);
+    let max_sessions = ((room_bytes - refusal_bytes) / SESSION_BYTES).min(max_sessions as usize) as u32;
+    Command::OpenSession { key, max_sessions, max_refusal_bytes: refusal_bytes as u32 }
 }
 
 /// What an entry that carries a tag wants.
@@ -47,7 +64,15 @@ pub(super) enum Verdict {
 
 impl Sessions {
     pub(super) fn len(&self) -> usize {
-        self.by_index.len()
+        self.open.len()
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.open.capacity() * size_of::<Session>() + self.refusals.bytes()
+    }
+
+    pub(super) fn limit_refusals(&mut self, max_bytes: u32) {
+        self.max_refusal_bytes = max_bytes;
     }
 
     /// Opens the session, and says whether others had to end for it.
@@ -55,45 +80,62 @@ impl Sessions {
         let crowded = self.len() >= max_sessions.max(1);
         if crowded {
             // A sixty-fourth go at once, so that a full shard does not sort its sessions at every opening.
-            let mut uses: Vec<u64> = self.by_index.values().map(|session| session.used).collect();
+            let mut uses: Vec<u64> = self.open.iter().map(|session| session.used).collect();
             let last_to_go = (self.len() - max_sessions + max_sessions / 64).min(self.len() - 1);
             let cutoff = *uses.select_nth_unstable(last_to_go).1;
-            self.by_index.retain(|_, session| session.used > cutoff);
+            self.end_all(|session| session.used <= cutoff);
         }
-        let session =
-            Session { key: id.key, next: 0, answered_below: 0, used: id.index, refusals: BTreeMap::new() };
-        self.by_index.insert(id.index, session);
+        if self.len() == self.open.capacity() {
+            self.open.reserve_exact(self.len() / 8 + 1);
+        }
+        self.open.push(Session { id, next: 0, answered_below: 0, used: id.index });
         crowded
     }
 
     pub(super) fn close(&mut self, id: SessionId) {
-        if self.next_sequence(id).is_some() {
-            self.by_index.remove(&id.index);
+        if let Some(at) = self.find(id) {
+            self.open.remove(at);
+            self.refusals.forget(id.index, u64::MAX);
+            self.give_back_room();
         }
+    }
+
+    fn end_all(&mut self, is_to_end: impl Fn(&Session) -> bool) {
+        for ended in self.open.extract_if(.., |session| is_to_end(session)) {
+            self.refusals.forget(ended.id.index, u64::MAX);
+        }
+        self.give_back_room();
+    }
+
+    fn give_back_room(&mut self) {
+        if self.len() < self.open.capacity() / 4 * 3 {
+            self.open.shrink_to_fit();
+        }
+    }
+
+    fn find(&self, id: SessionId) -> Option<usize> {
+        let at = self.open.binary_search_by_key(&id.index, |session| session.id.index).ok()?;
+        (self.open[at].id.key == id.key).then_some(at)
     }
 
     /// `None` if the session is not open.
     pub(super) fn next_sequence(&self, id: SessionId) -> Option<u64> {
-        self.by_index.get(&id.index).filter(|session| session.key == id.key).map(|session| session.next)
+        self.find(id).map(|at| self.open[at].next)
     }
 
     /// Judges the entry at `index`, and records the verdict.
     pub(super) fn judge(&mut self, index: u64, tag: &PushTag, intent: Intent<'_>) -> Verdict {
-        let Some(session) = self.by_index.get_mut(&tag.session.index).filter(|s| s.key == tag.session.key)
-        else {
+        let Some(session) = self.find(tag.session).map(|at| &mut self.open[at]) else {
             return Verdict::SessionEnded;
         };
         session.used = index;
         if tag.answered_below > session.answered_below {
             session.answered_below = tag.answered_below.min(session.next);
-            session.refusals = session.refusals.split_off(&session.answered_below);
+            self.refusals.forget(tag.session.index, session.answered_below);
         }
         if (session.answered_below..session.next).contains(&tag.sequence) {
-            return session
-                .refusals
-                .get(&tag.sequence)
-                .cloned()
-                .map_or(Verdict::AppliedBefore, Verdict::Refused);
+            let refusal = self.refusals.get(tag.session.index, tag.sequence);
+            return refusal.cloned().map_or(Verdict::AppliedBefore, Verdict::Refused);
         }
         if tag.sequence != session.next {
             return Verdict::OutOfOrder;
@@ -106,9 +148,10 @@ impl Sessions {
             }
             Intent::Refuse(refusal) => {
                 session.next += 1;
-                session.refusals.insert(tag.sequence, refusal.clone());
-                if session.refusals.len() > MAX_REFUSALS {
-                    self.close(tag.session);
+                self.refusals.add(tag.session.index, tag.sequence, refusal);
+                let hoarders = self.refusals.hoarders(self.max_refusal_bytes as usize);
+                if !hoarders.is_empty() {
+                    self.end_all(|session| hoarders.contains(&session.id.index));
                 }
                 Verdict::Refused(refusal.clone())
             }
@@ -128,6 +171,7 @@ mod tests {
 
     fn opened() -> Sessions {
         let mut sessions = Sessions::default();
+        sessions.limit_refusals(10_000);
         sessions.open(SESSION, 2);
         sessions
     }
@@ -161,6 +205,34 @@ mod tests {
         assert_eq!(sessions.next_sequence(other), None);
         sessions.close(SESSION);
         assert_eq!(sessions.judge(10, &tag(0), Intent::Apply), Verdict::SessionEnded);
+    }
+
+    #[test]
+    fn whoever_hoards_refusals_loses_its_session_and_nobody_else() {
+        let (mut sessions, hoarder) = (opened(), SessionId { index: 6, key: 1 });
+        sessions.open(hoarder, 2);
+        for sequence in 0..10_000 {
+            sessions.judge(7, &tag(sequence), Intent::Refuse(&Refusal::OutOfMemory));
+            let refusal = Refusal::Invalid(sequence.to_string());
+            sessions.judge(7, &PushTag { session: hoarder, ..tag(sequence) }, Intent::Refuse(&refusal));
+            assert!(sessions.memory_bytes() < 11_000);
+        }
+        assert_eq!(
+            sessions.judge(8, &PushTag { session: hoarder, ..tag(0) }, Intent::Apply),
+            Verdict::SessionEnded
+        );
+        assert_eq!(sessions.judge(9, &tag(5000), Intent::Apply), Verdict::Refused(Refusal::OutOfMemory));
+    }
+
+    #[test]
+    fn sessions_and_their_encoding_stay_within_the_room_of_their_shard() {
+        let Command::OpenSession { max_sessions, .. } = opening(0, u32::MAX, 100_000) else { unreachable!() };
+        let mut sessions = Sessions::default();
+        for index in u64::MAX - 10_000..u64::MAX {
+            sessions.open(SessionId { index, key: u64::MAX }, max_sessions as usize);
+        }
+        let bytes = sessions.memory_bytes() + embedps_protocol::codec::encoded_bytes(&sessions);
+        assert!((50_000..=75_000).contains(&bytes), "{bytes}");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::peer::{Body, Parcel};
+use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId};
 use embedps_table::{Cursor, Piece};
 
@@ -81,7 +81,8 @@ impl Replica {
                 }
                 continue;
             }
-            let start = (!fetch.begun).then(|| (self.applied_position(), self.state.encode()));
+            let start = (!fetch.begun)
+                .then(|| Start { position: self.applied_position(), state: self.state.encode() });
             // A copier that is behind gets entries alone, or it would fall further behind with each piece.
             let level = after + entries.len() as u64 == self.applied;
             let parcel = Parcel { start, entries, piece: None, applied: self.applied };

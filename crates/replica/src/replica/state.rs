@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, Entry, MapDelta, MapUpdate, Membership, PushTag, SessionId,
+    Answer, Change, ClusterMap, Command, Entry, MapDelta, Membership, PushTag, SessionId,
 };
 use embedps_table::{TableSet, batch};
 use serde::{Deserialize, Serialize};
@@ -31,7 +31,8 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a Vec accepts every state").into()
+        // A checkpoint's head stays in memory, where it must take no more than its length says.
+        postcard::to_stdvec(self).expect("a Vec accepts every state").into_boxed_slice().into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -81,7 +82,8 @@ impl Replica {
                 return self.apply_push(cx, entry, tag, Intent::Refuse(refusal));
             }
             Command::Repeat(tag) => return self.apply_push(cx, entry, tag, Intent::Repeat),
-            Command::OpenSession { key, max_sessions } => {
+            Command::OpenSession { key, max_sessions, max_refusal_bytes } => {
+                self.state.sessions.limit_refusals(*max_refusal_bytes);
                 let session = SessionId { index, key: *key };
                 if self.state.sessions.open(session, *max_sessions as usize) {
                     cx.cover("session evicted");
@@ -89,10 +91,11 @@ impl Replica {
                 return Outcome::Other(Answer::Session(session));
             }
             Command::CloseSession(session) => self.state.sessions.close(*session),
-            Command::Tables(tables) => {
-                self.state.tables.clone_from(tables);
-                self.row_work.changed = true;
-                cx.rows(self.shard, RowJob::Tables(tables.clone()));
+            Command::Tables(changes) => {
+                self.state.tables.apply(changes);
+                self.row_work.table_bytes = None;
+                let ticket = self.begin_applying(cx, entry);
+                cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
             }
             Command::Members { .. } => self.apply_members(cx),
             Command::Digest(from) => {
@@ -153,9 +156,6 @@ impl Replica {
 
     fn apply_catalog(&mut self, cx: &mut Context, changes: &[Change]) -> Answer {
         let Some(map) = &mut self.state.map else { return Answer::Done };
-        if changes.is_empty() {
-            return Answer::Map(MapUpdate::Whole(map.clone()));
-        }
         let delta = MapDelta { from: map.version, to: self.applied, changes: changes.to_vec() };
         Arc::make_mut(map).apply(&delta);
         cx.deltas.push(delta);

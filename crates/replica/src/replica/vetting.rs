@@ -4,7 +4,7 @@
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`super::sessions`]).
 
 use bytes::Bytes;
-use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
 use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId};
 use embedps_table::{TableSet, batch};
 
@@ -16,13 +16,15 @@ impl Replica {
     pub(super) fn propose_tables(&mut self, cx: &mut Context) {
         let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
         if map.tables.version > self.tables_at_end().version {
-            self.leader_mut().tables = Some(map.tables.clone());
-            self.propose(cx, Command::Tables(map.tables.clone()), Bytes::new());
+            let changes = self.tables_at_end().changes_to(&map.tables);
+            self.leader_mut().proposed_map = Some(map);
+            self.propose(cx, Command::Tables(changes), Bytes::new());
         }
     }
 
     fn tables_at_end(&self) -> &TableSet {
-        self.leader.as_ref().and_then(|leader| leader.tables.as_ref()).unwrap_or(&self.state.tables)
+        let proposed = self.leader.as_ref().and_then(|leader| leader.proposed_map.as_ref());
+        proposed.map_or(&self.state.tables, |map| &map.tables)
     }
 
     /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
@@ -87,6 +89,9 @@ impl Replica {
 /// The server trusts no client: a batch enters the log only if applying it is harmless.
 fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
     let invalid = |why: String| Err(Refusal::Invalid(why));
+    if let Some(max_bytes) = codec::left_out(gradients) {
+        return Err(Refusal::TooLarge { max_bytes });
+    }
     if gradients.len() > MAX_PAYLOAD_BYTES {
         return invalid(format!(
             "{} bytes are too many for one push to one shard; split it",

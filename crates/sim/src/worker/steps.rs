@@ -231,7 +231,9 @@ impl World {
                             let was_limited = self.coverage.contains_key("fault: new memory limit");
                             ("worker: push refused for memory", was_limited)
                         }
-                        Refusal::Invalid(_) => ("worker: push given up", worker.closed),
+                        Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
+                            ("worker: push given up", worker.closed)
+                        }
                     };
                     (name, is_excused, embedps_checker::Outcome::Refused)
                 }

@@ -251,3 +251,36 @@ fn one_node_that_answers_shows_that_the_others_are_worth_probing() {
     story.wait_ms(400);
     assert!(!story.core.cx.nodes.is_doubted(&"a".into()));
 }
+
+#[test]
+fn a_part_that_is_too_large_for_its_node_comes_in_slices_and_in_order() {
+    use embedps_protocol::Refusal;
+
+    let mut story = Story::new(1, Limits::default());
+    let (narrow, wide, ids) = (table(1, 1), table(2, 3), Vec::from_iter(0..50));
+    let plan = PullPlan::new(&story.map, &[&narrow, &wide].map(|table| Keys { table, ids: &ids })).unwrap();
+    story.core.pull(story.now, &plan, Skip::Nothing, FOREVER);
+    story.settle();
+    // Each node that it meets takes less, and each answer comes twice.
+    let mut max_bytes = 500;
+    while story.ended.is_empty() {
+        let [sent] = story.expect();
+        let Op::Pull { keys, .. } = &sent.1.op else { panic!() };
+        let mut rows = Vec::new();
+        for section in embedps_table::batch::sections(keys).flatten() {
+            let dim = if section.table == wide.id { 3 } else { 1 };
+            let values = section.ids.iter().map(|id| (u64::from_le_bytes(*id) as f32).to_le_bytes());
+            rows.extend(values.flat_map(|value| value.repeat(dim)));
+        }
+        let answer = match keys.len() + rows.len() > max_bytes {
+            true => Answer::Refused(Refusal::TooLarge { max_bytes: max_bytes as u64 }),
+            false => Answer::Rows(rows.into()),
+        };
+        (0..2).for_each(|_| story.reply(&sent, Ok(answer.clone())));
+        max_bytes = (max_bytes - 30).max(60);
+    }
+    let Some(Output::Pulled(_, Ok(pulled))) = story.ended.pop() else { panic!() };
+    let rows = plan.assemble(pulled);
+    assert_eq!(rows.to_vec(0), Vec::from_iter(ids.iter().map(|id| *id as f32)));
+    assert_eq!(rows.to_vec(1), Vec::from_iter(ids.iter().flat_map(|id| [*id as f32; 3])));
+}

@@ -1,0 +1,99 @@
+//! What the holder of a token can try.
+
+use embedps_protocol::{Answer, Op, PushTag, Role, ShardId};
+use embedps_table::batch;
+
+use crate::harness::{Cluster, MIB, scaled};
+
+const SHARD: ShardId = ShardId(0);
+
+#[tokio::test]
+async fn refusals_that_nobody_reads_do_not_stop_a_copy() {
+    let mut cluster = Cluster::start(3, 1, 1024 * MIB).await;
+    // Each refusal names the table.
+    let table = cluster.create_tables(1, 255, 4).await;
+    for key in 0..10 {
+        let opened = cluster.insist(SHARD, Role::Train, vec![Op::OpenSession { shard: SHARD, key }]).await;
+        let [Answer::Session(session)] = opened[..] else { panic!("{opened:?}") };
+        let push = |sequence| Op::Push {
+            shard: SHARD,
+            tag: PushTag { session, sequence, answered_below: 0 },
+            tables_version: table.version,
+            batch: batch::header(table.id, 5 + sequence as u32, 0).to_vec().into(),
+        };
+        let answers = cluster.insist(SHARD, Role::Train, (0..4000).map(push).collect()).await;
+        assert!(answers.iter().all(|answer| matches!(answer, Answer::Refused(_) | Answer::SessionEnded)));
+    }
+    cluster.nodes.wipe(2).unwrap();
+    cluster.nodes.restart(2).unwrap();
+    cluster.assert_heals().await;
+    cluster.assert_serves(&table).await;
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_stay_within_the_limit() {
+    let (connections, memory_bytes) = scaled((60, 256 * MIB), (200, 1_000_000_000));
+    let cluster = Cluster::start(1, scaled(16, 512), memory_bytes).await;
+    let table = cluster.create_tables(100, 255, 4).await;
+    let mut readers = Vec::new();
+    for _ in 0..connections {
+        readers.push(cluster.dial(0, Role::Read).await);
+    }
+    for _ in 0..1000 {
+        for reader in &mut readers {
+            reader.send(Op::Map { have: 0 }).await;
+        }
+    }
+    // Connections take turns, so once this one has had as many, theirs have been answered or are no longer read.
+    let mut trainer = cluster.dial(0, Role::Train).await;
+    for _ in 0..1000 {
+        assert!(trainer.send(Op::FindLeader { shard: SHARD }).await);
+        let _ = trainer.receive().await;
+    }
+    cluster.assert_serves(&table).await;
+    cluster.assert_within_memory().await;
+}
+
+#[tokio::test]
+async fn a_read_token_writes_nothing_to_a_log() {
+    let cluster = Cluster::start(1, 1, 256 * MIB).await;
+    let table = cluster.create_tables(1, 1, 4).await;
+    cluster.assert_serves(&table).await;
+    let ends = async || Vec::from_iter(cluster.report(0).await.replicas.iter().map(|it| it.last.index));
+    let before = ends().await;
+
+    for answer in cluster.insist(SHARD, Role::Read, vec![Op::Barrier { shard: SHARD }; 100]).await {
+        assert!(matches!(answer, Answer::Saved { index, .. } if index >= before[0]), "{answer:?}");
+    }
+    for answer in cluster.insist(ShardId::CATALOG, Role::Read, vec![Op::LatestMap { have: 0 }; 100]).await {
+        assert!(matches!(answer, Answer::Map(_)), "{answer:?}");
+    }
+    assert_eq!(ends().await, before);
+}
+
+#[tokio::test]
+async fn pulls_that_were_held_must_find_room_for_their_rows() {
+    let cluster = Cluster::start(1, 1, 256 * MIB).await;
+    let wide = cluster.create_tables(1, 1, 1024).await;
+    let keys = [&batch::header(wide.id, 0, 1000)[..], &[0; 8000]].concat();
+    let mut reader = cluster.dial(0, Role::Read).await;
+    // They wait for the next table, and are all let go when it comes. If it comes too late they are declined.
+    for tables_version in (wide.version + 1..).take(10) {
+        let pull =
+            Op::Pull { shard: SHARD, min_index: 0, tables_version, hedge: false, keys: keys.clone().into() };
+        for _ in 0..200 {
+            assert!(reader.send(pull.clone()).await);
+        }
+        assert!(reader.send(Op::FindLeader { shard: SHARD }).await);
+        let mut unanswered = 200;
+        while reader.receive().await != Ok(Answer::Done) {
+            unanswered -= 1;
+        }
+        cluster.create_tables(1, 1, 1).await;
+        for _ in 0..unanswered {
+            let _ = reader.receive().await;
+        }
+    }
+    let gathered_bytes = cluster.report(0).await.counters.pulled_rows * 4096;
+    assert!(gathered_bytes < 10 * 32 * MIB, "{} MiB were gathered in ten goes", gathered_bytes / MIB);
+}

@@ -1,0 +1,57 @@
+//! Room for requests that are larger than their shard's whole queue.
+//!
+//! Such a request must get its turn, so a queue cannot simply turn it down. But if every shard could hold one, a
+//! node with many would have no bound. So they borrow from one reserve. Any other request costs a comparison.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+pub(crate) struct Reserve {
+    lent_bytes: Arc<AtomicUsize>,
+    bound_bytes: usize,
+}
+
+/// Is paid back when it is dropped, however its request or its replica ends.
+pub(crate) struct Loan(Option<(Arc<AtomicUsize>, usize)>);
+
+impl Reserve {
+    pub(crate) fn new(bound_bytes: usize) -> Self {
+        Self { lent_bytes: Arc::default(), bound_bytes }
+    }
+
+    /// What a request of `bytes` needs to enter a queue of `queue_bytes`, unless too much is lent. An idle reserve
+    /// covers any request.
+    pub(crate) fn cover(&self, bytes: usize, queue_bytes: usize) -> Option<Loan> {
+        if bytes <= queue_bytes {
+            return Some(Loan(None));
+        }
+        let lent_bytes = self.lent_bytes.load(Relaxed);
+        (lent_bytes == 0 || lent_bytes + bytes <= self.bound_bytes).then(|| {
+            self.lent_bytes.fetch_add(bytes, Relaxed);
+            Loan(Some((self.lent_bytes.clone(), bytes)))
+        })
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        if let Some((lent_bytes, bytes)) = &self.0 {
+            lent_bytes.fetch_sub(*bytes, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_requests_take_turns_and_small_ones_need_none() {
+        let reserve = Reserve::new(1000);
+        let huge = reserve.cover(5000, 100);
+        assert!(huge.is_some() && reserve.cover(101, 100).is_none() && reserve.cover(100, 100).is_some());
+        drop(huge);
+        let loans = [600, 400, 101].map(|bytes| reserve.cover(bytes, 100));
+        assert_eq!(loans.each_ref().map(Option::is_some), [true, true, false]);
+    }
+}

@@ -38,6 +38,9 @@ pub(super) struct Copy {
     request: Option<Request>,
     /// How long the last parcel took to come.
     parcel_time: Duration,
+    /// How many of its source's entries the last parcel left to fetch, and whether that was no fewer than before.
+    lag_entries: u64,
+    lost_ground: bool,
     slow_parcels: u32,
     next_request_at: Time,
     /// The sources that have said no since the last parcel.
@@ -59,7 +62,8 @@ struct Request {
 impl Copy {
     /// A slow follower may not keep up with the shard, and only the leader can slow that down.
     fn leave_slow_source(&mut self, cx: &Context, meta: &Meta, source: ReplicaId, leader: Option<ReplicaId>) {
-        let is_slow = self.parcel_time > cx.limits.peer_patience / 2 && leader.is_some();
+        let is_slow =
+            (self.parcel_time > cx.limits.peer_patience / 2 || self.lost_ground) && leader.is_some();
         // A quick parcel that leaves it behind may only have been a small one.
         if is_slow || self.level {
             self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
@@ -217,7 +221,9 @@ impl Replica {
         }
         self.meta.commit = self.log().last().index;
         let Stage::Copying(copy) = &mut self.stage else { return None };
-        copy.level = self.meta.commit >= parcel.applied;
+        let lag_entries = parcel.applied.saturating_sub(self.meta.commit);
+        copy.lost_ground = (1..=lag_entries).contains(&copy.lag_entries);
+        (copy.level, copy.lag_entries) = (lag_entries == 0, lag_entries);
         Some(())
     }
 

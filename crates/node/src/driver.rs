@@ -25,9 +25,9 @@ use crate::{Error, machine};
 const BATCH_INPUTS: usize = 256;
 /// A batch takes no more bulk after this long, so that the node is polled on time.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// How long a stopping node may take to hand its leaderships over.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
-/// How long it then waits for its sockets, and again for its disk.
+/// How often a stop that takes long says what it waits for.
+const STOP_NOTICE_PERIOD: Duration = Duration::from_secs(5);
+/// How long a node that has stopped waits for its sockets, and again for its disk.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
@@ -50,25 +50,34 @@ impl Driver {
     }
 
     async fn drive(&mut self, inputs: &mut Inputs, signals: &mut Signals) -> Result<(), Error> {
-        let mut stop_by: Option<Time> = None;
+        let mut stop_notice_at: Option<Time> = None;
         let mut timer = std::pin::pin!(sleep(Duration::ZERO));
         let mut timer_is_for = None;
         loop {
             self.poll()?;
-            if stop_by.is_some_and(|deadline| self.node.is_stopped() || now() >= deadline) {
+            if self.node.is_stopped() {
                 return Ok(());
+            }
+            // It has no deadline of its own, since giving up would lose what only this node's memory holds.
+            if let Some(at) = stop_notice_at.as_mut().filter(|at| now() >= **at) {
+                *at = now() + STOP_NOTICE_PERIOD;
+                tracing::warn!(
+                    replicas = self.node.unsaved_replicas(),
+                    "still writing replicas from memory to the disk; if that makes no progress, check that the \
+                     disk has room. Killing the node now counts as a crash"
+                );
             }
             let next_tick = self.node.next_tick();
             if timer_is_for != Some(next_tick) {
-                timer.as_mut().reset(Instant::now() + (next_tick - now()).min(HANDOVER_PATIENCE));
+                timer.as_mut().reset(Instant::now() + (next_tick - now()));
                 timer_is_for = Some(next_tick);
             }
 
             tokio::select! {
                 biased;
-                () = signals.next(), if stop_by.is_none() => {
+                () = signals.next(), if stop_notice_at.is_none() => {
                     tracing::info!("stopping");
-                    stop_by = Some(now() + HANDOVER_PATIENCE);
+                    stop_notice_at = Some(now() + STOP_NOTICE_PERIOD);
                     self.node.begin_stop(now());
                 }
                 Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,

@@ -55,6 +55,8 @@ pub(crate) struct Context {
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pub(crate) stopping: bool,
+    /// The stop has got as far as writing the replicas that are in memory to the disk.
+    pub(crate) saving: bool,
     pub(crate) out_of_memory: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
@@ -110,6 +112,7 @@ impl Context {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             map: None,
             stopping: false,
+            saving: false,
             out_of_memory: false,
             log_full: false,
             freezing: false,

@@ -5,7 +5,7 @@
 //! four rules:
 //!
 //! 1. Only a minority of its voters have lost data and are not yet replaced or recovered. In memory mode every
-//!    restart loses a shard's data.
+//!    end of a process loses a shard's data, except an orderly stop that is not cut short.
 //! 2. While a voter's replica is lost, no other voter has to prove its disk current. That would take the word
 //!    of the lost one.
 //! 3. No disk goes back to a time when its replica was the group's only voter. It would know of nobody to ask.
@@ -18,7 +18,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Durability, Member, Membership, ReplicaId, ReplicaReport, ShardId};
+use embedps_protocol::{Durability, Member, Membership, Phase, ReplicaId, ReplicaReport, ShardId};
 use embedps_replica::disk::Trust;
 
 use crate::{Image, World};
@@ -37,6 +37,7 @@ pub(crate) enum Standing {
 /// What a fault does to the replicas on a node. All but `Damage` end its process.
 #[derive(Clone, Copy)]
 pub(crate) enum Harm<'a> {
+    Stop,
     Crash,
     Reboot,
     Rollback(&'a Image),
@@ -67,7 +68,7 @@ impl FaultModel {
                 let node = world.numbers[&member.node];
                 let before = self.standing(world, shard, member, replicas[node].as_ref());
                 let harms = harms.iter().filter(|_| victims.contains(&node));
-                let dealt = harms.map(|harm| harm.leaves(world, shard, member.id)).max();
+                let dealt = harms.map(|harm| harm.leaves(world, node, shard, member.id)).max();
                 let after = dealt.map_or(before, |dealt| dealt.max(before));
                 hurt.extend(dealt.filter(|dealt| *dealt >= Standing::RolledBack).map(|_| (member.id, after)));
                 let is_voter = views.iter().any(|view| view.is_voter(member.id));
@@ -85,8 +86,8 @@ impl FaultModel {
             let can_prove =
                 count(&[Standing::Lost]) == 0 || count(&[Standing::Unproven, Standing::RolledBack]) == 0;
             // With no view at all, every member is down: only a reboot is sure to be harmless.
-            let is_blind =
-                views.is_empty() && harms.iter().any(|harm| !matches!(harm, Harm::Crash | Harm::Reboot));
+            let is_blind = views.is_empty()
+                && harms.iter().any(|harm| !matches!(harm, Harm::Stop | Harm::Crash | Harm::Reboot));
             let forgets_the_others = harms.iter().any(|harm| {
                 matches!(harm, Harm::Rollback(image) if image.meta(shard).is_some_and(|meta| meta.members.voters.len() == 1))
             });
@@ -101,7 +102,7 @@ impl FaultModel {
     /// Rule 4, for a node that is to come back to this disk and its mark.
     pub(crate) fn admits_stale_mark(&self, world: &World, image: &Image) -> bool {
         groups(world).all(|shard| {
-            let Some(meta) = image.meta(shard).filter(|_| world.is_on_disk(shard)) else { return true };
+            let Some(meta) = image.meta(shard) else { return true };
             let is_stale = |voter: &&Member| {
                 let node = world.numbers[&voter.node];
                 let is_sound =
@@ -140,10 +141,14 @@ impl FaultModel {
 }
 
 impl Harm<'_> {
-    fn leaves(self, world: &World, shard: ShardId, id: ReplicaId) -> Standing {
+    fn leaves(self, world: &World, node: usize, shard: ShardId, id: ReplicaId) -> Standing {
+        let (machine, is_on_disk) = (&world.machines[node], world.is_on_disk(shard));
+        let is_saved = machine.process.is_none() && machine.disk.image.holds(shard, id);
         match self {
+            Self::Stop => Standing::Sound,
             Self::Damage(damaged) if damaged != shard => Standing::Sound,
-            _ if !world.is_on_disk(shard) => Standing::Lost,
+            Self::Crash | Self::Reboot if !is_on_disk && !is_saved => Standing::Lost,
+            Self::Rollback(image) if !is_on_disk && !image.holds(shard, id) => Standing::Lost,
             Self::Crash => Standing::Sound,
             Self::Reboot => Standing::Unproven,
             Self::Rollback(image) if image.meta(shard).is_some_and(|meta| meta.id == id) => {
@@ -190,9 +195,12 @@ impl World {
     ) -> Standing {
         let machine = &self.machines[self.numbers[&member.node]];
         let (disk, is_held) = (&machine.disk, on_node.is_some_and(|replica| replica.id == member.id));
-        if !self.is_on_disk(shard) {
-            let stays = machine.process.as_ref().is_some_and(|process| !process.stopping);
-            return if is_held && stays { Standing::Sound } else { Standing::Lost };
+        if !self.is_on_disk(shard) && !disk.image.holds(shard, member.id) {
+            return match on_node.filter(|_| is_held) {
+                Some(replica) if replica.phase == Phase::Recovering => Standing::Unproven,
+                Some(_) => Standing::Sound,
+                None => Standing::Lost,
+            };
         }
         let Some(meta) = disk.image.meta(shard).filter(|meta| meta.id == member.id) else {
             return Standing::Lost;

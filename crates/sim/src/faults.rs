@@ -13,7 +13,7 @@ use crate::machine::Input;
 use crate::world::Event;
 use crate::{Cut, DiskHealth, Host, Image, Moment, World, trace};
 
-/// How long a stopping node may take to hand over.
+/// A node that has nothing to save is killed this long after it was asked to stop, even if it is paused.
 const STOP_PATIENCE: Duration = ms(3000);
 
 /// What stays on a machine that a node has left, and that does not reboot.
@@ -51,12 +51,14 @@ impl World {
         self.crash(node);
     }
 
-    /// Asks the node to hand its leaderships over, and to exit then.
+    /// Asks the node to hand its leaderships over, to save what it has in memory alone, and to exit then.
     pub fn stop(&mut self, node: usize) {
         let Some(pid) = self.pid(node) else { return };
         self.announce(node, "fault: graceful stop");
         self.machines[node].process.iter_mut().for_each(|process| process.stopping = true);
-        self.agenda.add(self.now + STOP_PATIENCE, Event::Exit(pid));
+        if self.is_on_disk(ShardId(0)) {
+            self.agenda.add(self.now + STOP_PATIENCE, Event::Exit(pid));
+        }
         self.deliver(node, Input::Stop);
     }
 

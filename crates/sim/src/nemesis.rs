@@ -69,7 +69,11 @@ impl Fault {
 /// The second half of a fault.
 enum Sequel {
     Start(usize),
+    /// Waits for the end of an orderly stop in memory mode, and then deals a fault to what it has left.
+    AfterStop(usize),
     MoveBack(usize, Box<LeftBehind>),
+    /// To what an earlier stop left.
+    RollBack(usize, Box<Image>),
     Resume(usize),
     Mend(Cut),
     MendDisk(usize),
@@ -202,12 +206,18 @@ impl<'a> Nemesis<'a> {
         let group = self.any_group();
         match fault {
             Fault::Crash => _ = self.strike(&[node], &[Harm::Crash], World::crash),
-            Fault::CrashMany => _ = self.strike(&some, &[Harm::Crash], World::crash),
-            Fault::Stop => _ = self.strike(&[node], &[Harm::Crash], World::stop),
+            Fault::CrashMany => {
+                _ = self.strike(&some, &[Harm::Crash], World::crash) || self.stop_in_memory(&some)
+            }
+            Fault::Stop => {
+                _ = self.stop_in_memory(&[node]) || self.strike(&[node], &[Harm::Stop], World::stop)
+            }
             Fault::PowerLoss | Fault::FailedSync => {
                 _ = self.strike(&[node], &[Harm::Reboot], World::power_off)
             }
-            Fault::PowerLossMany => _ = self.strike(&some, &[Harm::Reboot], World::power_off),
+            Fault::PowerLossMany => {
+                _ = self.strike(&some, &[Harm::Reboot], World::power_off) || self.stop_in_memory(&some)
+            }
             Fault::Wipe => _ = self.strike(&[node], &[Harm::Loss], World::wipe),
             Fault::DamageLog => _ = self.strike(&[node], &[Harm::Loss], World::damage_log),
             Fault::DamageCheckpoint
@@ -220,7 +230,9 @@ impl<'a> Nemesis<'a> {
                 self.strike(&[node], &[Harm::Damage(group)], |world, node| world.damage_entry(node, group));
             }
             Fault::Rollback | Fault::RollbackAndReboot => {
-                self.roll_back(node, fault == Fault::RollbackAndReboot)
+                if let Some(image) = self.snapshots.get(&node).cloned() {
+                    self.roll_back(node, &image, fault == Fault::RollbackAndReboot);
+                }
             }
             Fault::StaleMark => self.move_away(node),
             Fault::Destroy => self.destroy(node),
@@ -271,6 +283,41 @@ impl<'a> Nemesis<'a> {
         }
     }
 
+    /// Any number of nodes may be stopped in good order, also where they may not crash. False unless in memory mode.
+    fn stop_in_memory(&mut self, nodes: &[usize]) -> bool {
+        if self.world.is_on_disk(ShardId(0)) {
+            return false;
+        }
+        for &node in nodes {
+            self.world.stop(node);
+            self.sequels.add(self.world.now, Sequel::AfterStop(node));
+            let lag = self.world.dice.span(us(50)..=ms(150));
+            self.world.run_for(lag);
+            let is_stopping = self.world.machines[node].process.is_some();
+            if is_stopping
+                && self.world.dice.chance(0.3)
+                && self.strike(&[node], &[Harm::Crash], World::crash)
+            {
+                self.world.count("fault: stop cut short");
+            }
+        }
+        true
+    }
+
+    fn after_stop(&mut self, node: usize) {
+        let image = self.world.snapshot(node);
+        match self.world.dice.below(6) {
+            0 | 1 => _ = self.strike(&[node], &[Harm::Reboot], World::power_off),
+            2 => self.move_away(node),
+            3 if image.is_sound() => {
+                let due = self.world.now + self.outage() + self.outage();
+                self.sequels.add(due, Sequel::RollBack(node, Box::new(image)));
+            }
+            _ => {}
+        }
+        self.later(Sequel::Start(node));
+    }
+
     fn pause(&mut self, node: usize) {
         self.world.pause(node);
         self.later(Sequel::Resume(node));
@@ -286,14 +333,13 @@ impl<'a> Nemesis<'a> {
         self.sequels.add(ends, Sequel::Mend(cut));
     }
 
-    fn roll_back(&mut self, node: usize, reboots: bool) {
-        let Some(image) = self.snapshots.get(&node).cloned() else { return };
-        self.strike(&[node], &[Harm::Rollback(&image)], |world, node| {
+    fn roll_back(&mut self, node: usize, image: &Image, reboots: bool) -> bool {
+        self.strike(&[node], &[Harm::Rollback(image)], |world, node| {
             world.roll_back(node, image.clone());
             if reboots {
                 world.power_off(node);
             }
-        });
+        })
     }
 
     fn move_away(&mut self, node: usize) {
@@ -353,10 +399,20 @@ impl<'a> Nemesis<'a> {
     fn follow_up(&mut self, sequel: Sequel) {
         let machines = &self.world.machines;
         match sequel {
-            Sequel::Start(node) if machines[node].process.as_ref().is_some_and(|it| it.stopping) => {
+            Sequel::Start(node) | Sequel::AfterStop(node)
+                if machines[node].process.as_ref().is_some_and(|it| it.stopping) =>
+            {
                 self.sequels.add(self.world.now + ms(50), sequel);
             }
             Sequel::Start(node) => self.world.start(node),
+            Sequel::AfterStop(node) | Sequel::RollBack(node, _) if machines[node].destroyed => {}
+            Sequel::AfterStop(node) => self.after_stop(node),
+            Sequel::RollBack(node, image) => {
+                let reboots = self.world.dice.chance(0.5);
+                if self.roll_back(node, &image, reboots) {
+                    self.world.count("fault: disk of an earlier stop");
+                }
+            }
             Sequel::MoveBack(node, left) => self.move_back(node, &left),
             Sequel::Resume(node) => self.world.resume(node),
             Sequel::Mend(cut) => self.world.mend(cut),
@@ -364,7 +420,7 @@ impl<'a> Nemesis<'a> {
             Sequel::LiftMemoryLimit(node) => _ = lift_memory_limit(self.world, &mut self.model, node),
             Sequel::Retire(node) => self.destroy(node),
             Sequel::Roll(node) if node < machines.len() => {
-                if self.strike(&[node], &[Harm::Crash], World::stop) {
+                if self.strike(&[node], &[Harm::Stop], World::stop) {
                     self.sequels.add(self.world.now, Sequel::Start(node));
                 }
                 let pause = self.world.dice.span(ms(100)..=ms(1500));

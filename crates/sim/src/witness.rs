@@ -119,7 +119,10 @@ impl Witness {
         for note in &frame.notes {
             let Note::Replica { shard, from, to, lives, body } = note else { continue };
             let is_synced = lives.of(*from) <= self.synced_lives.get(from).copied().unwrap_or(0);
-            assert!(is_synced, "a life is spoken of before it is synced: shard {shard}");
+            assert!(
+                is_synced || !self.is_on_disk(*shard),
+                "a life is spoken of before it is synced: shard {shard}"
+            );
             let moment = match body {
                 Body::Raft(message) => {
                     self.require_synced(sender, *shard, *from, message);
@@ -144,10 +147,13 @@ impl Witness {
         }
     }
 
+    fn is_on_disk(&self, shard: ShardId) -> bool {
+        shard == ShardId::CATALOG || self.settings.durability == Durability::Disk
+    }
+
     /// A replica speaks of no term, and a leader of no entry of its own, before it has synced it.
     fn require_synced(&self, node: usize, shard: ShardId, from: ReplicaId, message: &RaftMessage) {
-        let is_on_disk = shard == ShardId::CATALOG || self.settings.durability == Durability::Disk;
-        if !is_on_disk || matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
+        if !self.is_on_disk(shard) || matches!(message.kind, RaftKind::PreVote | RaftKind::PreVoteResponse) {
             return;
         }
         let (kind, term) = (message.kind, message.term);

@@ -35,6 +35,8 @@ use crate::{Config, Output, RowResult};
 /// A frame takes no more notes once it holds this much, so that one shard's entry, kept in memory, does
 /// not keep a large buffer of other shards' with it.
 const FRAME_BYTES: usize = 1 << 20;
+/// How long a stopping node may take to hand its leaderships over.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
 
 /// All the logic of a server. Feed it inputs through the `handle_` methods, then carry out what
 /// [`Node::poll`] returns.
@@ -45,6 +47,8 @@ pub struct Node {
     zone: String,
     started: Time,
     next_tick: Time,
+    /// While a stopping node hands its leaderships over.
+    hand_over_by: Option<Time>,
     freezes: Freezes,
     log_offset_at_tick: u64,
     replicas: BTreeMap<ShardId, Replica>,
@@ -79,6 +83,7 @@ impl Node {
             zone: config.zone,
             started: now,
             next_tick: now,
+            hand_over_by: None,
             freezes: Freezes::default(),
             log_offset_at_tick: found.log_bytes,
             touched: replicas.keys().copied().collect(),
@@ -191,16 +196,36 @@ impl Node {
         self.with(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
     }
 
-    /// From now on the node declines requests, and hands over the groups that it leads.
+    /// From now on the node declines requests, and hands over the groups that it leads. In memory mode it then
+    /// writes its replicas to the disk.
     pub fn begin_stop(&mut self, now: Time) {
         self.set_time(now);
-        self.cx.stopping = true;
+        if !std::mem::replace(&mut self.cx.stopping, true) {
+            self.hand_over_by = Some(now + HANDOVER_PATIENCE);
+        }
         self.next_tick = now;
     }
 
-    /// Whether a stop would now cost no group its leader, as far as that can be helped.
+    /// Whether the process may end: that loses nothing, and costs no group its leader as far as that can be helped.
     pub fn is_stopped(&self) -> bool {
-        self.cx.stopping && !self.replicas.values().any(|replica| replica.is_needed(&self.cx))
+        self.cx.saving && self.unsaved_replicas() == 0
+    }
+
+    /// Those that the end of the process would lose.
+    pub fn unsaved_replicas(&self) -> usize {
+        self.replicas.values().filter(|replica| !replica.is_saved(&self.cx)).count()
+    }
+
+    /// Returns whether the handovers have just ended, so that the saving begins.
+    fn end_handovers(&mut self) -> bool {
+        let (cx, mut replicas) = (&mut self.cx, self.replicas.values());
+        let is_over = |by: &mut Time| cx.now >= *by || !replicas.any(|replica| replica.is_needed(cx));
+        if self.hand_over_by.take_if(is_over).is_none() {
+            return false;
+        }
+        cx.saving = true;
+        self.touched.extend(self.replicas.iter().filter(|(_, it)| !it.is_durable()).map(|(shard, _)| *shard));
+        true
     }
 
     /// When [`Node::poll`] must be called, if no input comes first.
@@ -224,7 +249,7 @@ impl Node {
                 self.advance(shard);
             }
             let own: Vec<_> = self.cx.notes.extract_if(.., |(to, _)| *to == self.cx.address).collect();
-            if own.is_empty() {
+            if own.is_empty() && !self.end_handovers() {
                 break;
             }
             for (node, note) in own {

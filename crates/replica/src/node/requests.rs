@@ -92,6 +92,7 @@ impl Node {
                 return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker));
             }
             Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
+            Op::Recover { .. } if self.cx.stopping => return Some(Err(Decline::Stopping)),
             Op::Recover { shard, replica, above, index, map, given_up, force } => {
                 let takeover = Takeover { id: replica, index };
                 return Some(self.recover(shard, takeover, above, map, given_up, force));
@@ -190,6 +191,7 @@ impl Node {
                 self.with(shard, |replica, cx| replica.take_over(cx, takeover))
             }
             _ => {
+                self.with(shard, Replica::make_way);
                 let relic = self.checkpoints.get(&shard).filter(|head| head.position.index < index);
                 self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, takeover));
                 self.touched.insert(shard);

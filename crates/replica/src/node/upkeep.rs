@@ -118,8 +118,11 @@ impl Node {
         let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
         let earned_bytes = if is_disk_busy { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
-        self.cx.checkpoint_credit_bytes =
-            if cx.log_full { i64::MAX } else { cx.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes };
+        self.cx.checkpoint_credit_bytes = if cx.log_full || cx.saving {
+            i64::MAX
+        } else {
+            cx.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
+        };
         self.log_offset_at_tick = self.cx.log_offset;
     }
 

@@ -78,7 +78,8 @@ impl Replica {
         let (log_bytes, age) = (self.uncovered_log_bytes(cx), cx.now - last_begun);
         let due =
             self.applied > covered && (log_bytes > due_log_bytes || age >= cx.limits.checkpoint_period / 8);
-        (due && self.is_established() && cx.now >= retry_at).then_some((log_bytes, age))
+        ((due || self.owes_checkpoint(cx)) && self.is_established() && cx.now >= retry_at)
+            .then_some((log_bytes, age))
     }
 
     /// Whether it is neither loading nor copying, nor taking over the rows of another.

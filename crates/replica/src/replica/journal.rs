@@ -132,6 +132,15 @@ impl Replica {
         }
     }
 
+    /// Clears the replica from the disk. From now on its log is what it has in memory.
+    pub(super) fn close_journal(&mut self, cx: &mut Context) {
+        let cleared = cx.write(Record::Clear(self.shard));
+        self.journal = Journal { last_write: cleared, last_meta_write: cleared, ..Journal::default() };
+        let log = self.engine.log_mut();
+        log.synced = log.last().index;
+        log.compact(log.cached_from() - 1);
+    }
+
     /// No checkpoint frees uncommitted entries. If they alone hold on to the start of the node's log, they are
     /// written again at its end. Otherwise a shard without a majority would fill the log for all others.
     pub(crate) fn carry_uncommitted_forward(&mut self, cx: &mut Context) {

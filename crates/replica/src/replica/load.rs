@@ -11,6 +11,7 @@ use super::engine::Engine;
 use super::journal::Journal;
 use super::log::Log;
 use super::state::State;
+use super::stop::is_in_memory;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
@@ -67,6 +68,7 @@ impl Replica {
         let is_ours = |head: &&CheckpointHead| head.replica == meta.id && head.position >= origin.position();
         let checkpoint = checkpoint.filter(is_ours).filter(|_| !matches!(origin, Origin::Copy(_)));
         let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
+        replica.durable = true;
         match checkpoint {
             Some(head) => match Log::on_disk(head.position, outlines) {
                 Some(log) => {
@@ -80,7 +82,12 @@ impl Replica {
             },
             // It had been in its group, so it may have confirmed entries that a copy would not bring back.
             None if matches!(origin, Origin::Checkpoint(_)) => {
-                replica.give_up(cx, "its checkpoint is missing")
+                let why = if is_in_memory(cx, shard) {
+                    "its last stop was cut short"
+                } else {
+                    "its checkpoint is missing"
+                };
+                replica.give_up(cx, why)
             }
             None => {
                 cx.cover("restart in the middle of a copy");

@@ -44,6 +44,7 @@ mod row_work;
 mod sessions;
 mod source;
 mod state;
+mod stop;
 mod stragglers;
 mod tardiness;
 mod throttle;
@@ -55,7 +56,7 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Body, Lives, Note, RaftMessage};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, Durability, Membership, Position, ReplicaId, ShardId, Time,
+    Address, Answer, ClusterMap, Decline, Membership, Position, ReplicaId, ShardId, Time,
 };
 
 use self::barriers::Barriers;
@@ -85,7 +86,7 @@ use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 
 pub(crate) struct Replica {
     shard: ShardId,
-    /// Whether it keeps its log on the disk.
+    /// Whether it keeps its log on the disk. In memory mode it does from a [`stop`] until it is back in its group.
     durable: bool,
     meta: Meta,
     stage: Stage,
@@ -158,12 +159,11 @@ pub(crate) struct Sender<'a> {
 
 impl Replica {
     fn new(cx: &mut Context, shard: ShardId, meta: Meta, stage: Stage) -> Self {
-        let in_memory = cx.map.as_ref().is_some_and(|map| map.settings.durability == Durability::Memory);
         let mut peers = Peers::default();
         peers.meet_all(&meta.members);
         Self {
             shard,
-            durable: shard == ShardId::CATALOG || !in_memory,
+            durable: !stop::is_in_memory(cx, shard),
             recovery: (meta.trust != Trust::Current).then(|| Recovery::new(cx, None)),
             meta,
             stage,
@@ -248,7 +248,12 @@ impl Replica {
             Stage::Founding => self.continue_founding(cx),
             _ => {}
         }
-        if matches!(self.stage, Stage::Whole) && self.floor().is_some() && self.takeover.is_none() {
+        self.move_to_disk_if_stopping(cx);
+        if matches!(self.stage, Stage::Whole)
+            && self.floor().is_some()
+            && self.takeover.is_none()
+            && self.prepare_to_join(cx)
+        {
             self.join(cx);
         }
         if matches!(self.stage, Stage::Joined { .. }) {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, Entry, ShardId};
-use embedps_replica::disk::{CheckpointHead, Damaged, Found, Meta, Record, Trust};
+use embedps_protocol::{ClusterMap, Entry, ReplicaId, ShardId};
+use embedps_replica::disk::{CheckpointHead, Damaged, Found, Meta, Origin, Record, Trust};
 use embedps_table::Piece;
 
 use crate::dice::Dice;
@@ -60,6 +60,22 @@ pub(crate) struct Checkpoint {
 impl Image {
     pub(crate) fn meta(&self, shard: ShardId) -> Option<&Meta> {
         self.logs.get(&shard)?.meta.as_ref()
+    }
+
+    /// Whether the log has a record of a replica of the shard.
+    pub fn names_a_replica_of(&self, shard: ShardId) -> bool {
+        self.meta(shard).is_some()
+    }
+
+    /// Whether a start would bring this replica back, damage aside.
+    pub(crate) fn holds(&self, shard: ShardId, id: ReplicaId) -> bool {
+        self.meta(shard).filter(|meta| meta.id == id).is_some_and(|meta| match meta.origin {
+            Origin::Copy(_) | Origin::Draft(_) => true,
+            Origin::Checkpoint(origin) => self
+                .checkpoints
+                .get(&shard)
+                .is_some_and(|it| it.head.replica == id && it.head.position >= origin),
+        })
     }
 
     /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.

@@ -15,6 +15,7 @@ mod placement;
 mod regrowth;
 mod restarts;
 mod slow_leaders;
+mod stops;
 mod stragglers;
 mod two_recovers;
 

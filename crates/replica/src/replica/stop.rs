@@ -1,0 +1,88 @@
+//! An orderly stop in memory mode, which loses nothing.
+//!
+//! A stopping replica leaves its group and becomes a replica on disk: it writes its term, its vote, the lives and
+//! the end of its log, and then a checkpoint. Rows alone would not do, because a leader may have committed any entry
+//! that it has confirmed. Without that checkpoint the next start gives the replica up, as after a crash.
+//!
+//! The next start finds it like any replica on disk, under the same rules for old disks ([`super::recovery`],
+//! [`super::lives`]). It stays on disk while it loads and waits for the others, so that a crash costs nothing then.
+//! In its group it would promise what the disk does not hold. So it enters only once its record has been cleared,
+//! and that has been synced.
+
+use embedps_protocol::{Durability, ShardId};
+
+use super::{Fate, Replica, Stage};
+use crate::context::Context;
+use crate::disk::Origin;
+
+/// Whether the shard's replicas keep their logs in memory alone, while they are in their group.
+pub(super) fn is_in_memory(cx: &Context, shard: ShardId) -> bool {
+    shard != ShardId::CATALOG
+        && cx.map.as_ref().is_some_and(|map| map.settings.durability == Durability::Memory)
+}
+
+impl Replica {
+    pub(super) fn move_to_disk_if_stopping(&mut self, cx: &mut Context) {
+        if !cx.saving || self.durable || self.takeover.is_some() {
+            return;
+        }
+        let origin = match self.stage {
+            Stage::Copying(_) => Origin::Copy(self.meta.origin.position()),
+            Stage::Whole | Stage::Joined { .. } => {
+                self.leave_group(cx);
+                self.stage = Stage::Whole;
+                Origin::Checkpoint(self.applied_position())
+            }
+            _ => return,
+        };
+        if self.checkpoints.covered() < self.applied {
+            self.disown_checkpoints(cx);
+        }
+        cx.cover("replica in memory moves to the disk");
+        self.durable = true;
+        self.restart_journal(cx, origin);
+    }
+
+    /// Whether the replica is where it belongs while in its group. If not, it works towards that.
+    pub(super) fn prepare_to_join(&mut self, cx: &mut Context) -> bool {
+        if !is_in_memory(cx, self.shard) {
+            return true;
+        }
+        if self.durable && !cx.saving {
+            cx.cover("replica on the disk moves to memory");
+            self.durable = false;
+            self.close_journal(cx);
+        }
+        !cx.saving && self.is_meta_synced(cx)
+    }
+
+    /// Another replica takes this one's place, and in memory mode will write nothing over its record.
+    pub(crate) fn make_way(&mut self, cx: &mut Context) {
+        if self.durable && is_in_memory(cx, self.shard) {
+            self.end(cx, Fate::Abandoned);
+        }
+    }
+
+    /// Whether its node's stop waits for a checkpoint of it.
+    pub(super) fn owes_checkpoint(&self, cx: &Context) -> bool {
+        cx.saving
+            && is_in_memory(cx, self.shard)
+            && self.is_established()
+            && self.checkpoints.covered() < self.meta.origin.position().index
+    }
+
+    /// Whether the end of the process would now cost it nothing that it has promised.
+    pub(crate) fn is_saved(&self, cx: &Context) -> bool {
+        match self.stage {
+            _ if !is_in_memory(cx, self.shard) => true,
+            Stage::Invited { .. } | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => true,
+            Stage::Founding | Stage::Joined { .. } => false,
+            Stage::Whole | Stage::Copying(_) => {
+                self.durable
+                    && self.takeover.is_none()
+                    && self.is_meta_synced(cx)
+                    && !self.owes_checkpoint(cx)
+            }
+        }
+    }
+}

@@ -54,5 +54,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [041: When every answer is late](041-late-answers.md)
 - [042: A leader says how long its queue is](042-leeway.md)
 - [043: A worker that cannot reach a leader goes through a follower](043-detours.md)
+- [046: An orderly stop in memory mode](046-orderly-stops.md)
+- [047: `recover` asks the group, and a mark must be in memory](047-recover-asks-the-group.md)
 - [048: A row that is being pushed does not expire](048-expiry-and-refusals.md)
 - [049: One run of an export publishes](049-publishing-an-export.md)

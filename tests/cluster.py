@@ -21,6 +21,8 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = os.environ.get("EMBEDPS_PROGRAM", str(ROOT / "target/release/embedps"))
 # For whatever must happen in the end. It is long enough for a loaded machine, and says nothing about speed.
 PATIENCE_S = 90.0
+# A node keeps no mark on a disk.
+MEMORY = "/dev/shm"
 
 T = TypeVar("T")
 
@@ -49,7 +51,9 @@ class Node:
         self.cluster = cluster
         self.reservation = reserve_port()
         self.address = f"127.0.0.1:{self.reservation.getsockname()[1]}"
-        self.data, self.marks, self.log = folder / "data", folder / "marks", folder / "log"
+        self.data, self.log = folder / "data", folder / "log"
+        self.marks = cluster.memory / folder.name / "marks"
+        folder.mkdir()
         self.marks.mkdir(parents=True)
         self.log.touch()
         self.arguments = list(cluster.serve_arguments)
@@ -165,6 +169,7 @@ class Cluster:
     ) -> None:
         """`prepare` may change each node, its address too, before the node's first start."""
         self.folder = Path(tempfile.mkdtemp(prefix="embedps-test-"))
+        self.memory = Path(tempfile.mkdtemp(prefix="embedps-test-", dir=MEMORY))
         self.serve_arguments, self.prepare = serve_arguments, prepare
         self.nodes: list[Node] = []
         self.nodes.extend(Node(self, self.folder / f"node{nth}") for nth in range(nodes))
@@ -264,6 +269,7 @@ class Cluster:
             node.reservation.close()
         logs = [node.log.read_text(errors="replace") for node in self.nodes]
         shutil.rmtree(self.folder)
+        shutil.rmtree(self.memory)
         panics = [log[log.index("panicked at") :][:2000] for log in logs if "panicked at" in log]
         assert not panics, "\n".join(panics)
 

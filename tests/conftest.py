@@ -3,14 +3,16 @@
 import os
 import subprocess
 import sys
+import tempfile
 import uuid
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
 import embedps
-from cluster import Cluster, Node, StartCluster
+from cluster import MEMORY, Cluster, Node, StartCluster
 from load import Load, StartLoad
 
 RUNNING: list[Cluster] = []
@@ -79,6 +81,13 @@ def cluster() -> Iterator[Cluster]:
 def client(cluster: Cluster) -> Iterator[embedps.Client]:
     with cluster.connect() as client:
         yield client
+
+
+@pytest.fixture
+def marks() -> Iterator[Path]:
+    """A folder in memory, for the marks of nodes that the test starts by itself."""
+    with tempfile.TemporaryDirectory(prefix="embedps-test-", dir=MEMORY) as folder:
+        yield Path(folder)
 
 
 @pytest.fixture

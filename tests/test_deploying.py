@@ -15,7 +15,8 @@ import pytest
 import yaml
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, ROOT, StartCluster, eventually, reserve_port
+from cluster import PATIENCE_S, PROGRAM, ROOT, Node, StartCluster, eventually, reserve_port
+from load import StartLoad
 from web import get
 
 MANIFESTS = sorted((ROOT / "deploy/kubernetes").glob("*.yaml"))
@@ -43,11 +44,40 @@ def test_the_manifests_fit_the_schemas(version: str) -> None:
             validate(found, version, strict=True)
 
 
+def test_no_controller_stops_a_second_pod_while_one_is_down() -> None:
+    objects = {found["kind"]: found["spec"] for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
+    assert objects["StatefulSet"]["updateStrategy"] == {"type": "OnDelete"}
+    assert objects["PodDisruptionBudget"]["maxUnavailable"] == 1
+
+
+@pytest.mark.isolated
+def test_a_container_keeps_its_mark_as_the_compose_file_has_it(
+    start_cluster: StartCluster, start_load: StartLoad, marks: Path
+) -> None:
+    """Each start gets an empty /dev/shm. All nodes share one folder of the host's."""
+    service = yaml.safe_load((ROOT / "deploy/compose.yaml").read_text())["services"]["node1"]
+    mounts = {inside: outside for outside, inside in (volume.split(":") for volume in service["volumes"])}
+    assert mounts[service["environment"]["EMBEDPS_MARK_DIR"]].startswith("/dev/shm/")
+
+    def contain(node: Node) -> None:
+        mount = f'mount --bind {marks} /mnt && mount -t tmpfs none /dev/shm && exec "$@"'
+        node.wrapper = ["unshare", "--mount", "sh", "-c", mount, "sh", "env", "EMBEDPS_MARK_DIR=/mnt"]
+
+    cluster = start_cluster(prepare=contain)
+    load, (_, dead, restarted) = start_load(cluster), cluster.nodes
+    dead.kill()
+    restarted.restart()
+    load.advance()
+    assert restarted.status()["counters"]["full_recoveries"] == 0
+    dead.start()
+    load.finish()
+
+
 class Pods:
     """Runs the manifests' command lines, each pod on a loopback address, under a private hosts file."""
 
-    def __init__(self, folder: Path, cleanup: ExitStack) -> None:
-        self.folder, self.cleanup = folder, cleanup
+    def __init__(self, folder: Path, marks: Path, cleanup: ExitStack) -> None:
+        self.folder, self.marks, self.cleanup = folder, marks, cleanup
         self.ports = {
             port: str(cleanup.enter_context(reserve_port()).getsockname()[1]) for port in (7400, 7480)
         }
@@ -62,7 +92,7 @@ class Pods:
     def run(self, spec: Any, program: list[str], pod: str = "") -> subprocess.Popen[str]:
         """Fills in variables and arguments as Kubernetes would."""
         fields = {"metadata.name": pod, "metadata.namespace": "ranking"}
-        environment = {"PATH": "/usr/bin:/bin", "EMBEDPS_MARK_DIR": str(self.folder / self.ips.get(pod, ""))}
+        environment = {"PATH": "/usr/bin:/bin", "EMBEDPS_MARK_DIR": str(self.marks / self.ips.get(pod, ""))}
 
         def expand(text: str) -> str:
             text = re.sub(r"\$\((\w+)\)", lambda match: environment[match[1]], text)
@@ -101,7 +131,7 @@ class Pods:
     def create(self, pod: str) -> None:
         """With a new IP address and no mark, on the volume that it had."""
         self.ips[pod] = next(self.new_ips)
-        (self.folder / self.ips[pod]).mkdir()
+        (self.marks / self.ips[pod]).mkdir()
         lines = (f"{ip} {name}.embedps.ranking.svc {name}.embedps\n" for name, ip in self.ips.items())
         (self.folder / "hosts").write_text("".join(lines))
         spec = container("StatefulSet", "embedps")
@@ -119,11 +149,11 @@ class Pods:
 
 
 @pytest.fixture
-def pods(tmp_path: Path) -> Iterator[Pods]:
+def pods(tmp_path: Path, marks: Path) -> Iterator[Pods]:
     if subprocess.run(["sh", "-c", "unshare --mount true"], capture_output=True).returncode != 0:
         pytest.skip("needs root, for a mount namespace")
     with ExitStack() as cleanup:
-        yield Pods(tmp_path, cleanup)
+        yield Pods(tmp_path, marks, cleanup)
 
 
 def test_pods_that_come_back_with_new_ip_addresses_rejoin_and_a_worker_follows(pods: Pods) -> None:

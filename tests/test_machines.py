@@ -111,6 +111,36 @@ def test_a_node_that_keeps_restarting_on_a_full_disk_waits_for_room(
 
 
 @pytest.mark.isolated
+@pytest.mark.parametrize("cut_short", [False, True], ids=["room is made", "it is killed"])
+def test_in_memory_mode_a_stop_waits_for_a_full_disk(
+    start_cluster: StartCluster, start_load: StartLoad, disks: dict[Node, Disk], cut_short: bool
+) -> None:
+    cluster = start_cluster(
+        init_arguments=["--durability", "memory"], prepare=lambda node: disks.update({node: Disk(node)})
+    )
+    load, (node, other, _) = start_load(cluster), cluster.nodes
+    load.advance(steps=100)
+    filler = fill(disks[node].folder)
+    assert node.process
+    node.process.terminate()
+    eventually(lambda: "still writing replicas" in node.log.read_text(), "the node to say what it waits for")
+    load.advance()
+
+    if cut_short:
+        node.kill()
+    filler.unlink()
+    if not cut_short:
+        assert node.stop() == 0
+        # The shards now need the replicas that it has saved.
+        other.kill()
+    node.start()
+    load.advance()
+    if not cut_short:
+        other.start()
+    load.finish()
+
+
+@pytest.mark.isolated
 def test_a_leader_with_a_hung_disk_gives_way(
     start_cluster: StartCluster, start_load: StartLoad, disks: dict[Node, Disk]
 ) -> None:

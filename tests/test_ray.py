@@ -19,13 +19,13 @@ IDS = np.arange(1000)
 
 
 @pytest.fixture
-def machines(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Iterator[Any]:
+def machines(monkeypatch: pytest.MonkeyPatch, marks: Path) -> Iterator[Any]:
     """A head without CPUs, and four more Ray nodes."""
     from ray.cluster_utils import Cluster
 
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
     monkeypatch.setenv("EMBEDPS_TOKEN", "sesame")
-    monkeypatch.setenv("EMBEDPS_MARK_DIR", str(tmp_path))
+    monkeypatch.setenv("EMBEDPS_MARK_DIR", str(marks))
     machines, small = Cluster(), {"object_store_memory": 80 << 20, "include_dashboard": False}
     try:
         machines.add_node(num_cpus=0, node_ip_address="127.0.0.2", **small)

@@ -80,3 +80,19 @@ def test_force_starts_anew_what_still_serves(
         assert named in plan and "STILL SERVES" in plan
         cluster.wait_settled()
     load.finish(may_be=["in_doubt"])
+
+
+def test_status_and_recover_say_when_current_disks_would_lose_nothing(
+    start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    cluster = start_cluster()
+    load, (dead, rebooted, _) = start_load(cluster, through_outages=True), cluster.nodes
+    dead.wipe()
+    load.advance()
+    rebooted.power_off()
+    rebooted.start()
+    load.assert_refused()
+    assert "loses nothing if the disks of" in cluster.status()["problems"][0]
+    assert "LOSES NOTHING if the disks of" in cluster.run("recover", "--yes").stdout
+    dead.start()
+    load.finish(may_be=["in_doubt"])

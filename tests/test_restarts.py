@@ -1,5 +1,6 @@
 """Nodes come back with their own disks, or with empty, old or damaged ones, and never answer wrongly."""
 
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -110,6 +111,33 @@ def test_b_and_c_refuse_when_b_returns_to_its_former_folder(
     load.assert_refused()
     a.resume()
     load.finish()
+
+
+def test_b_and_c_refuse_when_b_is_restored_with_a_mark_on_its_data_volume(
+    start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    def keep_the_mark_with_the_data(node: Node) -> None:
+        node.marks = node.data / "marks"
+        node.marks.mkdir(parents=True)
+        if subprocess.check_output(["stat", "-fc%T", node.marks], text=True).strip() == "tmpfs":
+            pytest.skip("needs a temporary folder on a disk")
+
+    cluster = start_cluster(prepare=keep_the_mark_with_the_data)
+    load, (a, b, c) = start_load(cluster, through_outages=True), cluster.nodes
+    old = b.save_disk()
+    b.start()
+    cluster.wait_healthy()
+    c.kill()
+    load.advance()
+
+    a.pause()
+    b.restore_disk(old)
+    b.start()
+    c.start()
+    load.assert_refused()
+    a.resume()
+    load.finish()
+    assert "not in memory" in b.log.read_text()
 
 
 def test_a_node_comes_back_with_damaged_checkpoints(

@@ -49,7 +49,8 @@ def fleet(nodes: int, shards: int) -> Iterator[Fleet]:
     seeds = ",".join(addresses[:3])
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="embedps-scale-")))
-        environment = {**os.environ, "EMBEDPS_MARK_DIR": str(folder), "EMBEDPS_LOG": "error"}
+        marks = stack.enter_context(tempfile.TemporaryDirectory(prefix="embedps-scale-", dir="/dev/shm"))
+        environment = {**os.environ, "EMBEDPS_MARK_DIR": marks, "EMBEDPS_LOG": "error"}
         pids = []
         for address in addresses:
             serve = ["serve", "--listen", address, "--join", seeds, "--data", str(folder / address)]

@@ -21,9 +21,10 @@ spec:
   serviceName: embedps
   replicas: 3
   # The default would wait for the first pod to be ready, which it cannot be without the others.
-  # Updates still go one pod at a time.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With that policy a rolling update may stop a second pod while one is down, and ignores the disruption budget.
+  # So pods are replaced by evicting them: see the docs.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: embedps}
   template:
@@ -32,6 +33,8 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7480"}
     spec:
       automountServiceAccountToken: false
+      # With memory durability a stopping node writes all its rows to its volume. Being killed first counts as a crash.
+      terminationGracePeriodSeconds: 900
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
@@ -100,7 +103,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 3
             failureThreshold: 6
-          # Ready means that all its replicas have caught up. Updates and the disruption budget wait for that.
+          # Ready means that all its replicas have caught up. The disruption budget waits for that.
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2

@@ -24,6 +24,8 @@ __all__ = ["Cluster", "start"]
 _WATCH_PERIOD_S = 1.0
 # An actor that takes longer is looked at again in the next round.
 _CALL_TIMEOUT_S = 10.0
+# With memory durability a stopping node writes all its rows to the disk.
+_STOP_TIMEOUT_S = 900.0
 _ZONE_LABEL = "ray.io/availability-zone"
 # So that a node finds the cluster even if some of those that it is told of are gone.
 _JOIN_NODES = 5
@@ -84,7 +86,7 @@ class Cluster:
         if self._watcher.is_alive():
             self._watcher.join()
         actors, self._servers = [actor for _, actor in self._servers.values()], {}
-        ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=_CALL_TIMEOUT_S)
+        ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=_STOP_TIMEOUT_S)
         for actor in actors:
             ray.kill(actor)
 

@@ -131,6 +131,14 @@ impl<'a> Group<'a> {
         self.voters().count() >= self.members.majority()
     }
 
+    /// The nodes of a majority of the voters that have all their rows, and know of nothing lost. If their disks are
+    /// current, one of them holds every acknowledged push. `None` if there is no such majority.
+    pub(crate) fn intact_majority(&self) -> Option<Vec<&'a Address>> {
+        let intact = self.voters().filter(|(_, replica)| replica.whole && replica.forgot.is_none());
+        let nodes = sorted(intact.map(|(node, _)| node));
+        (nodes.len() >= self.members.majority() && self.contradicting().is_empty()).then_some(nodes)
+    }
+
     /// Whether some voter answers pulls.
     pub(crate) fn is_fresh(&self) -> bool {
         self.voters().any(|(_, replica)| replica.fresh)

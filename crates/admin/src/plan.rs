@@ -67,6 +67,8 @@ pub struct Restart {
     pub missing: Vec<Address>,
     /// Those of them that do not answer.
     pub given_up: Vec<Address>,
+    /// The nodes, if there are such, whose disks need only be current for nothing to be lost.
+    pub intact: Option<Vec<Address>>,
     /// Whether the group may not refuse.
     pub forced: bool,
     /// Whether it led or served when it was last seen.
@@ -133,6 +135,16 @@ impl Restart {
 
     fn consequence(&self) -> String {
         let (node, missing) = (&self.node, listed(&self.missing));
+        if let Some(intact) =
+            self.intact.as_ref().filter(|_| !self.alive && !self.alone && !self.missing.is_empty())
+        {
+            return format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES NOTHING if the disks of {} are current.\n    \
+                 MAY LOSE: if one was restored from an older copy, acknowledged writes that were saved on {missing}.",
+                listed(intact)
+            );
+        }
         match self.source {
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map that a node holds.\n    \
@@ -224,6 +236,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         above: replicas.chain(relics).fold(group.members.index.max(map_version), u64::max),
         given_up: missing.iter().filter(|&node| !reports.contains_key(node)).cloned().collect(),
         missing,
+        intact: group.intact_majority().map(|nodes| nodes.into_iter().cloned().collect()),
         forced: false,
         alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),

@@ -113,6 +113,9 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         let recovering = group.in_phase(Phase::Recovering);
         let loading = group.in_phase(Phase::Loading);
         let missing = group.missing_witnesses();
+        let cost = group.intact_majority().map_or(String::new(), |nodes| {
+            format!(", which loses nothing if the disks of {} are current", listed(&nodes))
+        });
         return if !loading.is_empty() {
             format!(
                 "no leader while loading from disk on {}. Look again once that has ended",
@@ -123,7 +126,9 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             let trusted = group.voters().count() - recovering.len();
             let needed = missing.len().min(group.members.majority().saturating_sub(trusted));
             let (recovering, absence) = (listed(&recovering), absence(&missing, needed, nodes));
-            format!("no leader: {recovering} cannot trust its disk without all other replicas, and {absence}")
+            format!(
+                "no leader: {recovering} cannot trust its disk without all other replicas, and {absence}{cost}"
+            )
         } else if !recovering.is_empty() {
             let recovering = listed(&recovering);
             format!(
@@ -134,7 +139,7 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             let missing = listed(&missing);
             format!(
                 "no leader yet. If that lasts, check that the nodes can reach each other, and bring back the replica \
-                 on {missing}; only if that is impossible, run `embedps recover`"
+                 on {missing}; only if that is impossible, run `embedps recover`{cost}"
             )
         } else {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()
@@ -172,7 +177,7 @@ fn absence(missing: &[&Address], needed: usize, nodes: &[NodeStatus]) -> String 
     let advice = if !down.is_empty() && down.len() >= needed {
         format!("Bring back {}; only if that is impossible, run `embedps recover`", listed(&down))
     } else {
-        "Unless a former disk can be put back, only `embedps recover` helps".into()
+        "Unless a former disk can be put back, the only help is `embedps recover`".into()
     };
     format!("{}. {advice}", facts.join(", and "))
 }

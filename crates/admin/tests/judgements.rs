@@ -3,7 +3,9 @@
 mod fixtures;
 
 use embedps_admin::{RecoveryPlan, Reports, Source, Status};
-use embedps_protocol::{Address, Member, NodeReport, Phase, Relic, ReplicaId, ShardId};
+use embedps_protocol::{
+    Address, Forgot, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId,
+};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -106,6 +108,25 @@ fn a_voter_that_only_a_log_names_is_missed_once_nobody_else_is_awaited() {
     let plan = RecoveryPlan::draw(&map(NODES), &[reports]);
     assert_eq!(plan.dead, [Address::from("d")]);
     assert!(plan.to_string().contains("that were saved on d"), "{plan}");
+}
+
+#[test]
+fn nothing_is_said_to_be_lost_only_while_a_majority_is_intact() {
+    let says_so = |harm: fn(&mut ReplicaReport)| {
+        let mut reports = stalled(&["a", "b"]);
+        for replica in &mut node(&mut reports, "b").replicas {
+            replica.phase = Phase::Recovering;
+            harm(replica);
+        }
+        let problems = Status::assemble(&map(NODES), &reports).problems.join("\n");
+        let plan = RecoveryPlan::draw(&map(NODES), &[reports]).to_string();
+        [problems, plan]
+            .map(|text| text.to_lowercase().contains("loses nothing if the disks of a, b are current"))
+    };
+    assert_eq!(says_so(|_| ()), [true; 2]);
+    assert_eq!(says_so(|replica| replica.forgot = Some(Forgot::Writes)), [false; 2]);
+    assert_eq!(says_so(|replica| replica.whole = false), [false; 2]);
+    assert_eq!(says_so(|replica| replica.id = ReplicaId(99)), [false; 2]);
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub(crate) enum Command {
     ///
     /// Start every node with the same --join, then run `embedps init` once. The same line restarts a node,
     /// on a full or an empty folder, and adds a node to a running cluster. On SIGTERM or Ctrl-C the node
-    /// hands over the shards that it leads, and exits.
+    /// hands over the shards that it leads, with memory durability writes its rows to the disk, and exits.
     Serve(Serve),
     /// Form a cluster of running nodes, once, and wait until it is healthy
     Init(Init),

@@ -33,6 +33,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut hangup = signal(SignalKind::hangup())?;
+    let keeps_data = args.data.is_some();
     let mut cluster = LocalCluster::start(Launch {
         first_port,
         data: args.data,
@@ -40,11 +41,30 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
         ..Launch::new(this, nodes)
     })?;
     tokio::select! {
-        outcome = form_and_watch(&mut cluster, settings, credentials) => outcome,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-        _ = hangup.recv() => Ok(()),
+        outcome = form_and_watch(&mut cluster, settings, credentials) => return outcome,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = hangup.recv() => {}
     }
+    if !keeps_data {
+        return Ok(());
+    }
+    // In memory mode, killing the nodes would lose the rows that the folder is meant to keep.
+    tokio::select! {
+        outcome = stop(&mut cluster) => outcome,
+        _ = interrupt.recv() => Err("the stop was cut short, which counts as a crash of the nodes".into()),
+    }
+}
+
+async fn stop(cluster: &mut LocalCluster) -> Outcome {
+    cluster.begin_stop()?;
+    while (0..cluster.addresses().len()).any(|node| cluster.pid(node).is_some()) {
+        tokio::time::sleep(WATCH_PERIOD).await;
+        for (node, status) in cluster.exited().into_iter().filter(|(_, status)| !status.success()) {
+            tell(&format!("node {} has ended ({status})", cluster.addresses()[node]));
+        }
+    }
+    Ok(())
 }
 
 async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings, credentials: Credentials) -> Outcome {

@@ -36,7 +36,7 @@ pub fn attack_files(input: &[u8]) -> Trust {
     if dice.one_in(4) {
         marks.values_mut().for_each(Vec::clear);
     }
-    let root = tempfile::tempdir().expect("a temporary folder");
+    let root = folder_in_memory();
     write_all(&root.path().join("data"), files);
     write_all(&root.path().join("marks"), marks);
 
@@ -90,7 +90,7 @@ fn harm(dice: &mut Dice, files: &mut Files) {
 fn sample() -> &'static (Files, Files) {
     static SAMPLE: OnceLock<(Files, Files)> = OnceLock::new();
     SAMPLE.get_or_init(|| {
-        let root = tempfile::tempdir().expect("a temporary folder");
+        let root = folder_in_memory();
         let (store, _, next) = open(root.path());
         for index in 1..=ENTRIES {
             let records = vec![Record::Entry(SHARD, entry(index)), Record::Meta(SHARD, meta(index))];
@@ -107,6 +107,11 @@ fn sample() -> &'static (Files, Files) {
         drop(store);
         (read_all(&root.path().join("data")), read_all(&root.path().join("marks")))
     })
+}
+
+/// A mark counts nowhere else.
+fn folder_in_memory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").expect("a temporary folder")
 }
 
 /// Also returns a function that waits for the store's next event.

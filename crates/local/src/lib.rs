@@ -142,6 +142,12 @@ impl LocalCluster {
         process.wait().map(drop)
     }
 
+    /// Asks every node that runs to stop gracefully. [`Self::exited`] says when they have.
+    pub fn begin_stop(&mut self) -> io::Result<()> {
+        let mut running = (0..self.processes.len()).filter(|node| self.processes[*node].is_some());
+        running.try_for_each(|node| self.signal(node, Signal::TERM).and(self.signal(node, Signal::CONT)))
+    }
+
     /// Stops the node gracefully, and waits for it. It is an error if it does not end well.
     pub fn stop(&mut self, node: usize) -> io::Result<()> {
         self.signal(node, Signal::TERM)?;

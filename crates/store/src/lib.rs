@@ -55,7 +55,7 @@ pub enum StoreEvent {
 pub struct Options {
     /// The size at which the log moves on to its next file.
     pub log_file_bytes: u64,
-    /// A folder that a reboot empties: `$EMBEDPS_MARK_DIR`, or else `/dev/shm`.
+    /// `$EMBEDPS_MARK_DIR`, or else `/dev/shm`. Unless it is in memory, the node does without a mark.
     pub mark_folder: PathBuf,
 }
 

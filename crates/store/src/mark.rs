@@ -4,6 +4,8 @@
 //! in the machine's memory, after its sync and before anyone hears of it. The note outlives the process and is
 //! not restored with the disk. A batch's checksum covers that of the batch before it, and a number drawn at each
 //! start, so the note names one whole history.
+//!
+//! A mark on a disk could be restored together with the log that it vouches for. So none is kept or read there.
 
 use std::fs;
 use std::io;
@@ -22,6 +24,8 @@ use crate::log::BatchId;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MARK_BYTES: usize = 24;
+/// What `statfs` calls tmpfs and ramfs.
+const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// All copies of a disk share one mark, wherever they lie. With a mark of its own, an old copy would be vouched for.
 pub(crate) fn path(mark_folder: &Path, address: &Address, disk_id: u64) -> PathBuf {
@@ -49,7 +53,7 @@ impl Mark {
             Err(cause) => {
                 tracing::warn!(
                     "cannot keep a mark at {}: {cause}; after each restart this node will wait for all its \
-                     peers. Set EMBEDPS_MARK_DIR to a folder in memory",
+                     peers. Set EMBEDPS_MARK_DIR to a folder in memory, such as /dev/shm",
                     path.display()
                 );
                 Self { path, file: None, seed: 0 }
@@ -91,6 +95,9 @@ impl Mark {
 
 /// Anyone may create files in `/dev/shm`, so neither a link nor another user's file is accepted.
 fn open_private(path: &Path) -> io::Result<fs::File> {
+    if !IN_MEMORY.contains(&(rustix::fs::statfs(path.parent().unwrap_or(path))?.f_type as u32)) {
+        return Err(io::Error::other("that file system is not in memory"));
+    }
     let mut options = fs::File::options();
     options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
     let file = options.open(path)?;

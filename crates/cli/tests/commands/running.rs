@@ -25,7 +25,7 @@ fn none_listens(addresses: &str) -> bool {
 
 #[test]
 fn up_leaves_nothing_behind() {
-    let temporary = tempfile::tempdir().unwrap();
+    let temporary = tempfile::tempdir_in("/dev/shm").unwrap();
     let (mut up, addresses) = up(temporary.path());
     let verified = embedps("verify --address").arg(&addresses).output().unwrap();
     kill_process(Pid::from_child(&up), Signal::INT).unwrap();
@@ -36,7 +36,7 @@ fn up_leaves_nothing_behind() {
 
 #[test]
 fn its_nodes_end_even_if_up_is_killed() {
-    let temporary = tempfile::tempdir().unwrap();
+    let temporary = tempfile::tempdir_in("/dev/shm").unwrap();
     let (mut up, addresses) = up(temporary.path());
     up.kill().unwrap();
     up.wait().unwrap();

@@ -36,12 +36,17 @@ type Image = BTreeMap<PathBuf, Vec<u8>>;
 /// A disk, and a memory for marks.
 struct Machine {
     root: TempDir,
+    memory: TempDir,
     fault: Arc<Mutex<Option<Arc<Fault>>>>,
 }
 
 impl Machine {
     fn new() -> Self {
-        let machine = Self { root: tempfile::tempdir().unwrap(), fault: Arc::default() };
+        let machine = Self {
+            root: tempfile::tempdir().unwrap(),
+            memory: tempfile::tempdir_in("/dev/shm").unwrap(),
+            fault: Arc::default(),
+        };
         fs::create_dir(machine.marks()).unwrap();
         machine
     }
@@ -51,7 +56,7 @@ impl Machine {
     }
 
     fn marks(&self) -> PathBuf {
-        self.root.path().join("marks")
+        self.memory.path().join("marks")
     }
 
     fn try_open(&self, address: &str) -> Result<(Running, Found), OpenError> {

@@ -1,0 +1,40 @@
+"""Bugs in what an orderly stop leaves on the disk in memory mode."""
+
+from planted.bug import REPLICA, Bug, Edit, story
+
+STOP = f"{REPLICA}/stop.rs"
+
+BUGS = [
+    Bug(
+        "stop-file-kept",
+        "What a stop has written stays valid after the start that read it.",
+        [
+            Edit(
+                f"{REPLICA}/journal.rs",
+                "let cleared = cx.write(Record::Clear(self.shard));",
+                "let cleared = self.journal.last_write;",
+            )
+        ],
+        story("stops", "a_crash_after_the_next_start_does_not_bring_back_what_a_stop_left", "outlives"),
+    ),
+    Bug(
+        "stop-file-cleared-late",
+        "A replica enters its group before the disk has forgotten its last stop.",
+        [Edit(STOP, "!cx.saving && self.is_meta_synced(cx)", "!cx.saving")],
+        story("stops", "a_start_serves_nothing_until_the_disk_has_forgotten_the_stop", "Lost|stale replica"),
+    ),
+    Bug(
+        "stop-file-of-rows-only",
+        "A stop leaves out the entries that the replica does not know to be committed.",
+        [
+            Edit(
+                STOP,
+                "self.stage = Stage::Whole;",
+                "@ self.engine = super::Engine::out(super::Log::after(self.applied_position()));",
+            )
+        ],
+        story(
+            "stops", "a_stop_keeps_entries_that_are_not_known_to_be_committed", "two entries are committed"
+        ),
+    ),
+]

@@ -20,6 +20,8 @@ const MAX_HTTP_CONNECTIONS: usize = 256;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// `load` and `import` send up to 16 MiB at once, and their users cannot split that.
 const MIN_PUSH_BYTES: usize = 17 << 20;
+/// What the store's index takes for an entry on the disk, in lists that have room to spare.
+const INDEXED_ENTRY_BYTES: u64 = 48;
 const MIN_LOG_BYTES: u64 = 16 << 20;
 /// A filesystem smaller than this was most likely made for the node alone.
 const SMALL_DISK_BYTES: u64 = 16_000_000_000;
@@ -85,6 +87,7 @@ impl Budget {
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
             log_bytes,
+            log_entries: self.slack_bytes / 8 / INDEXED_ENTRY_BYTES,
             min_checkpoint_log_bytes: usual.min_checkpoint_log_bytes.min(log_bytes / 4),
             ..usual
         }

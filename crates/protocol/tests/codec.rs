@@ -3,13 +3,13 @@
 use std::fmt::Debug;
 
 use bytes::Bytes;
-use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode};
+use embedps_protocol::codec::{MAX_HEAD_BYTES, Message, decode, encode, encoded_bytes, message_bytes};
 use embedps_protocol::peer::{Body, Frame, Note, Parcel, RaftKind, RaftMessage, Start};
 use embedps_protocol::{
-    Answer, ClusterId, Command, Decline, Entry, Op, Position, PushTag, ReplicaId, Request, Response,
-    SessionId, ShardId,
+    Address, Answer, ClusterId, Command, Decline, Entry, Member, Membership, Op, Placement, Position,
+    PushTag, ReplicaId, Request, Response, SessionId, Settings, ShardId,
 };
-use embedps_table::{Cursor, Piece};
+use embedps_table::{Cursor, Init, Optimizer, Piece, Table, TableId, TableSpec};
 
 const TAG: PushTag =
     PushTag { session: SessionId { index: 3, key: u64::MAX }, sequence: 5, answered_below: 4 };
@@ -101,4 +101,25 @@ fn lengths_that_lie_are_refused() {
     }
     let long = Frame { from: "a".repeat(MAX_HEAD_BYTES).as_str().into(), ..frame() };
     assert!(decode::<Frame>(encode(long).to_bytes()).is_err());
+}
+
+#[test]
+fn a_note_is_measured_to_the_byte() {
+    let (mut whole, empty) = (frame(), Frame { notes: Vec::new(), ..frame() });
+    let measured: usize = whole.notes.iter_mut().map(message_bytes).sum();
+    assert_eq!(encode(empty).byte_len() + measured, encode(whole).byte_len());
+}
+
+#[test]
+fn the_largest_map_can_be_sent() {
+    // The longest name that a host can have, on every member of groups that are all on the move.
+    let node = Address::from(format!("{}:65535", "h".repeat(253)).as_str());
+    let members = |count| vec![Member { id: ReplicaId(u64::MAX), node: node.clone() }; count];
+    let members = Membership { index: u64::MAX, term: u64::MAX, voters: members(6), learners: members(1) };
+    let placement = Placement { members, target: vec![node; 5] };
+    let spec =
+        TableSpec::new(1024, Optimizer::Ftrl { lr: 1.0, beta: 1.0, l1: 1.0, l2: 1.0 }, Init::Zeros, u64::MAX);
+    let tables = vec![Table::new(TableId(u64::MAX), "t".repeat(255), spec); 4096];
+    let bytes = encoded_bytes(&placement) * (Settings::MAX_SHARDS as usize + 1) + encoded_bytes(&tables);
+    assert!(bytes + (8 << 20) < MAX_HEAD_BYTES, "{bytes} bytes leave no room for the list of nodes");
 }

@@ -63,6 +63,8 @@ pub struct Limits {
 
     /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
     pub log_bytes: u64,
+    /// Each entry on the disk takes some memory too. Checkpoints keep them to about this many, however small they are.
+    pub log_entries: u64,
     /// Log smaller than this is never a reason for a checkpoint.
     pub min_checkpoint_log_bytes: u64,
     /// A shard that has changed is checkpointed about this often, or sooner if the log calls for it.
@@ -97,6 +99,7 @@ impl Default for Limits {
             sessions: 65_536,
             session_bytes: usize::MAX,
             log_bytes: 16 << 30,
+            log_entries: u64::MAX,
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),
             piece_bytes: 1 << 20,

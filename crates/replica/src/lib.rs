@@ -16,6 +16,7 @@ mod placement;
 mod receipts;
 mod replica;
 mod reserve;
+pub mod spare;
 mod worker;
 
 pub use config::{Config, Limits};

@@ -313,3 +313,26 @@ fn a_tiny_table_is_tiny_and_a_dropped_one_is_gone() {
     late.install(&piece).unwrap();
     assert_eq!(late.row_counts(), []);
 }
+
+#[test]
+fn changes_of_tables_do_what_the_whole_set_would() {
+    let table = |id, lr| Table { lr, ..Table::new(TableId(id), id.to_string(), spec(1, ADAGRAD)) };
+    let old = TableSet { version: 3, tables: vec![table(1, 1.0), table(2, 1.0), table(3, 1.0)] };
+    let new = TableSet { version: 8, tables: vec![table(1, 1.0), table(3, 0.5), table(6, 1.0)] };
+    let (changes, mut changed) = (old.changes_to(&new), old.clone());
+    changed.apply(&changes);
+    assert_eq!((changed, changes.defined.len()), (new.clone(), 2));
+
+    // Pieces bring a table that is dropped before the new set, and one that is created after it.
+    let mut source = Rows::new(SEED);
+    source.set_tables(&TableSet { version: 9, tables: [1, 2, 3, 5, 9].map(|id| table(id, 1.0)).into() });
+    let push = [1, 2, 3, 5, 6, 9].map(|id| section(TableId(id), 1, &[7], &[1.0])).concat();
+    source.apply(1, &push);
+    let [mut by_set, mut by_changes] = [(); 2].map(|()| copy(&source, 1000));
+    [&mut by_set, &mut by_changes].into_iter().for_each(|rows| rows.set_tables(&old));
+    by_set.set_tables(&new);
+    by_changes.change_tables(&changes);
+    [&mut by_set, &mut by_changes].into_iter().for_each(|rows| rows.apply(2, &push));
+    assert_eq!(by_changes.row_counts(), [1, 3, 6, 9].map(|id| (TableId(id), 1)));
+    assert_eq!(digests(&by_changes), digests(&by_set));
+}

@@ -86,11 +86,15 @@ impl Cluster {
     }
 
     pub(crate) async fn assert_within_memory(&self) {
-        for node in (0..self.nodes.addresses().len()).filter(|node| self.nodes.pid(*node).is_some()) {
+        for node in self.running() {
             let peak_bytes = self.report(node).await.counters.peak_resident_bytes;
             println!("node {node} has taken {} MiB of {}", peak_bytes / MIB, self.memory_bytes / MIB);
             assert!(peak_bytes < self.memory_bytes);
         }
+    }
+
+    fn running(&self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.nodes.addresses().len()).filter(|node| self.nodes.pid(*node).is_some())
     }
 
     pub(crate) async fn report(&self, node: usize) -> NodeReport {
@@ -105,9 +109,9 @@ impl Cluster {
         Raw(embedps_net::connect(&self.nodes.addresses()[node], Purpose::Client, &credentials).await.unwrap())
     }
 
-    pub(crate) async fn dial_leader(&self, shard: ShardId, role: Role) -> Raw {
+    pub(crate) async fn leader(&self, shard: ShardId) -> usize {
         let began = Instant::now();
-        for node in (0..self.nodes.addresses().len()).cycle() {
+        for node in self.running().cycle() {
             if self
                 .report(node)
                 .await
@@ -115,7 +119,7 @@ impl Cluster {
                 .iter()
                 .any(|it| it.shard == shard && it.phase == Phase::Leading)
             {
-                return self.dial(node, role).await;
+                return node;
             }
             assert!(began.elapsed() < PATIENCE, "shard {shard} has no leader");
         }
@@ -126,7 +130,7 @@ impl Cluster {
     pub(crate) async fn insist(&self, shard: ShardId, role: Role, mut ops: Vec<Op>) -> Vec<Answer> {
         let (began, mut answers) = (Instant::now(), Vec::new());
         while !ops.is_empty() {
-            let Connection { mut reader, mut writer, .. } = self.dial_leader(shard, role).await.0;
+            let Connection { mut reader, mut writer, .. } = self.dial(self.leader(shard).await, role).await.0;
             let mut is_answered = vec![false; ops.len()];
             let sending = async {
                 for (id, op) in (0..).zip(&ops) {

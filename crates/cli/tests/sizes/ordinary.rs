@@ -52,7 +52,7 @@ async fn a_node_catches_up_after_missing_many_changes_of_a_rate() {
 
 #[tokio::test]
 async fn a_pull_larger_than_its_node_is_answered() {
-    let (shards, rows) = scaled((32, 100_000), (4, 250_000));
+    let (shards, rows) = scaled((2, 100_000), (4, 250_000));
     let cluster = Cluster::start(1, shards, 256 * MIB).await;
     let (table, client) = (&cluster.create_tables(1, 1, 1024).await, &cluster.client);
     let (ids, marked) = (&Vec::from_iter(0..rows), Vec::from_iter((0..rows).step_by(97)));

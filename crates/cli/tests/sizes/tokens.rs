@@ -1,9 +1,11 @@
 //! What the holder of a token can try.
 
-use embedps_protocol::{Answer, Op, PushTag, Role, ShardId};
+use std::time::{Duration, Instant};
+
+use embedps_protocol::{Answer, Op, PushTag, Role, SessionId, ShardId};
 use embedps_table::batch;
 
-use crate::harness::{Cluster, MIB, scaled};
+use crate::harness::{Cluster, MIB, PATIENCE, scaled};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -69,6 +71,33 @@ async fn a_read_token_writes_nothing_to_a_log() {
         assert!(matches!(answer, Answer::Map(_)), "{answer:?}");
     }
     assert_eq!(ends().await, before);
+}
+
+#[tokio::test]
+async fn a_leader_that_has_just_lost_its_majority_passes_no_barrier() {
+    let mut cluster = Cluster::start(3, 1, 256 * MIB).await;
+    cluster.insist(SHARD, Role::Read, vec![Op::Barrier { shard: SHARD }]).await;
+    let leader = cluster.leader(SHARD).await;
+    let mut reader = cluster.dial(leader, Role::Read).await;
+    (0..3).filter(|node| *node != leader).for_each(|node| cluster.nodes.kill(node).unwrap());
+    assert!(reader.send(Op::Barrier { shard: SHARD }).await);
+    assert!(reader.receive().await.is_err(), "a barrier is passed on an old proof");
+}
+
+#[tokio::test]
+async fn tiny_entries_are_not_kept_by_the_hundred_thousand_for_a_node_that_is_down() {
+    let mut cluster = Cluster::start(3, 1, 64 * MIB).await;
+    cluster.nodes.kill(2).unwrap();
+    let close = Op::CloseSession { shard: SHARD, session: SessionId { index: 0, key: 0 } };
+    cluster.insist(SHARD, Role::Train, vec![close; 200_000]).await;
+    let began = Instant::now();
+    // That is some 120,000 of them.
+    while cluster.report(0).await.log_bytes > 16 * MIB {
+        assert!(began.elapsed() < PATIENCE, "they are all still there");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    cluster.nodes.restart(2).unwrap();
+    cluster.assert_heals().await;
 }
 
 #[tokio::test]

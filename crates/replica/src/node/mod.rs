@@ -384,3 +384,27 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::codec::encode;
+
+    use super::*;
+    use crate::Limits;
+
+    #[test]
+    fn notes_without_payloads_are_packed_by_their_size_too() {
+        let config =
+            Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
+        let mut node = Node::new(config, Found::default(), 1, Time::default());
+        let note =
+            Note::Announce { zone: "z".repeat(50_000), process: 0, groups: Vec::new(), loads: Vec::new() };
+        (0..100).for_each(|_| node.cx.send(&"b".into(), note.clone()));
+        let sizes: Vec<_> = (node.poll(Time::default()))
+            .filter_map(|output| {
+                if let Output::Frame(.., frame) = output { Some(encode(frame).byte_len()) } else { None }
+            })
+            .collect();
+        assert!(sizes.len() == 5 && sizes.iter().all(|bytes| *bytes <= FRAME_BYTES), "{sizes:?}");
+    }
+}

@@ -25,6 +25,16 @@ impl Node {
         self.replicas.values().map(|replica| replica.pinned_log_bytes(&self.cx)).max().unwrap_or(0)
     }
 
+    /// What the log should stay within: its bound, or less while its entries are so small that their number matters.
+    fn log_room_bytes(&self) -> u64 {
+        let (limits, entries) =
+            (&self.cx.limits, self.replicas.values().map(Replica::entries_on_disk).sum::<u64>());
+        if entries <= limits.log_entries / 8 {
+            return limits.log_bytes;
+        }
+        (self.log_bytes() / entries).saturating_mul(limits.log_entries).min(limits.log_bytes)
+    }
+
     fn cache_bytes(&self) -> usize {
         self.replicas.values().map(Replica::cache_bytes).sum()
     }
@@ -44,10 +54,10 @@ impl Node {
                 tracing::info!(memory_bytes, "below the memory limit again");
             }
         }
-        let span_bytes = (row_bytes * LOG_PER_ROW_BYTE)
-            .max(2 * limits.min_checkpoint_log_bytes)
-            .min(limits.log_bytes / 8 * 7);
-        let keep_log_bytes = (2 * span_bytes).min(limits.log_bytes / 16 * 15);
+        let room_bytes = self.log_room_bytes();
+        let span_bytes =
+            (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
+        let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);
         self.give_up_whole_caches(keep_log_bytes);
         let cache_share = self.cx.limits.log_cache_bytes as f64 / self.cache_bytes().max(1) as f64;
 
@@ -72,7 +82,9 @@ impl Node {
         self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
         self.pace_checkpoints(span_bytes);
         // A round that starts late has to hurry. Small ones cost little either way.
-        self.start_checkpoints((span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes));
+        self.start_checkpoints(
+            (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4),
+        );
     }
 
     /// In memory mode, a replica that lacks one evicted entry copies its whole shard. So as few shards as possible

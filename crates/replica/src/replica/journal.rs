@@ -243,6 +243,10 @@ impl Replica {
         self.log_bytes_after(cx, self.base_on_disk())
     }
 
+    pub(crate) fn entries_on_disk(&self) -> u64 {
+        if self.journal.open { self.log().last().index.saturating_sub(self.base_on_disk()) } else { 0 }
+    }
+
     fn base_on_disk(&self) -> u64 {
         self.log().base().index.max(self.journal.trimmed)
     }

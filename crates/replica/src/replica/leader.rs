@@ -20,6 +20,7 @@ use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
 use super::turns::Turns;
 use crate::context::{Asker, Context};
 use crate::reserve::Loan;
+use crate::spare;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -119,6 +120,9 @@ impl Leader {
         self.throttle.tick(cx.now, cx.election_timeout(), waiting);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
             self.turns.tick(cx.now, cx.election_timeout());
+            spare::give_back(&mut self.inbox);
+            spare::give_back(&mut self.unapplied);
+            spare::give_back(&mut self.unacknowledged);
         }
     }
 

@@ -192,6 +192,7 @@ impl Log {
         while self.cache_bytes() > keep_bytes && self.cached_from() <= through {
             self.cache.pop_front();
         }
+        crate::spare::give_back(&mut self.cache);
     }
 
     /// Frees the runs read back that end at or before `through`.

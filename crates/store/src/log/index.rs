@@ -35,6 +35,7 @@ impl<T> Run<T> {
         let Some(last) = through.checked_sub(self.first) else { return };
         let count = last.saturating_add(1).min(self.items.len() as u64);
         self.items.drain(..count as usize);
+        embedps_replica::spare::give_back(&mut self.items);
         self.first = self.first.saturating_add(count);
     }
 }

@@ -33,11 +33,7 @@ BUGS = [
         "barrier-on-old-proof",
         "A leader passes a barrier on the proof that it already has, which may be 200 ms old.",
         [Edit(f"{REPLICA}/barriers.rs", "self.proofs.has_proven(round)", "(@ || self.is_fresh(arrived))")],
-        RustTest(
-            "crates/cli/tests/sizes/tokens.rs",
-            "a_leader_that_has_just_lost_its_majority_passes_no_barrier",
-            "on an old proof",
-        ),
+        story("failover", "a_leader_that_has_just_lost_its_majority_passes_no_barrier", "on an old proof"),
     ),
     Bug(
         "no-margin-for-clocks",

@@ -7,7 +7,7 @@ use crate::harness::{Cluster, MIB, PATIENCE, scaled};
 
 #[tokio::test]
 async fn hundreds_of_tables_on_hundreds_of_shards_take_pushes() {
-    let (shards, tables, name_bytes) = scaled((128, 800, 255), (512, 700, 16));
+    let (shards, tables, name_bytes) = scaled((96, 2500, 255), (512, 700, 16));
     let cluster = Cluster::start(3, shards, 2048 * MIB).await;
     let table = cluster.create_tables(tables, name_bytes, 4).await;
     cluster.assert_serves(&table).await;

@@ -74,17 +74,6 @@ async fn a_read_token_writes_nothing_to_a_log() {
 }
 
 #[tokio::test]
-async fn a_leader_that_has_just_lost_its_majority_passes_no_barrier() {
-    let mut cluster = Cluster::start(3, 1, 256 * MIB).await;
-    cluster.insist(SHARD, Role::Read, vec![Op::Barrier { shard: SHARD }]).await;
-    let leader = cluster.leader(SHARD).await;
-    let mut reader = cluster.dial(leader, Role::Read).await;
-    (0..3).filter(|node| *node != leader).for_each(|node| cluster.nodes.kill(node).unwrap());
-    assert!(reader.send(Op::Barrier { shard: SHARD }).await);
-    assert!(reader.receive().await.is_err(), "a barrier is passed on an old proof");
-}
-
-#[tokio::test]
 async fn tiny_entries_are_not_kept_by_the_hundred_thousand_for_a_node_that_is_down() {
     let mut cluster = Cluster::start(3, 1, 64 * MIB).await;
     cluster.nodes.kill(2).unwrap();

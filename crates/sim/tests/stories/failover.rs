@@ -1,6 +1,6 @@
 //! A node goes quiet, or its disk does.
 
-use embedps_protocol::{MAX_STALENESS, ShardId};
+use embedps_protocol::{MAX_STALENESS, Op, ShardId};
 use embedps_sim::{DiskHealth, Moment, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, tell};
@@ -53,6 +53,25 @@ fn a_replica_that_is_cut_off_stops_serving_within_200_ms() {
             },
         );
     }
+}
+
+/// Its proof is still good for pulls, which may be 200 ms behind. A barrier may not be behind at all.
+#[test]
+fn a_leader_that_has_just_lost_its_majority_passes_no_barrier() {
+    tell(
+        |_| (),
+        |world| {
+            let [leader, followers @ ..] = cast(world);
+            let barrier = Op::Barrier { shard: SHARD };
+            assert!(matches!(world.ask(leader, barrier.clone()), Some(Ok(_))));
+            followers.into_iter().for_each(|node| world.pause(node));
+            assert!(
+                !matches!(world.ask(leader, barrier), Some(Ok(_))),
+                "a barrier is passed on an old proof"
+            );
+            followers.into_iter().for_each(|node| world.resume(node));
+        },
+    );
 }
 
 #[test]

@@ -58,4 +58,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [047: `recover` asks the group, and a mark must be in memory](047-recover-asks-the-group.md)
 - [048: A row that is being pushed does not expire](048-expiry-and-refusals.md)
 - [049: One run of an export publishes](049-publishing-an-export.md)
+- [050: A node says who it is](050-identity.md)
 - [052: Everything counts at its true size](052-true-sizes.md)

@@ -58,6 +58,9 @@ class Node:
         self.log.touch()
         self.arguments = list(cluster.serve_arguments)
         self.wrapper: list[str] = []
+        # Where they differ from its own address, and from the cluster's.
+        self.listen: str | None = None
+        self.join: str | None = None
         self.process: subprocess.Popen[bytes] | None = None
         if cluster.prepare:
             cluster.prepare(self)
@@ -66,7 +69,9 @@ class Node:
         return self.address
 
     def command(self) -> list[str]:
-        serve = ["serve", "--listen", self.address, "--data", str(self.data), "--join", self.cluster.address]
+        serve = ["serve", "--listen", self.listen or self.address, "--data", str(self.data)]
+        serve += ["--join", self.join or self.cluster.address]
+        serve += ["--advertise", self.address] if self.listen else []
         return [*self.wrapper, PROGRAM, *serve, "--threads", "2", *self.arguments]
 
     def is_running(self) -> bool:
@@ -133,7 +138,7 @@ class Node:
         self.process.send_signal(signal.SIGCONT)
 
     def dial(self) -> socket.socket:
-        host, port = self.address.rsplit(":", 1)
+        host, port = (self.listen or self.address).rsplit(":", 1)
         return socket.create_connection((host, int(port)), timeout=PATIENCE_S)
 
     def _is_listening(self) -> bool:

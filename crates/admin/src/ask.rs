@@ -3,8 +3,8 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use embedps_net::{Connection, Credentials, Error, Purpose};
-use embedps_protocol::{Address, Answer, ClusterId, Decline, Op, Request, Response};
+use embedps_net::{Callee, Connection, Credentials, Error, Purpose};
+use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
 
 /// For what a node answers from memory.
 pub(crate) const QUICK: Duration = Duration::from_secs(2);
@@ -26,7 +26,7 @@ impl Links {
         Self { credentials, idle: Mutex::default() }
     }
 
-    /// A connection serves one request at a time, and is dropped with a request that gets no response.
+    /// Asks the node of exactly this name.
     pub(crate) async fn ask(
         &self,
         node: &Address,
@@ -34,15 +34,27 @@ impl Links {
         op: Op,
         timeout: Duration,
     ) -> Reply {
+        self.call(node, Callee::Member(cluster), op, timeout).await
+    }
+
+    /// Who is at each of these addresses, as far as that shows quickly.
+    pub(crate) async fn meet(&self, seeds: &[Address]) -> Vec<(Address, Result<Identity, Error>)> {
+        embedps_net::meet(seeds.to_vec(), Purpose::Client, &self.credentials, QUICK).await
+    }
+
+    /// A connection serves one request at a time, and is dropped with a request that gets no response.
+    pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, timeout: Duration) -> Reply {
+        let cluster = if let Callee::Member(cluster) = callee { cluster } else { None };
         let request = Request { cluster, relay: false, id: embedps_net::random(), op };
         let asking = async {
             // A kept connection may lead to a process that has since been restarted.
             if let Some(connection) = self.take_idle(node)
+                && callee.check(node, &connection.identity).is_ok()
                 && let Ok(response) = self.exchange(node, connection, request.clone()).await
             {
                 return Ok(response);
             }
-            let connection = embedps_net::connect(node, Purpose::Client, &self.credentials).await?;
+            let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
             self.exchange(node, connection, request).await
         };
         let response = tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))?;

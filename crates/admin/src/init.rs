@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use embedps_net::Callee;
 use embedps_protocol::{Answer, ClusterId, ClusterMap, Decline, MapUpdate, Op, Settings};
 use tokio::time::{Instant, sleep};
 
@@ -60,8 +61,15 @@ impl Admin {
         let cluster = ClusterId(embedps_net::random());
         let mut seeds = self.seeds.iter().cycle().cloned();
         let mut node = seeds.next().ok_or_else(|| Error::Invalid("no address was given".into()))?;
+        let mut callee = Callee::Seed;
+        for (seed, reached) in self.links.meet(&self.seeds).await {
+            if reached.is_ok_and(|node| node.cluster.is_some()) {
+                return Err(Error::AlreadyInitialized(seed));
+            }
+        }
         loop {
-            let why = match self.links.ask(&node, None, Op::Init { cluster, nodes, settings }, SLOW).await {
+            let why = match self.links.call(&node, callee, Op::Init { cluster, nodes, settings }, SLOW).await
+            {
                 Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) if map.cluster == cluster => return Ok(map),
                 Ok(Ok(Answer::Map(_)) | Err(Decline::WrongCluster(_))) => {
                     return Err(Error::AlreadyInitialized(node));
@@ -70,7 +78,7 @@ impl Admin {
                 Err(source) if source.is_permanent() => return Err(Error::Link { node, source }),
                 Ok(Err(Decline::Redirect(other))) => {
                     let why = format!("{node} refers to {other}; give every node the same --join");
-                    node = other;
+                    (node, callee) = (other, Callee::Member(None));
                     why
                 }
                 Ok(Err(Decline::TooFewNodes { found })) => {
@@ -78,10 +86,14 @@ impl Admin {
                     progress(&why);
                     why + "; check that the others run, with this one in their --join"
                 }
+                Ok(Err(decline @ Decline::Enlisting { .. })) => {
+                    progress("waiting for the nodes to agree");
+                    format!("{node}: {decline}")
+                }
                 other => {
                     let why = excuse(&node, other);
                     progress(&format!("waiting for {why}"));
-                    node = seeds.next().expect("the cycle has yielded before");
+                    (node, callee) = (seeds.next().expect("the cycle has yielded before"), Callee::Seed);
                     why
                 }
             };

@@ -66,8 +66,12 @@ pub enum Error {
          damaged: read its log, and name another node"
     )]
     Uninitialized(Address),
-    #[error("{0} already belongs to a cluster, so nothing was changed; `embedps status` shows it")]
+    #[error(
+        "{0}, or a node in its --join, already belongs to a cluster, so nothing was changed; `embedps status` shows it"
+    )]
     AlreadyInitialized(Address),
+    #[error("{0}")]
+    TwoClusters(#[from] embedps_net::TwoClusters),
     #[error("{0}")]
     Refused(#[from] Refusal),
     #[error("{0}")]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use embedps_net::Callee;
 use embedps_protocol::{Address, Answer, ClusterMap, Op, ShardId};
 use embedps_table::{Cursor, TableId};
 use tokio::time::{Instant, sleep};
@@ -92,7 +93,7 @@ impl Scan<'_> {
         let Some(node) = self.map.nodes.keys().chain(&self.admin.seeds).cycle().nth(self.map_turn) else {
             return;
         };
-        if let Ok(map) = self.admin.map_of(node, Some(self.map.cluster)).await
+        if let Ok(map) = self.admin.map_of(node, Callee::Member(Some(self.map.cluster))).await
             && map.version > self.map.version
         {
             self.map = map;

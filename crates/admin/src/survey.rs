@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use embedps_net::{Callee, TwoClusters};
 use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
+use futures_util::future::join;
 use futures_util::stream::{self, StreamExt};
 
 use crate::ask::{QUICK, excuse};
@@ -46,9 +48,12 @@ impl Admin {
         Ok(self.survey().await?.status())
     }
 
-    /// Asks every node. It fails only if none of the given addresses yields a map.
+    /// Asks every node. It fails only if none of the given addresses yields a map, or they lead to two clusters.
     pub async fn survey(&self) -> Result<Survey, Error> {
-        Ok(self.survey_from(self.any_map().await?).await)
+        let map = self.first_map().await?;
+        // Side by side, so that a node that hangs is waited for only once.
+        let (agreement, survey) = join(self.compare_seeds(map.cluster), self.survey_from(map)).await;
+        agreement.map(|()| survey)
     }
 
     /// Needs none of the given addresses, which may be the very nodes that an operation takes away.
@@ -76,16 +81,26 @@ impl Admin {
 
             if let Some((node, report)) = reports.iter().max_by_key(|(_, report)| report.map_version)
                 && report.map_version > map.version
-                && let Ok(newer) = self.map_of(node, Some(map.cluster)).await
+                && let Ok(newer) = self.map_of(node, Callee::Member(Some(map.cluster))).await
             {
                 map = newer;
             }
         }
     }
 
-    /// The map of whichever given node answers first.
+    /// Some map of the one cluster that the given addresses lead to.
     pub(crate) async fn any_map(&self) -> Result<Arc<ClusterMap>, Error> {
-        let asking = self.seeds.iter().map(|node| self.map_of(node, None)).collect::<Vec<_>>();
+        let map = self.first_map().await?;
+        self.compare_seeds(map.cluster).await.map(|()| map)
+    }
+
+    async fn compare_seeds(&self, ours: ClusterId) -> Result<(), Error> {
+        Ok(TwoClusters::check(ours, &self.links.meet(&self.seeds).await)?)
+    }
+
+    /// The map of whichever given node answers first.
+    async fn first_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let asking = self.seeds.iter().map(|node| self.map_of(node, Callee::Seed)).collect::<Vec<_>>();
         let mut answers = stream::iter(asking).buffer_unordered(PARALLEL_NODES);
         let (mut telling, mut excuses) = (None, Vec::new());
         while let Some(answer) = answers.next().await {
@@ -99,12 +114,8 @@ impl Admin {
         Err(telling.unwrap_or_else(|| Error::Unreachable(excuses.join("; "))))
     }
 
-    pub(crate) async fn map_of(
-        &self,
-        node: &Address,
-        cluster: Option<ClusterId>,
-    ) -> Result<Arc<ClusterMap>, Error> {
-        match self.links.ask(node, cluster, Op::Map { have: 0 }, QUICK).await {
+    pub(crate) async fn map_of(&self, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
+        match self.links.call(node, callee, Op::Map { have: 0 }, QUICK).await {
             Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
             Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
             Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
@@ -114,8 +125,7 @@ impl Admin {
 
     async fn inspect(&self, node: Address, cluster: ClusterId) -> (Address, Result<NodeReport, Silence>) {
         let (why, turned_away) = match self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await {
-            Ok(Ok(Answer::Report(report))) if report.address == node => return (node, Ok(*report)),
-            Ok(Ok(Answer::Report(report))) => (format!("the address leads to {}", report.address), false),
+            Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
             Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
             Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
             Ok(Err(decline)) => (decline.to_string(), false),

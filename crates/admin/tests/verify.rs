@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embedps_admin::{Admin, Verdict};
 use embedps_net::{Connection, Credentials};
-use embedps_protocol::{Answer, Decline, MapUpdate, Op, Request, Response};
+use embedps_protocol::{Answer, Decline, Identity, MapUpdate, Op, Request, Response};
 use embedps_table::{Cursor, Digest, TableId};
 use tokio::net::TcpListener;
 
@@ -49,8 +49,10 @@ async fn serve(
 ) {
     while let Ok((stream, _)) = listener.accept().await {
         let answer = answer.clone();
+        let own =
+            Identity { name: listener.local_addr().unwrap().to_string().as_str().into(), cluster: None };
         tokio::spawn(async move {
-            let accepted = embedps_net::accept(stream, &Credentials::default()).await;
+            let accepted = embedps_net::accept(stream, own, &Credentials::default()).await;
             let Ok((_, Connection { mut reader, mut writer, .. })) = accepted else { return };
             while let Ok(Request { id, op, .. }) = reader.read().await {
                 let _ = writer.write(Response { id, leader: None, map_version: 0, result: answer(op) }).await;

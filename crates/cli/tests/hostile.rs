@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embedps_client::{Client, Config, Keys};
 use embedps_local::{Launch, LocalCluster};
-use embedps_net::{Connection, Credentials, Purpose};
+use embedps_net::{Callee, Connection, Credentials, Purpose};
 use embedps_protocol::{Answer, Decline, Op, PushTag, Refusal, Request, Response, SessionId, ShardId};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
@@ -68,8 +68,12 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
     let wide = client.create_table("wide", TableSpec { dim: 1024, ..SPEC }, PATIENCE).await.unwrap();
     let (shard, tables_version) = (client.map().shard_of(7), wide.id.0);
 
-    let mut raw =
-        Raw(embedps_net::connect(node, Purpose::Client, &Credentials::from_env().unwrap()).await.unwrap(), 0);
+    let mut raw = Raw(
+        embedps_net::connect(node, Callee::Seed, Purpose::Client, &Credentials::from_env().unwrap())
+            .await
+            .unwrap(),
+        0,
+    );
     let Ok(Answer::Session(session)) = raw.ask(Op::OpenSession { shard, key: 1 }).await else { panic!() };
     let push = |session, sequence, batch: &[u8]| {
         let tag = PushTag { session, sequence, answered_below: 0 };

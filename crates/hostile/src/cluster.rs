@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::peer::Frame;
-use embedps_protocol::{Address, Request, Response, ShardId, Time};
+use embedps_protocol::{Address, Identity, Request, Response, ShardId, Time};
 use embedps_replica::disk::{DiskEvent, Ticket, Trust};
 use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowResult, RowWorker};
 
@@ -89,13 +89,18 @@ impl Cluster {
                 self.machines[to].node.handle_frame(now, frame);
             }
         }
+        let identify = |(machine, name): (&Machine, &str)| Identity {
+            name: name.into(),
+            cluster: machine.node.map().map(|map| map.cluster),
+        };
+        let identities: Vec<_> = self.machines.iter().zip(NAMES).map(identify).collect();
         for Machine { node, deaf_rounds, disk, rows, disk_events, row_results } in &mut self.machines {
             *deaf_rounds = deaf_rounds.saturating_sub(1);
             disk_events.drain(..).for_each(|event| node.handle_disk(now, event));
             row_results
                 .drain(..)
                 .for_each(|(shard, ticket, result)| node.handle_rows(now, shard, ticket, result));
-            let mut outputs = 0;
+            let (mut outputs, mut met) = (0, Vec::new());
             for output in node.poll(now) {
                 outputs += 1;
                 match output {
@@ -105,6 +110,7 @@ impl Cluster {
                         let to = NAMES[..nodes].iter().position(|name| *name == to.as_str());
                         self.in_flight.extend(to.map(|to| (to, frame)));
                     }
+                    Output::Meet(seed) => met.extend(identities.iter().find(|it| it.name == seed)),
                     Output::Log(op) => disk_events.extend(disk.log(op)),
                     Output::Checkpoint(shard, op) => disk_events.extend(disk.checkpoint(shard, op)),
                     Output::Rows(shard, job) => {
@@ -115,6 +121,7 @@ impl Cluster {
                     Output::Fatal(_) => {}
                 }
             }
+            met.into_iter().for_each(|seed| node.handle_seed(now, &seed.name, vec![seed.clone()]));
             assert!(outputs < MAX_OUTPUTS, "a node asked for {outputs} things at once");
         }
     }

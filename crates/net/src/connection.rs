@@ -3,22 +3,24 @@
 //! Left alone, TCP backs off to minutes between retransmissions, so a connection would stay useless long
 //! after a partition has healed. Ours fail after [`DEAD_AFTER`], and their owner makes another.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::Address;
+use embedps_protocol::{Address, Identity};
+use futures_util::stream::{self, StreamExt};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, split};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
-use crate::{Credentials, Error, Pass, Purpose, Reader, Writer, handshake, tls};
+use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
 const DEAD_AFTER: Duration = Duration::from_secs(5);
@@ -36,6 +38,9 @@ const PROBE_AFTER: Duration = Duration::from_secs(15);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// A service's name may have an address for each of a thousand nodes, and a few are enough to find the rest.
+const MAX_SEED_ADDRESSES: usize = 16;
+const PARALLEL_MEETINGS: usize = 64;
 
 /// An authenticated connection. Its two directions may go to different tasks.
 #[allow(missing_docs)]
@@ -43,42 +48,98 @@ pub struct Connection {
     pub reader: Reader,
     pub writer: Writer,
     pub pass: Pass,
+    /// Of the node that listened, when the connection was made.
+    pub identity: Identity,
 }
 
-/// Resolves the address, connects and proves a secret. It gives up by itself, within seconds.
+/// Looks the address up, and tries each result until it has proved a secret to the node that is meant. It gives
+/// up by itself, within seconds.
 ///
 /// If it is turned away, it looks whether the files behind the credentials have changed.
 pub async fn connect(
     address: &Address,
+    callee: Callee,
     purpose: Purpose,
     credentials: &Credentials,
 ) -> Result<Connection, Error> {
     let held = credentials.held();
-    let result = try_each_secret(address, purpose, &held).await;
+    let result = try_each_address(address, callee, purpose, &held).await;
     if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
         let shared = credentials.clone();
         let _ = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
         let newer = credentials.held();
         if !Arc::ptr_eq(&held, &newer) {
-            return try_each_secret(address, purpose, &newer).await;
+            return try_each_address(address, callee, purpose, &newer).await;
         }
     }
     result
 }
 
-async fn try_each_secret(address: &Address, purpose: Purpose, held: &Held) -> Result<Connection, Error> {
+/// Finds out who is at each address of each seed, and hangs up. What has not ended within `patience` is left out.
+pub async fn meet(
+    seeds: Vec<Address>,
+    purpose: Purpose,
+    credentials: &Credentials,
+    patience: Duration,
+) -> Vec<(Address, Result<Identity, Error>)> {
+    let look_up = |seed: Address| async move {
+        let candidates = match lookup_host(seed.as_str()).await {
+            // Sorted, so that all who look the name up pick the same few.
+            Ok(found) => BTreeSet::from_iter(found).into_iter().take(MAX_SEED_ADDRESSES).map(Ok).collect(),
+            Err(error) => vec![Err(Error::from(error))],
+        };
+        stream::iter(std::iter::repeat(seed).zip(candidates))
+    };
+    let held = &credentials.held();
+    let greet = |(seed, candidate): (Address, Result<SocketAddr, Error>)| async move {
+        let reached = async { Ok(try_each_secret(&seed, candidate?, purpose, held).await?.identity) }.await;
+        (seed, reached)
+    };
+    let candidates = stream::iter(seeds).map(look_up).buffer_unordered(PARALLEL_MEETINGS).flatten();
+    candidates.map(greet).buffer_unordered(PARALLEL_MEETINGS).take_until(sleep(patience)).collect().await
+}
+
+async fn try_each_address(
+    address: &Address,
+    callee: Callee,
+    purpose: Purpose,
+    held: &Held,
+) -> Result<Connection, Error> {
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
+    for candidate in lookup_host(address.as_str()).await? {
+        let reached = try_each_secret(address, candidate, purpose, held).await;
+        match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
+            Ok(connection) => return Ok(connection),
+            // What a node has said tells more than that another address leads nowhere.
+            Err(error) if matches!(failure, Error::Io(_) | Error::Closed | Error::TimedOut) => {
+                failure = error
+            }
+            Err(_) => {}
+        }
+    }
+    Err(failure)
+}
+
+async fn try_each_secret(
+    address: &Address,
+    candidate: SocketAddr,
+    purpose: Purpose,
+    held: &Held,
+) -> Result<Connection, Error> {
     for secret in held.secrets() {
-        let mut stream = dial(address).await?;
+        let mut stream = dial(candidate).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
         let calling = async {
             let Some(connector) = &held.connector else {
                 let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
-                return Ok(join(stream.into_split(), pass));
+                let reached = identity::hear(&mut stream).await?;
+                return Ok(join(stream.into_split(), pass, reached));
             };
             let mut stream = tls::connect(connector, address, stream).await?;
             let binding = tls::binding(stream.get_ref().1)?;
             let pass = handshake::call(&mut stream, purpose, secret, &binding).await?;
-            Ok(join(split(stream), pass))
+            let reached = identity::hear(&mut stream).await?;
+            Ok(join(split(stream), pass, reached))
         };
         match in_time(calling).await {
             Err(Error::WrongSecret) => {}
@@ -88,9 +149,10 @@ async fn try_each_secret(address: &Address, purpose: Purpose, held: &Held) -> Re
     Err(Error::WrongSecret)
 }
 
-/// Has the caller prove a secret or a token. It gives up by itself, within seconds.
+/// Has the caller prove a secret or a token, and tells it whom it has reached. It gives up by itself, within seconds.
 pub async fn accept(
     mut stream: TcpStream,
+    own: Identity,
     credentials: &Credentials,
 ) -> Result<(Purpose, Connection), Error> {
     tune(&stream, DEAD_AFTER)?;
@@ -98,13 +160,15 @@ pub async fn accept(
     in_time(async {
         let Some(acceptor) = &held.acceptor else {
             let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &[]).await?;
-            return Ok((purpose, join(stream.into_split(), pass)));
+            identity::say(&mut stream, &own).await?;
+            return Ok((purpose, join(stream.into_split(), pass, own)));
         };
         let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
         let binding = tls::binding(stream.get_ref().1)?;
         let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &binding).await?;
+        identity::say(&mut stream, &own).await?;
         tls::trust(&mut stream);
-        Ok((purpose, join(split(stream), pass)))
+        Ok((purpose, join(split(stream), pass, own)))
     })
     .await
 }
@@ -144,22 +208,15 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
     timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| Error::TimedOut)?
 }
 
-async fn dial(address: &Address) -> Result<TcpStream, Error> {
-    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
-    for candidate in lookup_host(address.as_str()).await? {
-        failure =
-            match timeout(CONNECT_TIMEOUT, async { socket_for(candidate)?.connect(candidate).await }).await {
-                // Dialling a dead local port often enough connects a socket to itself, which blocks the port.
-                Ok(Ok(stream)) if stream.local_addr()? == candidate => {
-                    SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                    io::Error::from(io::ErrorKind::ConnectionRefused).into()
-                }
-                Ok(Ok(stream)) => return Ok(stream),
-                Ok(Err(error)) => error.into(),
-                Err(_) => Error::TimedOut,
-            };
+async fn dial(to: SocketAddr) -> Result<TcpStream, Error> {
+    let stream =
+        timeout(CONNECT_TIMEOUT, socket_for(to)?.connect(to)).await.map_err(|_| Error::TimedOut)??;
+    // Dialling a dead local port often enough connects a socket to itself, which blocks the port.
+    if stream.local_addr()? == to {
+        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+        return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
     }
-    Err(failure)
+    Ok(stream)
 }
 
 /// A socket to connect or to listen with.
@@ -204,6 +261,7 @@ fn limit_retransmit_wait(stream: &TcpStream) {
 fn join(
     (input, output): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
     pass: Pass,
+    identity: Identity,
 ) -> Connection {
-    Connection { reader: Reader::new(input), writer: Writer::new(output), pass }
+    Connection { reader: Reader::new(input), writer: Writer::new(output), pass, identity }
 }

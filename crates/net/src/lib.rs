@@ -1,7 +1,7 @@
 //! Authenticated connections that carry messages, for nodes, clients and commands alike.
 //!
 //! ```text
-//! [TLS] handshake | length: u32 | message | length: u32 | message | ...
+//! [TLS] handshake | identity | length: u32 | message | length: u32 | message | ...
 //! ```
 //!
 //! Without TLS, rows are never copied here: they are written from the buffers they lie in, and read into the
@@ -10,6 +10,7 @@
 mod connection;
 mod credentials;
 mod handshake;
+mod identity;
 mod outbox;
 mod reader;
 mod secret;
@@ -21,12 +22,13 @@ mod writer;
 use std::io;
 
 use embedps_protocol::codec::DecodeError;
-use embedps_protocol::{Time, WIRE_VERSION};
+use embedps_protocol::{Address, ClusterId, Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
-pub use connection::{Connection, accept, accept_anybody, connect, socket_for};
+pub use connection::{Connection, accept, accept_anybody, connect, meet, socket_for};
 pub use credentials::{Credentials, Pass, Reloaded};
 pub use handshake::Purpose;
+pub use identity::{Callee, TwoClusters};
 pub use outbox::Outbox;
 pub use reader::Reader;
 pub use sources::{SettingError, Sources};
@@ -55,6 +57,10 @@ pub enum Error {
          cluster's secret, or to a token made from it"
     )]
     WrongSecret,
+    #[error("its name leads to another node, {0}; if that lasts, check DNS and that node's --advertise")]
+    WrongNode(Address),
+    #[error("its name leads to a node of another cluster, {0}")]
+    WrongCluster(ClusterId),
     #[error("its secret has been withdrawn")]
     Withdrawn,
     #[error("the other side uses TLS and this side does not; set EMBEDPS_TLS_CA on both, or on neither")]

@@ -1,8 +1,8 @@
 //! Messages arrive whole and in order, queues keep their bounds, and garbage is an error.
 
 use bytes::Bytes;
-use embedps_net::{Credentials, Error, Outbox, Purpose, Reader, Writer, accept, connect};
-use embedps_protocol::{Answer, Response};
+use embedps_net::{Callee, Credentials, Error, Outbox, Purpose, Reader, Writer, accept, connect};
+use embedps_protocol::{Address, Answer, ClusterId, Identity, Response};
 use tokio::io::duplex;
 use tokio::net::TcpListener;
 
@@ -25,14 +25,30 @@ async fn carry_all_sizes(mut writer: Writer, mut reader: Reader) {
     assert!(matches!(reader.read_bytes().await, Err(Error::Closed)));
 }
 
+/// Calls a node of cluster 1. Without a `name`, its name is the address that is dialled.
+async fn call(callee: Callee, name: Option<&str>) -> Result<(Writer, Reader), Error> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address: Address = listener.local_addr().unwrap().to_string().as_str().into();
+    let own = Identity { name: name.map_or(address.clone(), Address::from), cluster: Some(ClusterId(1)) };
+    let credentials = Credentials::default();
+    let accepting = async { accept(listener.accept().await.unwrap().0, own, &credentials).await };
+    let (caller, node) = tokio::join!(connect(&address, callee, Purpose::Client, &credentials), accepting);
+    Ok((node.unwrap().1.writer, caller?.reader))
+}
+
 #[tokio::test]
 async fn messages_cross_a_socket() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string().as_str().into();
-    let credentials = Credentials::default();
-    let accepting = async { accept(listener.accept().await.unwrap().0, &credentials).await };
-    let (caller, node) = tokio::join!(connect(&address, Purpose::Client, &credentials), accepting);
-    carry_all_sizes(node.unwrap().1.writer, caller.unwrap().reader).await;
+    let (writer, reader) = call(Callee::Member(Some(ClusterId(1))), None).await.unwrap();
+    carry_all_sizes(writer, reader).await;
+}
+
+#[tokio::test]
+async fn a_member_must_be_the_one_that_is_meant_and_a_seed_may_be_anybody() {
+    let error = call(Callee::Member(None), Some("other:1")).await.err();
+    assert!(matches!(error, Some(Error::WrongNode(_))), "another node is accepted");
+    let error = call(Callee::Member(Some(ClusterId(2))), None).await.err();
+    assert!(matches!(error, Some(Error::WrongCluster(ClusterId(1)))), "another cluster is accepted");
+    assert!(call(Callee::Seed, Some("other:1")).await.is_ok());
 }
 
 #[tokio::test]

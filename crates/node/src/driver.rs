@@ -15,9 +15,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::clients::Clients;
 use crate::http::Snapshot;
+use crate::identity::OwnIdentity;
 use crate::inbox::{FromClient, Inputs, Urgent};
 use crate::peers::Peers;
 use crate::rows::Rows;
+use crate::seeds::Seeds;
 use crate::watch::Watch;
 use crate::{Error, machine};
 
@@ -35,6 +37,8 @@ pub(crate) struct Driver {
     pub(crate) store: Store,
     pub(crate) clients: Clients,
     pub(crate) peers: Peers,
+    pub(crate) seeds: Seeds,
+    pub(crate) own: OwnIdentity,
     pub(crate) rows: Rows,
     pub(crate) watch: Watch,
 }
@@ -117,6 +121,7 @@ impl Driver {
             }
             Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
             Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now, shard, ticket, result),
+            Urgent::Seed(seed, nodes) => self.node.handle_seed(now, &seed, nodes),
             Urgent::Snapshot(reply) => drop(reply.send(self.snapshot(now))),
         }
         Ok(())
@@ -148,6 +153,7 @@ impl Driver {
 
     fn poll(&mut self) -> Result<(), Error> {
         let now = now();
+        self.own.follow(&self.node);
         self.watch.polling(now, self.node.next_tick());
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
@@ -159,6 +165,7 @@ impl Driver {
                     self.clients.respond(id, response);
                 }
                 Output::Frame(to, lane, frame) => self.peers.send(to, lane, frame),
+                Output::Meet(seed) => self.seeds.meet(seed),
                 Output::Log(op) => self.store.log(op),
                 Output::Checkpoint(shard, op) => self.store.checkpoint(shard, op),
                 Output::Rows(shard, job) => self.rows.run(shard, job),

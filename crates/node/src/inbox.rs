@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Request, ShardId, codec};
+use embedps_protocol::{Address, Identity, Request, ShardId, codec};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ConnectionId, RowResult};
 use embedps_store::StoreEvent;
@@ -29,6 +29,7 @@ pub(crate) enum Urgent {
     Frame(Frame, Room),
     Store(StoreEvent),
     Rows(ShardId, Ticket, RowResult),
+    Seed(Address, Vec<Identity>),
     Snapshot(oneshot::Sender<Snapshot>),
 }
 

@@ -13,6 +13,7 @@ mod clients;
 mod driver;
 mod express;
 mod http;
+mod identity;
 mod inbox;
 mod limits;
 mod listener;
@@ -21,6 +22,7 @@ mod machine;
 mod peers;
 mod quota;
 mod rows;
+mod seeds;
 mod sockets;
 mod watch;
 
@@ -38,11 +40,13 @@ use tokio::task::LocalSet;
 use crate::clients::Clients;
 use crate::driver::{Driver, Signals};
 use crate::express::Express;
+use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
 use crate::peers::Peers;
 use crate::rows::Rows;
+use crate::seeds::Seeds;
 pub use crate::watch::EventRing;
 use crate::watch::Watch;
 
@@ -176,8 +180,16 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);
-    listener::spawn(port.listen()?, options.credentials.clone(), &budget, inbox.clone(), express.clone())
-        .map_err(|error| Error::System("start the listener", error))?;
+    let own = OwnIdentity::new(address.clone(), &node);
+    listener::spawn(
+        port.listen()?,
+        own.clone(),
+        options.credentials.clone(),
+        &budget,
+        inbox.clone(),
+        express.clone(),
+    )
+    .map_err(|error| Error::System("start the listener", error))?;
     if let Some(port) = http_port {
         http::spawn(port.listen()?, budget.http_connections(), inbox.clone(), options.credentials.clone())
             .map_err(|error| Error::System("start the HTTP server", error))?;
@@ -190,7 +202,9 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         node,
         store,
         clients,
-        peers: Peers::new(options.credentials, express, budget.lane_bytes()),
+        seeds: Seeds::new(options.credentials.clone(), inbox.clone()),
+        peers: Peers::new(own.clone(), options.credentials, express, budget.lane_bytes()),
+        own,
         rows: Rows::new(threads, inbox),
     };
     driver.run(inputs, signals).await

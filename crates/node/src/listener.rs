@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 
 use crate::clients;
 use crate::express::Express;
+use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
 use crate::limits::Budget;
 use crate::lobby::{self, complain};
@@ -25,6 +26,7 @@ use crate::quota::Quotas;
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
 struct Door {
+    own: OwnIdentity,
     credentials: Credentials,
     quotas: Quotas,
     inbox: Inbox,
@@ -36,6 +38,7 @@ struct Door {
 /// Serves until the process ends.
 pub(crate) fn spawn(
     listener: TcpListener,
+    own: OwnIdentity,
     credentials: Credentials,
     budget: &Budget,
     inbox: Inbox,
@@ -46,8 +49,14 @@ pub(crate) fn spawn(
         // A thread of its own, because the files may be on a filesystem that hangs.
         std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(&credentials))?;
     }
-    let door =
-        Arc::new(Door { credentials, quotas: budget.quotas(), inbox, workers: Handle::current(), express });
+    let door = Arc::new(Door {
+        own,
+        credentials,
+        quotas: budget.quotas(),
+        inbox,
+        workers: Handle::current(),
+        express,
+    });
     lobby::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
         let door = door.clone();
         async move { door.admit(stream, from, ConnectionId(number)).await.unwrap_or_else(|e| ended(from, &e)) }
@@ -66,7 +75,7 @@ impl Door {
             let _entered = self.workers.enter();
             TcpStream::from_std(stream.into_std()?)?
         };
-        let (purpose, connection) = embedps_net::accept(stream, &self.credentials).await?;
+        let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
         let door = self.clone();
         self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
@@ -76,7 +85,7 @@ impl Door {
     }
 
     async fn serve(&self, id: ConnectionId, purpose: Purpose, connection: Connection) -> Result<(), Error> {
-        let Connection { reader, writer, pass } = connection;
+        let Connection { reader, writer, pass, .. } = connection;
         let serving = async {
             match purpose {
                 Purpose::Peer(lane) => read_frames(lane, reader, &self.inbox).await,

@@ -1,16 +1,19 @@
 //! Connections to other nodes: one for each node and lane, made when there is something to send.
 //!
 //! Sending never waits. A frame is dropped if its node cannot be reached or its lane is full, and the
-//! protocol sends again what still matters.
+//! protocol sends again what still matters. A name that leads to another node counts as out of reach, and is
+//! looked up again.
 
 use std::collections::BTreeMap;
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use embedps_net::{Connection, Credentials, Error, Outbox, Purpose, now};
+use embedps_net::{Callee, Connection, Credentials, Error, Outbox, Purpose, now};
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Time};
 
 use crate::express::Express;
+use crate::identity::OwnIdentity;
 
 /// A connection that has carried nothing for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
@@ -32,6 +35,7 @@ fn bound_bytes(lane: Lane) -> usize {
 }
 
 pub(crate) struct Peers {
+    own: OwnIdentity,
     credentials: Credentials,
     express: Express,
     max_lane_bytes: usize,
@@ -41,14 +45,27 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub(crate) fn new(credentials: Credentials, express: Express, max_lane_bytes: usize) -> Self {
-        Self { credentials, express, max_lane_bytes, links: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
+    pub(crate) fn new(
+        own: OwnIdentity,
+        credentials: Credentials,
+        express: Express,
+        max_lane_bytes: usize,
+    ) -> Self {
+        Self {
+            own,
+            credentials,
+            express,
+            max_lane_bytes,
+            links: BTreeMap::new(),
+            next_sweep: now() + IDLE_AFTER,
+        }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
         let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
             let outbox = Outbox::new(bound_bytes(lane).min(self.max_lane_bytes));
-            let link = keep_link(to.clone(), lane, outbox.clone(), self.credentials.clone());
+            let link =
+                keep_link(to.clone(), lane, outbox.clone(), self.own.clone(), self.credentials.clone());
             self.express.spawn(lane == Lane::Control, link);
             (outbox, true)
         });
@@ -80,20 +97,50 @@ impl Peers {
     }
 }
 
-async fn keep_link(to: Address, lane: Lane, outbox: Outbox, credentials: Credentials) {
-    let mut backoff = MIN_BACKOFF;
-    let (mut failing_since, mut warned) = (None, false);
+/// Logs why a node is out of reach, without repeating itself, and when it is back.
+pub(crate) struct Trouble {
+    whom: String,
+    since: Option<Time>,
+    /// The kind of the last error that was logged.
+    warned: Option<Discriminant<Error>>,
+}
+
+impl Trouble {
+    pub(crate) fn new(whom: String) -> Self {
+        Self { whom, since: None, warned: None }
+    }
+
+    pub(crate) fn failed(&mut self, error: &Error) {
+        let failing_for = now() - *self.since.get_or_insert_with(now);
+        let is_telling =
+            error.is_permanent() || matches!(error, Error::WrongNode(_) | Error::WrongCluster(_));
+        let is_news = self.warned.is_none_or(|kind| is_telling && kind != discriminant(error));
+        if is_news && (is_telling || failing_for >= WARN_AFTER) {
+            tracing::warn!("cannot reach {}: {error}", self.whom);
+            self.warned = Some(discriminant(error));
+        }
+    }
+
+    pub(crate) fn ended(&mut self) {
+        self.since = None;
+        if self.warned.take().is_some() {
+            tracing::info!("{} can be reached again", self.whom);
+        }
+    }
+}
+
+async fn keep_link(to: Address, lane: Lane, outbox: Outbox, own: OwnIdentity, credentials: Credentials) {
+    let (mut backoff, mut trouble) = (MIN_BACKOFF, Trouble::new(to.to_string()));
     loop {
         outbox.filled().await;
         if outbox.is_closed() {
             return;
         }
-        let error = match embedps_net::connect(&to, Purpose::Peer(lane), &credentials).await {
+        let callee = Callee::Member(own.get().cluster);
+        let error = match embedps_net::connect(&to, callee, Purpose::Peer(lane), &credentials).await {
             Ok(connection) => {
-                if warned {
-                    tracing::info!("{to} can be reached again");
-                }
-                (backoff, failing_since, warned) = (MIN_BACKOFF, None, false);
+                trouble.ended();
+                backoff = MIN_BACKOFF;
                 let Err(error) = carry(connection, &outbox, &credentials).await else { return };
                 error
             }
@@ -101,10 +148,8 @@ async fn keep_link(to: Address, lane: Lane, outbox: Outbox, credentials: Credent
         };
         outbox.clear();
 
-        let failing_for = now() - *failing_since.get_or_insert_with(now);
-        if lane == Lane::Control && !warned && (error.is_permanent() || failing_for >= WARN_AFTER) {
-            tracing::warn!("cannot reach {to}: {error}");
-            warned = true;
+        if lane == Lane::Control {
+            trouble.failed(&error);
         }
         tokio::time::sleep(if error.is_permanent() { REFUSED_BACKOFF } else { backoff }).await;
         backoff = (backoff * 2).min(MAX_BACKOFF);
@@ -112,7 +157,7 @@ async fn keep_link(to: Address, lane: Lane, outbox: Outbox, credentials: Credent
 }
 
 async fn carry(connection: Connection, outbox: &Outbox, credentials: &Credentials) -> Result<(), Error> {
-    let Connection { mut reader, mut writer, pass } = connection;
+    let Connection { mut reader, mut writer, pass, .. } = connection;
     tokio::select! {
         result = credentials.unless_withdrawn(&pass, writer.drain(outbox)) => result,
         // Nothing comes back. Reading shows the connection's end before a frame is lost to it.

@@ -19,7 +19,7 @@ pub use map::{
     Change, ClusterMap, Durability, MapDelta, MapUpdate, Member, Membership, NodeInfo, NodeState, Placement,
     Settings,
 };
-pub use names::{Address, ClusterId, ReplicaId, ShardId};
+pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use report::{Counters, Forgot, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;

@@ -11,6 +11,15 @@ pub struct ClusterId(pub u64);
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(Arc<str>);
 
+/// Who a node is. It says so at the start of every connection, because an address may lead to any node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// As the map spells it.
+    pub name: Address,
+    /// Once it has one.
+    pub cluster: Option<ClusterId>,
+}
+
 /// The number of a shard, counted from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardId(pub u32);

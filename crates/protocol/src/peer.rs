@@ -47,11 +47,10 @@ pub enum Note {
         lives: Lives,
         body: Body,
     },
-    /// To the catalog, or to the nodes in `--join`: this node is alive. `process` is drawn at each start.
+    /// To the catalog, or to the nodes in `--join`: this node is alive.
     /// `groups` are the memberships that this node's leaders know and its map does not.
     Announce {
         zone: String,
-        process: u64,
         groups: Vec<(ShardId, Membership)>,
         /// The rows a second that clients have pulled from and pushed to this node since it last said so.
         loads: Vec<(ShardId, u32)>,
@@ -63,8 +62,8 @@ pub enum Note {
     /// Asks for what is newer than the frame's `map_version`.
     WantMap,
     Map(MapUpdate),
-    /// Answers a frame from another cluster.
-    WrongCluster,
+    /// From a node that has no cluster.
+    Lobby(LobbyNote),
     /// From a group's leader: create a replica, to be added to these members.
     Invite {
         shard: ShardId,
@@ -101,6 +100,27 @@ pub enum Holding {
     Remains,
     /// A replica that leads, or answers pulls.
     Serving,
+}
+
+/// How nodes without a cluster find each other, and agree on the one *host* that carries out `embedps init`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum LobbyNote {
+    /// This node is waiting for a cluster.
+    Waiting {
+        zone: String,
+        /// Drawn at each start.
+        process: u64,
+        /// The node that the sender takes for the host.
+        host: Address,
+        /// The round of the receiver's to which the sender has pledged itself.
+        pledge: Option<u64>,
+        wants_answer: bool,
+    },
+    /// From a host: pledge yourself to this round, and so to no other.
+    Enlist { round: u64 },
+    /// From a host: this round has made no cluster, and never will.
+    Release { round: u64 },
 }
 
 /// A client's request, with the way back to it: the relay's process, its name for the connection, and the ID.

@@ -211,6 +211,12 @@ pub enum Decline {
     /// Only for [`Op::Init`].
     #[error("only {} of the nodes have been heard from", found.len())]
     TooFewNodes { found: Vec<Address> },
+    /// Only for [`Op::Init`].
+    #[error("a majority of the seeds in its --join must be up, and {missing:?} are not")]
+    TooFewSeeds { missing: Vec<Address> },
+    /// Only for [`Op::Init`].
+    #[error("{nodes:?} have yet to agree; it must be able to reach them by these names")]
+    Enlisting { nodes: Vec<Address> },
 }
 
 impl Message for Request {

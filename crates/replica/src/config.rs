@@ -10,7 +10,7 @@ pub struct Config {
     pub address: Address,
     /// Empty if none was given.
     pub zone: String,
-    /// The nodes through which it finds the cluster. It may be one of them.
+    /// The nodes through which it finds the cluster, spelled in any way. It may be one of them.
     pub join: Vec<Address>,
     /// Its bounds and periods.
     pub limits: Limits,

@@ -11,13 +11,15 @@ use crate::disk::{CheckpointOp, LogOp, Ticket};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(pub u64);
 
-/// One thing for the driver to do. It may drop a response or a frame, but nothing else.
+/// One thing for the driver to do. It may drop a response, a frame or a meeting, but nothing else.
 #[derive(Debug)]
 #[allow(missing_docs)]
 pub enum Output {
     Response(ConnectionId, Response),
-    /// Never to the node itself.
+    /// For the node of exactly this name, and no other that the name may lead to. Never to the node itself.
     Frame(Address, Lane, Frame),
+    /// Finds out which nodes this address of `--join` leads to, for [`crate::Node::handle_seed`].
+    Meet(Address),
     Log(LogOp),
     Checkpoint(ShardId, CheckpointOp),
     /// For the shard's one `RowWorker`, on any thread, in order.

@@ -29,6 +29,7 @@ pub(crate) fn input(input: &Input) {
         }
         Input::Disk(DiskEvent::Written { shard, ticket, ok }) => trace!(%shard, ok, "written {ticket:?}"),
         Input::Disk(DiskEvent::Synced(ticket)) => trace!("synced {ticket:?}"),
+        Input::Seed(seed, nodes) => trace!("{seed} leads to {nodes:?}"),
         Input::Rows(..) | Input::Stop => {}
     }
 }
@@ -62,7 +63,7 @@ pub(crate) fn output(output: &Output) {
             CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),
             op => trace!(%shard, "checkpoint {op:?}"),
         },
-        Output::Rows(..) | Output::Fatal(_) => {}
+        Output::Meet(_) | Output::Rows(..) | Output::Fatal(_) => {}
     }
 }
 

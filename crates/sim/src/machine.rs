@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, ClusterMap, NodeReport, Request, Response, ShardId};
+use embedps_protocol::{Address, ClusterMap, Identity, NodeReport, Request, Response, ShardId};
 use embedps_replica::disk::{DiskEvent, Ticket};
 use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
 
@@ -28,6 +28,7 @@ const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
 pub(crate) enum Input {
     Request(Host, Request),
     Frame(Frame),
+    Seed(Address, Vec<Identity>),
     Disk(DiskEvent),
     Rows(ShardId, Ticket, RowResult),
     Stop,
@@ -98,7 +99,7 @@ impl World {
 
     /// Starts the node's process on whatever is on its disk, unless it runs or the machine is gone.
     pub fn start(&mut self, node: usize) {
-        let join = self.contacts();
+        let join = self.joins.get(&node).cloned().unwrap_or_else(|| self.contacts());
         let machine = &mut self.machines[node];
         if machine.process.is_some() || machine.destroyed {
             return;
@@ -135,7 +136,11 @@ impl World {
         };
         process.as_ref().is_some_and(|process| {
             process.node.map().is_none()
-                && process.seeds.iter().all(|seed| self.machines[self.numbers[seed]].destroyed)
+                && process
+                    .seeds
+                    .iter()
+                    .flat_map(|seed| self.look_up(seed))
+                    .all(|it| self.machines[it].destroyed)
                 && !self.map().is_some_and(|map| is_wanted(&map))
         })
     }
@@ -203,6 +208,7 @@ impl World {
                     process.node.handle_request(now, from, request);
                 }
                 Input::Frame(frame) => process.node.handle_frame(now, frame),
+                Input::Seed(seed, nodes) => process.node.handle_seed(now, &seed, nodes),
                 Input::Disk(event) => process.node.handle_disk(now, event),
                 Input::Rows(shard, ticket, result) => {
                     process.rows.entry(shard).or_default().unanswered -= 1;
@@ -219,6 +225,7 @@ impl World {
         if process.stopping && process.node.is_stopped() {
             self.agenda.add(self.now + us(100), Event::Exit(pid));
         }
+        self.deafen_late_founder(node);
         outputs.into_iter().for_each(|output| self.carry_out(pid, output));
         self.drive_disk(node);
         self.wake_by(node, due);
@@ -239,6 +246,7 @@ impl World {
                     self.transmit(route, frame, |frame| Event::Input(pid, Input::Frame(frame)));
                 }
             }
+            Output::Meet(seed) => self.meet(pid, seed),
             Output::Log(op) => {
                 self.witness.pass(Moment::Writing, [node; 2]);
                 self.machines[node].disk.submit_log(op);

@@ -15,7 +15,7 @@ use embedps_table::batch;
 use crate::dice::ms;
 use crate::ledger::{MAX_WORKERS, ORACLE_DIM};
 use crate::worker::{ORACLE, TABLES};
-use crate::{Host, Plan, World};
+use crate::{Cut, Host, Plan, World};
 
 /// How long the operator waits for one response.
 const RESPONSE_PATIENCE: Duration = ms(1000);
@@ -23,25 +23,36 @@ const RESPONSE_PATIENCE: Duration = ms(1000);
 const PATIENCE: Duration = ms(60_000);
 const RETRY_PAUSE: Duration = ms(50);
 
+/// The last node may agree to `init` and then hear nothing, until the others have gone on without it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LateFounder {
+    None,
+    Planned,
+    Deaf(Cut),
+}
+
 impl World {
     /// A cluster that has been initialized, and whose workers have had service from every shard.
     pub fn found(plan: Plan) -> Self {
-        let mut world = Self::new(plan);
+        Self::new(plan).init()
+    }
+
+    /// The second half of [`Self::found`], for nodes that a story has prepared.
+    pub fn init(self) -> Self {
+        let mut world = self;
         let (nodes, settings) = (world.plan.nodes, world.plan.settings);
         let init = Op::Init { cluster: ClusterId(world.dice.bits()), nodes: nodes as u32, settings };
-        // The last node may be heard and yet hear nothing, until the others have gone on without it.
-        let deaf = (world.plan.late_founder && nodes > 1).then(|| {
-            let (last, others) = world.sides(&[nodes - 1]);
-            world.cut(&others, &last, false, None)
-        });
-        let asked = world.dice.below(nodes - usize::from(deaf.is_some()));
+        if world.plan.late_founder && nodes > 1 {
+            world.late_founder = LateFounder::Planned;
+        }
+        let asked = world.dice.below(nodes - usize::from(world.late_founder == LateFounder::Planned));
         world.insist("init", |_| Some(asked), &init);
         let map = world.map().expect("a node has answered with it");
         for shard in world.shards() {
             world.ledger.begin_epoch(&map, shard, world.plan.workload.oracle_rows);
         }
         (0..world.plan.workload.workers).for_each(|_| _ = world.add_worker());
-        if let Some(cut) = deaf {
+        if let LateFounder::Deaf(cut) = world.late_founder {
             let span = world.dice.span(ms(200)..=ms(6000));
             world.run_for(span);
             world.mend(cut);
@@ -52,6 +63,19 @@ impl World {
         world.await_service(&world.shards());
         world.weather = weather;
         world
+    }
+
+    /// Once the node has made the first map, and before that has left it.
+    pub(crate) fn deafen_late_founder(&mut self, node: usize) {
+        if self.late_founder == LateFounder::Planned && self.cluster_of(node).is_some() {
+            let (last, others) = self.sides(&[self.plan.nodes - 1]);
+            self.late_founder = LateFounder::Deaf(self.cut(&others, &last, false, None));
+        }
+    }
+
+    /// `None` if the node is down, or has none.
+    pub fn cluster_of(&self, node: usize) -> Option<ClusterId> {
+        Some(self.machines[node].process.as_ref()?.node.map()?.cluster)
     }
 
     /// Every shard, without the catalog.

@@ -16,6 +16,7 @@ use crate::disk::Stream;
 use crate::ledger::Ledger;
 use crate::machine::{Input, Machine};
 use crate::network::Network;
+use crate::operator::LateFounder;
 use crate::time::Agenda;
 use crate::witness::Witness;
 use crate::worker::{Signatures, Worker, WorkerEvent};
@@ -57,6 +58,10 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) machines: Vec<Machine>,
     pub(crate) numbers: BTreeMap<Address, usize>,
+    pub(crate) aliases: BTreeMap<Address, Vec<usize>>,
+    /// Of the nodes that a story has given a `--join` of their own.
+    pub(crate) joins: BTreeMap<usize, Vec<Address>>,
+    pub(crate) late_founder: LateFounder,
     /// `None` once its process has ended.
     pub(crate) workers: Vec<Option<Box<Worker>>>,
     pub(crate) ledger: Ledger,
@@ -75,6 +80,13 @@ pub struct World {
 impl World {
     /// Nodes that run, and know nothing of each other yet.
     pub(crate) fn new(plan: Plan) -> Self {
+        let mut world = Self::unstarted(plan);
+        (0..world.plan.nodes).for_each(|node| world.start(node));
+        world
+    }
+
+    /// Machines on which nothing runs yet.
+    pub fn unstarted(plan: Plan) -> Self {
         let mut world = Self {
             weather: plan.weather,
             now: Duration::ZERO,
@@ -83,6 +95,9 @@ impl World {
             network: Network::default(),
             machines: Vec::new(),
             numbers: BTreeMap::new(),
+            aliases: BTreeMap::new(),
+            joins: BTreeMap::new(),
+            late_founder: LateFounder::None,
             workers: Vec::new(),
             ledger: Ledger::default(),
             witness: Witness::new(plan.settings),
@@ -97,7 +112,6 @@ impl World {
         trace::enter(world.now, Host::Operator);
         tracing::info!("{:?}", world.plan);
         (0..world.plan.nodes).for_each(|_| world.install_machine());
-        (0..world.plan.nodes).for_each(|node| world.start(node));
         world
     }
 

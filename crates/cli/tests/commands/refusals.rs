@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use embedps_net::{Credentials, Purpose, Sources};
+use embedps_net::{Callee, Credentials, Purpose, Sources};
 use embedps_protocol::{Answer, Response};
 
 use crate::harness::{Cluster, assert_fails, embedps};
@@ -34,7 +34,9 @@ fn garbage_ends_its_connection_and_nothing_else() {
 
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let mut connection =
-            embedps_net::connect(address, Purpose::Client, &Credentials::from_env().unwrap()).await.unwrap();
+            embedps_net::connect(address, Callee::Seed, Purpose::Client, &Credentials::from_env().unwrap())
+                .await
+                .unwrap();
         let no_request = Response { id: 99, leader: None, map_version: 0, result: Ok(Answer::Done) };
         connection.writer.write(no_request).await.unwrap();
         assert!(connection.reader.read::<Response>().await.is_err());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use embedps_client::{Client, Config, Gradients, Keys};
 use embedps_local::{Launch, LocalCluster};
-use embedps_net::{Connection, Credentials, Purpose, Sources};
+use embedps_net::{Callee, Connection, Credentials, Purpose, Sources};
 use embedps_protocol::{Address, Answer, Decline, NodeReport, Op, Phase, Request, Response, Role, ShardId};
 use embedps_table::{Init, Optimizer, Table, TableSpec};
 
@@ -106,7 +106,9 @@ impl Cluster {
 
     pub(crate) async fn dial(&self, node: usize, role: Role) -> Raw {
         let credentials = Credentials::new(sources(role)).unwrap();
-        Raw(embedps_net::connect(&self.nodes.addresses()[node], Purpose::Client, &credentials).await.unwrap())
+        Raw(embedps_net::connect(&self.nodes.addresses()[node], Callee::Seed, Purpose::Client, &credentials)
+            .await
+            .unwrap())
     }
 
     pub(crate) async fn leader(&self, shard: ShardId) -> usize {

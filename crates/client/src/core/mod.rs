@@ -92,6 +92,8 @@ pub struct Core {
     pushes: Pushes,
     tables: TableCalls,
     closed: bool,
+    /// Why it takes no more calls, though it is open.
+    misdirected: Option<String>,
 }
 
 impl Core {
@@ -100,7 +102,14 @@ impl Core {
         let pulls = Pulls::new(&limits);
         let mut cx = Context::new(seeds, limits, seed, now);
         cx.wake(Task::Map);
-        Self { cx, pulls, pushes: Pushes::default(), tables: TableCalls::default(), closed: false }
+        Self {
+            cx,
+            pulls,
+            pushes: Pushes::default(),
+            tables: TableCalls::default(),
+            closed: false,
+            misdirected: None,
+        }
     }
 
     /// Takes the sessions' keys from `draw`. The seeded generator is for replays, and not made to keep secrets.
@@ -117,6 +126,12 @@ impl Core {
     /// What the seeds that gave no map said instead.
     pub fn seed_declines(&self) -> impl Iterator<Item = (&Address, &Decline)> {
         self.cx.map.declines.iter()
+    }
+
+    /// The seeds have turned out to span two clusters, so this may be the wrong one. Calls that have begun go on, and
+    /// later ones fail with this reason.
+    pub fn refuse_calls(&mut self, reason: String) {
+        self.misdirected = Some(reason);
     }
 
     /// Starts a pull, which ends in [`Output::Pulled`].
@@ -271,6 +286,9 @@ impl Core {
     fn check(&self, tables: &[Table]) -> Result<(), Error> {
         if self.closed {
             return Err(Error::Closed);
+        }
+        if let Some(reason) = &self.misdirected {
+            return Err(Error::Connect(reason.clone()));
         }
         let known = &self.map().ok_or_else(|| Error::Connect("no node has sent the map yet".into()))?.tables;
         match tables.iter().find(|table| table.id.0 <= known.version && known.get(table.id).is_none()) {

@@ -3,11 +3,11 @@
 //! Callers, connections and the timer all run the core themselves, so a request reaches its outbox with no
 //! hop between threads. Nothing under the lock touches a row or waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_net::{Credentials, Outbox};
+use embedps_net::{Callee, Credentials, Outbox};
 use embedps_protocol::{Address, Request, Time};
 use embedps_table::Table;
 use tokio::runtime::Handle;
@@ -43,6 +43,7 @@ pub(super) struct State {
     pub last_push: CallId,
     /// Pushes that no flush has reported yet.
     pub failures: Vec<PushReport>,
+    seeds: BTreeSet<Address>,
     links: BTreeMap<Address, Link>,
     tasks: Vec<AbortHandle>,
     timer: Option<Time>,
@@ -55,6 +56,8 @@ pub(super) enum Waiter {
 }
 
 struct Link {
+    callee: Callee,
+    task: AbortHandle,
     outbox: Outbox,
     failure: Option<embedps_net::Error>,
 }
@@ -91,6 +94,7 @@ impl Driver {
     pub(super) fn start(config: Config, credentials: Credentials) -> Arc<Self> {
         let outbox_bytes = config.limits.total_window_bytes;
         let state = State {
+            seeds: config.addresses.iter().cloned().collect(),
             core: Core::new(config.addresses, config.limits, embedps_net::random(), embedps_net::now())
                 .with_session_keys(embedps_net::random),
             waiters: BTreeMap::new(),
@@ -108,9 +112,14 @@ impl Driver {
             hurry: Notify::new(),
             changed: Notify::new(),
         });
-        let timer = driver.runtime.spawn(driver.clone().keep_time());
-        driver.lock().tasks.push(timer.abort_handle());
+        driver.spawn(driver.clone().keep_time());
         driver
+    }
+
+    /// The task ends with the client at the latest.
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.runtime.spawn(task).abort_handle();
+        self.lock().tasks.push(task);
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, State> {
@@ -230,12 +239,20 @@ impl Driver {
     }
 
     fn queue(self: &Arc<Self>, state: &mut State, node: Address, request: Request) -> Outbox {
-        let link = state.links.entry(node).or_insert_with_key(|node| {
+        let State { core, seeds, links, tasks, .. } = state;
+        let is_seed = || seeds.contains(&node) && core.map().is_none_or(|map| !map.nodes.contains_key(&node));
+        // The address has turned out to be a member's name too. As a seed, it may have led to any node.
+        if let Some(link) = links.get(&node).filter(|link| link.callee == Callee::Seed && !is_seed()) {
+            link.task.abort();
+            links.remove(&node);
+        }
+        let link = links.entry(node.clone()).or_insert_with(|| {
+            let cluster = core.map().map(|map| map.cluster);
+            let callee = if is_seed() { Callee::Seed } else { Callee::Member(cluster) };
             let outbox = Outbox::new(self.outbox_bytes);
-            state.tasks.push(
-                self.runtime.spawn(link::run(self.clone(), node.clone(), outbox.clone())).abort_handle(),
-            );
-            Link { outbox, failure: None }
+            let task = self.runtime.spawn(link::run(self.clone(), node.clone(), callee, outbox.clone()));
+            tasks.push(task.abort_handle());
+            Link { callee, task: task.abort_handle(), outbox, failure: None }
         });
         // A request that does not fit is lost like any other, and the core sends it again.
         let _ = link.outbox.queue(request);

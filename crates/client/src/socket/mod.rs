@@ -6,6 +6,7 @@
 mod driver;
 mod handles;
 mod link;
+mod seeds;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,7 +68,8 @@ impl Drop for Owner {
 impl Client {
     /// Fetches the map. The client's tasks run on the runtime that this is awaited on.
     ///
-    /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once.
+    /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once, and so
+    /// do addresses of two clusters. If that shows only later, every call fails from then on.
     pub async fn connect(config: Config, timeout: Duration) -> Result<Self, Error> {
         let seeds = config.addresses.clone();
         if seeds.is_empty() {
@@ -96,7 +98,13 @@ impl Client {
             (is_late || is_hopeless).then(|| Err(Error::Connect(reasons.join("; "))))
         };
         client.driver().wait_until(timeout, check).await?;
-        Ok(client)
+
+        let (sender, verdict) = oneshot::channel();
+        client.driver().spawn(seeds::compare(client.driver().clone(), seeds, client.map().cluster, sender));
+        match tokio::time::timeout(timeout.saturating_sub(started.elapsed()), verdict).await {
+            Ok(Ok(error)) => Err(Error::Connect(error.to_string())),
+            _ => Ok(client),
+        }
     }
 
     /// The newest map that the client has seen. [`ClusterMap::shard_of`] is the same in all.

@@ -1,62 +1,57 @@
 //! How a node finds its cluster, keeps out of any other, and tells the catalog that it is alive.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{Address, ClusterId, Membership, NodeInfo, NodeState, ShardId, Time};
+use embedps_protocol::peer::{Frame, LobbyNote, Note};
+use embedps_protocol::{Address, Identity, Membership, ShardId, Time};
 
 use super::Node;
-use crate::Output;
+use super::lobby::Lobby;
+use super::seeds::Seeds;
 use crate::context::Context;
 use crate::replica::Sender;
+use crate::{Config, Output};
 
 /// After this many announcements without a word, a node counts as down.
 pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
-/// For this many announcements after its start, a node checks that its seeds are of its own cluster.
+/// For this many announcements after its start, a node exits if its seeds are of another cluster.
 const PROBATION_ANNOUNCEMENTS: u32 = 20;
-/// Every so many announcements go to the seeds as well. If they have all come back empty, they know of nobody
-/// but each other.
+/// Every so many announcements go to the seeds as well, which are then looked up again. If they have all come back
+/// empty, they know of nobody but each other.
 const SEED_ANNOUNCEMENTS: u64 = 8;
 /// The first announcements of a node without a cluster come this many times as often, and are this many.
 const EAGER_ANNOUNCEMENTS: u32 = 4;
-const MAX_LOBBY: usize = 65_536;
 
 pub(super) struct Discovery {
-    pub(super) seeds: Vec<Address>,
+    pub(super) seeds: Seeds,
+    pub(super) lobby: Lobby,
     /// Tells this run of the node from every other.
     pub(super) process: u64,
     last_announcement: Option<Time>,
     announcements: u64,
     catalog_leader: Option<(Address, Time)>,
-    /// For each seed that has answered, whether it is of this node's cluster.
-    seed_agrees: BTreeMap<Address, bool>,
-    /// Before `init`: the nodes heard from, and when.
-    pub(super) lobby: BTreeMap<Address, (NodeInfo, Time)>,
 }
 
 impl Discovery {
-    pub(super) fn new(cx: &mut Context, seeds: Vec<Address>) -> Self {
+    pub(super) fn new(cx: &mut Context, config: &Config) -> Self {
+        let process = cx.nonce();
         Self {
-            seeds,
-            process: cx.nonce(),
+            seeds: Seeds::new(config.address.clone(), config.join.clone()),
+            lobby: Lobby::new(config.zone.clone(), process),
+            process,
             last_announcement: None,
             announcements: 0,
             catalog_leader: None,
-            seed_agrees: BTreeMap::new(),
-            lobby: BTreeMap::new(),
         }
     }
 
     /// The node has its first map, so the catalog should hear of it at once.
     pub(super) fn joined(&mut self) {
-        self.lobby.clear();
+        self.lobby.close();
         self.last_announcement = None;
     }
 
     pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
-        if self.seeds.contains(by) {
-            self.seed_agrees.insert(by.clone(), true);
-        }
         if leads {
             self.catalog_leader = Some((by.clone(), now));
         } else {
@@ -66,36 +61,37 @@ impl Discovery {
 }
 
 impl Node {
-    /// Whether the frame is of this node's cluster.
-    pub(super) fn screen(&mut self, frame: &Frame) -> bool {
-        if let Some((ours, theirs)) = self.cx.map.as_ref().map(|map| map.cluster).zip(frame.cluster)
-            && ours != theirs
-        {
-            if frame.notes.contains(&Note::WrongCluster) {
-                self.handle_wrong_cluster(&frame.from, ours, theirs);
-            } else {
-                self.cx.send(&frame.from, Note::WrongCluster);
-            }
-            return false;
-        }
-        true
+    /// Whether the frame may be of this node's cluster.
+    pub(super) fn screen(&self, frame: &Frame) -> bool {
+        self.cx.map.as_ref().zip(frame.cluster).is_none_or(|(map, theirs)| map.cluster == theirs)
     }
 
-    fn handle_wrong_cluster(&mut self, node: &Address, ours: ClusterId, theirs: ClusterId) {
-        let discovery = &mut self.discovery;
-        if !discovery.seeds.contains(node) || discovery.seed_agrees.insert(node.clone(), false) == Some(false)
-        {
-            return;
+    /// The seed of an [`Output::Meet`] has led to these nodes.
+    pub fn handle_seed(&mut self, now: Time, seed: &Address, nodes: Vec<Identity>) {
+        self.set_time(now);
+        let on_probation = self.is_on_probation();
+        let (cx, Discovery { seeds, lobby, .. }) = (&mut self.cx, &mut self.discovery);
+        let ours = cx.map.as_ref().map(|map| map.cluster);
+        for Identity { name, cluster } in seeds.met(seed, nodes) {
+            match (ours, cluster) {
+                (Some(ours), Some(theirs)) if ours != theirs => tracing::error!(
+                    "this node belongs to cluster {ours}, but {seed} in --join leads to another cluster, {theirs}"
+                ),
+                (Some(_), _) => cx.send(&name, Note::Welcome { leads: self.steward.is_some() }),
+                (None, _) => match cluster.zip(seeds.cluster_besides(cluster)) {
+                    Some((one, (node, other))) => tracing::error!(
+                        "--join leads to two clusters, {one} at {name} and {other} at {node}, so this node joins \
+                         neither; give addresses of one cluster only"
+                    ),
+                    None => lobby.greet(cx, &name, true),
+                },
+            }
         }
-        let problem = format!(
-            "this data folder belongs to cluster {ours}, but {node} in --join to another cluster, {theirs}"
-        );
-        let others = discovery.seeds.iter().filter(|seed| **seed != self.cx.address).count();
-        let foreign = discovery.seed_agrees.values().filter(|agrees| !**agrees).count();
-        if 2 * foreign > others && self.is_on_probation() {
-            self.cx.outputs.push(Output::Fatal(format!("{problem}; check --data and --join")));
-        } else {
-            tracing::error!("{problem}; it is ignored");
+        if let Some(ours) = ours.filter(|ours| on_probation && seeds.are_mostly_foreign(*ours)) {
+            cx.outputs.push(Output::Fatal(format!(
+                "this data folder belongs to cluster {ours}, but --join leads to another cluster; check --data \
+                 and --join"
+            )));
         }
     }
 
@@ -105,7 +101,6 @@ impl Node {
 
     /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.
     pub(super) fn announce(&mut self) {
-        let on_probation = self.is_on_probation();
         let (cx, discovery) = (&mut self.cx, &mut self.discovery);
         let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
         let has_waited = |span| discovery.last_announcement.is_none_or(|last| cx.now - last >= span);
@@ -129,33 +124,39 @@ impl Node {
         let loads = rows.filter(|(_, rows)| *rows > 0).map(per_s).collect();
         discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > period * 2);
 
-        let mut recipients = BTreeSet::new();
         discovery.announcements += 1;
-        if discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS) {
-            recipients.extend(discovery.seeds.iter().cloned());
-        }
-        match (&cx.map, &discovery.catalog_leader) {
-            (Some(_), Some((leader, _))) => {
-                let unchecked =
-                    discovery.seeds.iter().filter(|seed| !discovery.seed_agrees.contains_key(seed));
-                recipients.extend(unchecked.filter(|_| on_probation).chain([leader]).cloned());
+        let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
+        cx.outputs.extend(discovery.seeds.to_meet(seeds_are_due).cloned().map(Output::Meet));
+        let Some(map) = &cx.map else { return discovery.lobby.announce(cx, &discovery.seeds) };
+
+        let mut recipients = BTreeSet::new();
+        let leader = discovery.catalog_leader.as_ref().map(|(leader, _)| leader);
+        match leader {
+            Some(leader) => recipients.extend([leader.clone()]),
+            None => {
+                let members = map.catalog.members.members().map(|member| &member.node);
+                recipients.extend(members.chain(&map.catalog.target).cloned());
             }
-            (Some(map), None) => {
-                let catalog =
-                    map.catalog.members.members().map(|member| &member.node).chain(&map.catalog.target);
-                recipients.extend(catalog.chain(&discovery.seeds).cloned());
-            }
-            (None, _) => recipients.extend(discovery.seeds.iter().chain([&cx.address]).cloned()),
         }
-        let note = Note::Announce { zone: self.zone.clone(), process: discovery.process, groups, loads };
+        // A seed that the map has forgotten may return empty. It should hear of its cluster before `init` finds it.
+        let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
+        recipients.extend(discovery.seeds.names(Some(map.cluster)).filter(is_due).cloned());
+        let note = Note::Announce { zone: self.zone.clone(), groups, loads };
         recipients.iter().for_each(|node| cx.send(node, note.clone()));
+    }
+
+    /// Any frame from a node that has a map makes the waiting one ask for it.
+    pub(super) fn handle_lobby(&mut self, from: &Address, note: LobbyNote) {
+        match self.cx.map {
+            Some(_) => self.cx.send(from, Note::Welcome { leads: self.steward.is_some() }),
+            None => self.discovery.lobby.handle(&mut self.cx, from, note),
+        }
     }
 
     pub(super) fn handle_announce(
         &mut self,
         sender @ &Sender { node, .. }: &Sender,
         zone: String,
-        process: u64,
         groups: Vec<(ShardId, Membership)>,
         loads: Vec<(ShardId, u32)>,
     ) {
@@ -164,9 +165,6 @@ impl Node {
             if let Some(steward) = &mut self.steward {
                 steward.hear(self.cx.now, sender, zone, groups, loads);
             }
-        } else if self.discovery.lobby.len() < MAX_LOBBY {
-            let info = NodeInfo { zone, state: NodeState::Active, founder: Some(process) };
-            self.discovery.lobby.insert(node.clone(), (info, self.cx.now));
         }
     }
 }

@@ -12,13 +12,12 @@ use embedps_protocol::{
 };
 
 use super::Node;
-use super::discovery::{Discovery, SILENT_ANNOUNCEMENTS};
 use crate::context::Context;
 use crate::placement;
 use crate::replica::{FIRST_POSITION, Replica};
 
 impl Node {
-    /// Creates the cluster from the nodes that have announced themselves here.
+    /// Creates the cluster from the nodes in the lobby.
     pub(super) fn init(
         &mut self,
         cluster: ClusterId,
@@ -33,23 +32,8 @@ impl Node {
         if let Err(why) = settings.check(nodes) {
             return Ok(Answer::Refused(Refusal::Invalid(why)));
         }
-        let (cx, Discovery { lobby, seeds, .. }) = (&mut self.cx, &mut self.discovery);
-        let silence = cx.announce_period(lobby.len()) * SILENT_ANNOUNCEMENTS;
-        lobby.retain(|_, (_, heard)| cx.now - *heard <= silence);
-        // Seeds hear every node. All send `init` on to the same one, so that two at once cannot both succeed.
-        let host = if seeds.contains(&cx.address) {
-            seeds.iter().filter(|seed| lobby.contains_key(seed)).min()
-        } else {
-            seeds.get((cx.nonce() % seeds.len().max(1) as u64) as usize)
-        };
-        if let Some(host) = host.filter(|host| **host != cx.address) {
-            return Err(Decline::Redirect(host.clone()));
-        }
-        if lobby.len() < nodes as usize {
-            return Err(Decline::TooFewNodes { found: lobby.keys().cloned().collect() });
-        }
-        let nodes = lobby.iter().map(|(node, (info, _))| (node.clone(), info.clone())).collect();
-        let map = Arc::new(first_map(cx, cluster, nodes, settings));
+        let nodes = self.discovery.lobby.enlist(&mut self.cx, &self.discovery.seeds, nodes)?;
+        let map = Arc::new(first_map(&mut self.cx, cluster, nodes, settings));
         self.adopt_map(map.clone());
         map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
         Ok(Answer::Map(MapUpdate::Whole(map)))

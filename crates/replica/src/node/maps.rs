@@ -69,10 +69,10 @@ impl Node {
     pub(super) fn handle_map(&mut self, from: &Address, update: MapUpdate) {
         match update {
             MapUpdate::Deltas(deltas) => self.apply_deltas(deltas),
-            // A node with no cluster joins the one that it was sent to, or one that it has been part of.
+            // A node with no cluster joins the one that its `--join` leads to, or one that it has been part of.
             MapUpdate::Whole(map) => {
                 if self.cx.map.is_some()
-                    || self.discovery.seeds.contains(from)
+                    || self.discovery.seeds.vouch_for(from, map.cluster)
                     || map.nodes.contains_key(&self.cx.address)
                 {
                     self.adopt_map(map);

@@ -4,11 +4,13 @@ mod deadlines;
 mod discovery;
 mod freezes;
 mod init;
+mod lobby;
 mod maps;
 mod pacing;
 mod relay;
 mod requests;
 mod roll_call;
+mod seeds;
 mod steward;
 mod stragglers;
 mod upkeep;
@@ -78,7 +80,7 @@ impl Node {
             );
         }
         Self {
-            discovery: Discovery::new(&mut cx, config.join),
+            discovery: Discovery::new(&mut cx, &config),
             cx,
             zone: config.zone,
             started: now,
@@ -116,9 +118,7 @@ impl Node {
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
-            Note::Announce { zone, process, groups, loads } => {
-                self.handle_announce(sender, zone, process, groups, loads)
-            }
+            Note::Announce { zone, groups, loads } => self.handle_announce(sender, zone, groups, loads),
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
@@ -134,7 +134,7 @@ impl Node {
                     call.hear(sender.node, nonce, holding);
                 }
             }
-            Note::WrongCluster => {}
+            Note::Lobby(note) => self.handle_lobby(sender.node, note),
         }
     }
 
@@ -397,8 +397,7 @@ mod tests {
         let config =
             Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
         let mut node = Node::new(config, Found::default(), 1, Time::default());
-        let note =
-            Note::Announce { zone: "z".repeat(50_000), process: 0, groups: Vec::new(), loads: Vec::new() };
+        let note = Note::Announce { zone: "z".repeat(50_000), groups: Vec::new(), loads: Vec::new() };
         (0..100).for_each(|_| node.cx.send(&"b".into(), note.clone()));
         let sizes: Vec<_> = (node.poll(Time::default()))
             .filter_map(|output| {

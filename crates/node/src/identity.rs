@@ -1,0 +1,31 @@
+//! Who this node is, for the tasks that make and accept connections.
+
+use std::sync::{Arc, OnceLock};
+
+use embedps_protocol::{Address, ClusterId, Identity};
+use embedps_replica::Node;
+
+/// Clones share it. A process joins a cluster once, and never leaves it.
+#[derive(Clone)]
+pub(crate) struct OwnIdentity {
+    name: Address,
+    cluster: Arc<OnceLock<ClusterId>>,
+}
+
+impl OwnIdentity {
+    pub(crate) fn new(name: Address, node: &Node) -> Self {
+        let own = Self { name, cluster: Arc::default() };
+        own.follow(node);
+        own
+    }
+
+    pub(crate) fn follow(&self, node: &Node) {
+        if let Some(map) = node.map() {
+            self.cluster.get_or_init(|| map.cluster);
+        }
+    }
+
+    pub(crate) fn get(&self) -> Identity {
+        Identity { name: self.name.clone(), cluster: self.cluster.get().copied() }
+    }
+}

@@ -1,0 +1,62 @@
+//! Finds out, whenever the node asks, which nodes an address in `--join` leads to.
+//!
+//! No connection is kept, because a service's name may lead elsewhere the next time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_net::{Credentials, Error, Purpose};
+use embedps_protocol::Address;
+use embedps_protocol::peer::Lane;
+use tokio::sync::Notify;
+
+use crate::inbox::{Inbox, Urgent};
+use crate::peers::Trouble;
+
+/// Longer than a connection and its handshake may take.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) struct Seeds {
+    credentials: Credentials,
+    inbox: Inbox,
+    /// Each wakes the task of one seed.
+    wanted: BTreeMap<Address, Arc<Notify>>,
+}
+
+impl Seeds {
+    pub(crate) fn new(credentials: Credentials, inbox: Inbox) -> Self {
+        Self { credentials, inbox, wanted: BTreeMap::new() }
+    }
+
+    pub(crate) fn meet(&mut self, seed: Address) {
+        let wanted = self.wanted.entry(seed).or_insert_with_key(|seed| {
+            let wanted = Arc::new(Notify::new());
+            tokio::spawn(serve(seed.clone(), wanted.clone(), self.credentials.clone(), self.inbox.clone()));
+            wanted
+        });
+        wanted.notify_one();
+    }
+}
+
+async fn serve(seed: Address, wanted: Arc<Notify>, credentials: Credentials, inbox: Inbox) {
+    let mut trouble = Trouble::new(format!("{seed} in --join"));
+    loop {
+        wanted.notified().await;
+        let met = embedps_net::meet(vec![seed.clone()], Purpose::Peer(Lane::Control), &credentials, PATIENCE);
+        let (mut nodes, mut failure) = (Vec::new(), Error::TimedOut);
+        for (_, reached) in met.await {
+            match reached {
+                Ok(node) => nodes.push(node),
+                Err(error) if !failure.is_permanent() => failure = error,
+                Err(_) => {}
+            }
+        }
+        if nodes.is_empty() {
+            trouble.failed(&failure);
+        } else {
+            trouble.ended();
+            inbox.post(Urgent::Seed(seed.clone(), nodes));
+        }
+    }
+}

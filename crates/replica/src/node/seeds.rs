@@ -1,0 +1,85 @@
+//! What is known of the addresses in `--join`.
+//!
+//! A seed is spelled as the operator likes, and may lead to several nodes or to this one. It serves only to learn
+//! who is there. Everything else is said to those nodes by their own names.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::{Address, ClusterId, Identity};
+
+pub(super) struct Seeds {
+    own_name: Address,
+    /// Whom each led to when it last led to anybody.
+    nodes: BTreeMap<Address, Vec<Identity>>,
+}
+
+impl Seeds {
+    pub(super) fn new(own_name: Address, join: Vec<Address>) -> Self {
+        let mut seeds = Self { nodes: join.into_iter().map(|seed| (seed, Vec::new())).collect(), own_name };
+        let name = seeds.own_name.clone();
+        seeds.met(&name, vec![Identity { name: name.clone(), cluster: None }]);
+        seeds
+    }
+
+    /// The seeds to meet: all that may be other nodes, or only those that have never answered.
+    pub(super) fn to_meet(&self, all: bool) -> impl Iterator<Item = &Address> {
+        let due = self.nodes.iter().filter(move |(_, nodes)| all || nodes.is_empty());
+        due.map(|(seed, _)| seed).filter(|seed| **seed != self.own_name)
+    }
+
+    /// Returns the nodes that are news, or whose cluster is.
+    pub(super) fn met(&mut self, seed: &Address, nodes: Vec<Identity>) -> Vec<Identity> {
+        let Some(known) = self.nodes.get_mut(seed) else { return Vec::new() };
+        let before = std::mem::replace(known, nodes);
+        known.iter().filter(|node| !before.contains(node) && node.name != self.own_name).cloned().collect()
+    }
+
+    /// The other nodes that the seeds lead to, unless they are of another cluster than `ours`.
+    pub(super) fn names(&self, ours: Option<ClusterId>) -> impl Iterator<Item = &Address> {
+        let nodes = self.nodes.values().flatten().filter(move |node| !is_foreign(node, ours));
+        nodes.map(|node| &node.name).filter(|name| **name != self.own_name)
+    }
+
+    /// A node that they lead to, of another cluster than this one if one is given, and its cluster.
+    pub(super) fn cluster_besides(&self, ours: Option<ClusterId>) -> Option<(&Address, ClusterId)> {
+        let nodes = self.nodes.values().flatten();
+        nodes.filter_map(|node| Some((&node.name, node.cluster?))).find(|(_, theirs)| Some(*theirs) != ours)
+    }
+
+    /// Whether a node without a cluster should join the one that `from` has shown it.
+    ///
+    /// A seed takes it from anybody, because those who have it in their `--join` may be all that is left of its
+    /// cluster. Another node does not: it may have been moved here from a cluster that still calls on it.
+    pub(super) fn vouch_for(&self, from: &Address, cluster: ClusterId) -> bool {
+        let leads_to = |name: &Address| self.nodes.values().flatten().any(|node| node.name == *name);
+        let is_invited = self.nodes.is_empty() || leads_to(&self.own_name) || leads_to(from);
+        is_invited && self.cluster_besides(Some(cluster)).is_none()
+    }
+
+    /// Whether most of the seeds that are not this node lead to other clusters alone.
+    pub(super) fn are_mostly_foreign(&self, ours: ClusterId) -> bool {
+        let (mut others, mut foreign) = (0, 0);
+        for nodes in self.nodes.values() {
+            let strangers: Vec<_> = nodes.iter().filter(|node| node.name != self.own_name).collect();
+            others += usize::from(nodes.is_empty() || !strangers.is_empty());
+            foreign +=
+                usize::from(!strangers.is_empty() && strangers.iter().all(|it| is_foreign(it, Some(ours))));
+        }
+        2 * foreign > others
+    }
+
+    /// Unless a majority of the seeds lead to nodes that are all `present`, says which do not. The first in order
+    /// breaks a tie, so any two majorities still share a seed.
+    pub(super) fn check_majority(&self, present: impl Fn(&Address) -> bool) -> Result<(), Vec<Address>> {
+        let is_missing =
+            |nodes: &[Identity]| nodes.is_empty() || !nodes.iter().all(|node| present(&node.name));
+        let missing = self.nodes.iter().filter(|(_, nodes)| is_missing(nodes));
+        let missing: Vec<_> = missing.map(|(seed, _)| seed.clone()).collect();
+        let tie_breaker = self.nodes.values().next().is_some_and(|first| is_missing(first));
+        if 2 * missing.len() + usize::from(tie_breaker) <= self.nodes.len() { Ok(()) } else { Err(missing) }
+    }
+}
+
+fn is_foreign(node: &Identity, ours: Option<ClusterId>) -> bool {
+    ours.zip(node.cluster).is_some_and(|(ours, theirs)| ours != theirs)
+}

@@ -1,0 +1,37 @@
+"""Bugs in whom a connection reaches, and in which nodes make a cluster."""
+
+from planted.bug import Bug, Edit, RustTest, story
+
+LOBBY = "crates/replica/src/node/lobby.rs"
+TWO_CLUSTERS = "have made two clusters"
+
+BUGS = [
+    Bug(
+        "any-node-will-do",
+        "A connection to a member is kept though it has reached another node.",
+        [Edit("crates/net/src/identity.rs", "reached.name != *address", "@ && false")],
+        RustTest(
+            "crates/net/tests/messages.rs",
+            "a_member_must_be_the_one_that_is_meant_and_a_seed_may_be_anybody",
+            "another node is accepted",
+        ),
+    ),
+    Bug(
+        "init-without-pledges",
+        "A host makes a cluster of the nodes that it hears, without waiting for them to agree.",
+        [Edit(LOBBY, "if nodes.is_empty()", "@ || true")],
+        story("seeds", "two_hosts_that_share_nodes_make_one_cluster", TWO_CLUSTERS),
+    ),
+    Bug(
+        "pledged-twice",
+        "A node pledges itself to every host that asks.",
+        [Edit(LOBBY, "self.pledge.get_or_insert((from.clone(), round));", "self.pledge = None; @")],
+        story("seeds", "two_hosts_that_share_nodes_make_one_cluster", TWO_CLUSTERS),
+    ),
+    Bug(
+        "init-without-the-seeds",
+        "Each side of a partition makes a cluster of its own.",
+        [Edit("crates/replica/src/node/seeds.rs", "<= self.nodes.len()", "@ || true")],
+        story("seeds", "a_split_network_makes_no_cluster_without_a_majority_of_the_seeds", TWO_CLUSTERS),
+    ),
+]

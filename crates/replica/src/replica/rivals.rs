@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 
 use embedps_protocol::{Position, ReplicaId};
-use raft::StateRole;
+use raft::{INVALID_ID, StateRole};
 
 use super::Replica;
 use crate::context::Context;
@@ -20,13 +20,18 @@ impl Replica {
     pub(super) fn meet_rival(&mut self, cx: &mut Context, rival: ReplicaId, theirs: Position) {
         let (ours, sync_time) = (self.log().last(), self.disk(cx).sync_time);
         let Some(raft) = self.engine.raft_mut() else { return };
+        let vote_ticks = VOTE_TICKS + (2 * sync_time).div_duration_f64(cx.limits.tick) as usize;
         let wait_ticks = match (raft.state, ours.cmp(&theirs)) {
-            (StateRole::Candidate, order) if order.then(self.meta.id.cmp(&rival)).is_gt() => {
-                VOTE_TICKS + (2 * sync_time).div_duration_f64(cx.limits.tick) as usize
-            }
+            (StateRole::Candidate, order) if order.then(self.meta.id.cmp(&rival)).is_gt() => vote_ticks,
             (StateRole::PreCandidate, Ordering::Greater) => 1,
             (StateRole::Follower, Ordering::Greater) if raft.election_elapsed >= cx.limits.election_ticks => {
                 1
+            }
+            // An entry came between the trial vote and the real one, whose new term has restarted the timer.
+            (StateRole::Follower, Ordering::Greater)
+                if (raft.leader_id, raft.vote) == (INVALID_ID, INVALID_ID) =>
+            {
+                vote_ticks
             }
             _ => return,
         };

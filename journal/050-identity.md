@@ -39,3 +39,7 @@ map is made, before that is sent.
 The new messages shifted the dice, and `a_choked_leader_of_five_is_replaced_though_a_follower_is_choked_too` failed. It
 had failed in 3 of 100 seeds before, for a real fault: an entry came between the trial vote and the real one, whose new
 term restarted the timers of those who refused it. They now stand soon, and it failed in none of 60.
+
+So did `a_leader_is_elected_though_every_round_trip_outlasts_the_timeout`, in 7 of 100 seeds. In some, the library counted
+late answers to one trial vote towards the next, and the winner was deposed. Those are dropped now, and it fails in 3 of the
+first 56 seeds, where it failed in 5. Not hastening elections while the majority is far made it worse: 16 of 100.

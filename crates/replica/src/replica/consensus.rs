@@ -89,6 +89,12 @@ impl Replica {
             {
                 return cx.cover("append dropped by a swamped follower");
             }
+            // The library would count it towards a later trial vote, and so depose whoever won in between.
+            RaftKind::PreVoteResponse
+                if !message.reject && self.engine.raft().is_some_and(|raft| message.term <= raft.term) =>
+            {
+                return;
+            }
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse => {
                 self.peers.knows(from, message.commit.index);
                 if self.look_for_losses(cx, from, &message) {

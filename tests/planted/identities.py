@@ -3,7 +3,8 @@
 from planted.bug import Bug, Edit, RustTest, story
 
 LOBBY = "crates/replica/src/node/lobby.rs"
-TWO_CLUSTERS = "have made two clusters"
+# The witness may see it first, since both clusters have a shard 0.
+TWO_CLUSTERS = "have made two clusters|a term has two leaders"
 
 BUGS = [
     Bug(

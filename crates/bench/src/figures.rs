@@ -33,6 +33,8 @@ pub(crate) struct Spread {
 pub(crate) struct Latency {
     pub(crate) steps: usize,
     pub(crate) step_wait_ms: Spread,
+    pub(crate) in_pull_ms: Spread,
+    pub(crate) in_push_ms: Spread,
     pub(crate) ack_ms: Spread,
 }
 
@@ -72,6 +74,8 @@ impl Latency {
         Latency {
             steps: steps().count(),
             step_wait_ms: Spread::of(steps().map(|step| ms(step.wait_us))),
+            in_pull_ms: Spread::of(steps().map(|step| ms(step.in_pull_us))),
+            in_push_ms: Spread::of(steps().map(|step| ms(step.in_push_us))),
             ack_ms: Spread::of(steps().map(|step| ms(step.ack_us))),
         }
     }

@@ -58,6 +58,8 @@ impl Display for FaultFigures {
             let Latency { step_wait_ms: wait, ack_ms: ack, .. } = latency;
             let (longest, p99, ack) = (Ms(wait.max), Ms(wait.p99), Ms(ack.max));
             row!(f, label, "step wait: longest {longest}, p99 {p99}; longest acknowledgement {ack}")?;
+            let (pull, push) = (Ms(latency.in_pull_ms.max), Ms(latency.in_push_ms.max));
+            row!(f, "", "longest in pull {pull}, in push {push}")?;
         }
         row!(f, "  all replicas", "back {:.1} s after its end", self.replicated_after_s)
     }
@@ -139,6 +141,8 @@ impl Report {
         row!(f, "rows a step", "{rows_per_step:.0}, or {per_shard:.0} for each shard")?;
         let apart = if speed.fault.is_some() { " (away from the fault)" } else { "" };
         row!(f, "step wait", "{}{apart}", latency.step_wait_ms)?;
+        row!(f, "  in pull", "{}", latency.in_pull_ms)?;
+        row!(f, "  in push", "{}", latency.in_push_ms)?;
         row!(f, "acknowledgement", "{}{apart}", latency.ack_ms)?;
         if let Some(wait) = speed.other_shards_pull_ms {
             row!(f, "other shards", "pulls that avoid the hot shard: {wait}{apart}")?;

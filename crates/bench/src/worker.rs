@@ -117,6 +117,7 @@ impl<'a> Worker<'a> {
     /// Returns the next step's batch, which it draws while it computes.
     fn step(&mut self, step: u32, due: Duration, mut batch: Batch) -> Batch {
         let Shared { job, clock, progress, .. } = self.shared;
+        let began = clock.now();
         let distinct_ids = self.pull(&mut batch);
         let in_hand = clock.now();
 
@@ -129,8 +130,11 @@ impl<'a> Worker<'a> {
         let sent = clock.now();
         let pushed_all = self.push(step, sent, &batch, distinct_ids);
         if pushed_all && distinct_ids.is_some() {
-            let wait = in_hand.saturating_sub(due) + (clock.now() - sent);
-            self.trace.steps[step as usize].wait_us = Some(wait.as_micros() as u32);
+            let (in_pull, in_push) = (in_hand - began, clock.now() - sent);
+            let wait = in_hand.saturating_sub(due) + in_push;
+            let record = &mut self.trace.steps[step as usize];
+            [record.wait_us, record.in_pull_us, record.in_push_us] =
+                [wait, in_pull, in_push].map(|span| Some(span.as_micros() as u32));
             progress.longest_wait_ns.fetch_max(nanos(wait), Relaxed);
         } else {
             progress.failed_steps.fetch_add(1, Relaxed);

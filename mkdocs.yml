@@ -71,7 +71,7 @@ markdown_extensions:
   - tables
   - toc:
       permalink: true
-      toc_depth: 3
+      toc_depth: 4
       # The same anchors as on GitHub.
       slugify: !!python/object/apply:pymdownx.slugs.slugify {kwds: {case: lower}}
   - pymdownx.highlight
@@ -89,15 +89,16 @@ plugins:
             # From the source alone, so the site builds without Rust or PyTorch.
             allow_inspection: false
             docstring_section_style: list
-            filters: ["!^_", "^__init__$"]
+            filters: ["!^_"]
             members_order: source
             merge_init_into_class: true
             separate_signature: true
-            show_if_no_docstring: true
+            show_attribute_values: false
+            signature_crossrefs: true
             show_root_heading: true
             show_root_full_path: false
             show_signature_annotations: true
             show_source: false
             show_symbol_type_heading: true
             heading_level: 3
-            line_length: 90
+            line_length: 72

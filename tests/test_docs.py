@@ -26,6 +26,8 @@ def test_the_site_builds_and_its_reference_has_every_public_name(tmp_path: Path)
     reference = (tmp_path / "reference/embedps/index.html").read_text()
     names = {*embedps.__all__, "Table.pull"} - {"__version__"}
     assert {name for name in names if f'id="embedps.{name}"' not in reference} == set()
+    for page in tmp_path.glob("reference/*/index.html"):
+        assert "<blockquote>" not in page.read_text(), f"{page}: put `>>>` lines under `Examples:`"
 
 
 def test_a_broken_link_fails_the_build(tmp_path: Path) -> None:

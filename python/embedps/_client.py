@@ -118,10 +118,11 @@ class Client:
     ) -> dict[Table, Rows]:
         """As `Table.pull` for several tables, with one request to each shard.
 
-        >>> users, videos = client.table("users", dim=4), client.table("videos", dim=8)
-        >>> rows = client.pull_many({users: [1], videos: [7, 42]})
-        >>> rows[users].shape, rows[videos].shape
-        ((1, 4), (2, 8))
+        Examples:
+            >>> users, videos = client.table("users", dim=4), client.table("videos", dim=8)
+            >>> rows = client.pull_many({users: [1], videos: [7, 42]})
+            >>> rows[users].shape, rows[videos].shape
+            ((1, 4), (2, 8))
         """
         return Pull(self._connection, ids, as_seconds(timeout)).rows()
 
@@ -137,9 +138,10 @@ class Client:
     ) -> Handle[None]:
         """As `Table.push` for several tables. Each shard applies its part of all of them, or of none.
 
-        >>> users, videos = client.table("users", dim=4), client.table("videos", dim=4)
-        >>> gradient = np.ones((1, 4), np.float32)
-        >>> client.push_many({users: ([1], gradient), videos: ([7], gradient)}).result()
+        Examples:
+            >>> users, videos = client.table("users", dim=4), client.table("videos", dim=4)
+            >>> gradient = np.ones((1, 4), np.float32)
+            >>> client.push_many({users: ([1], gradient), videos: ([7], gradient)}).result()
         """
         return push(self._connection, gradients, as_seconds(timeout))[0]
 

@@ -58,7 +58,7 @@ class EmbeddingBagCollection(RemoteModule):
         mode: "sum", "mean" or "max", for all features or by feature.
         is_weighted: Multiply each row by its weight in the `KeyedJaggedTensor`.
 
-    Example:
+    Examples:
         >>> import torch, embedps.torch
         >>> users, videos = client.table("users", dim=4), client.table("videos", dim=8)
         >>> bags = embedps.torch.EmbeddingBagCollection({"user": users, "shown": videos, "watched": videos})

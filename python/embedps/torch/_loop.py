@@ -30,7 +30,7 @@ def prefetch(batches: Iterable[Batch], ids: Callable[[Batch], Mapping[Any, Any]]
         ids: Given a batch, says what each module will look up: a tensor of IDs or a list of such tensors,
             and for a collection its input.
 
-    Example:
+    Examples:
         >>> import torch, embedps.torch
         >>> users = embedps.torch.Embedding(client.table("users", dim=8))
         >>> loader = torch.utils.data.DataLoader(range(100), batch_size=10)
@@ -88,7 +88,7 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
         scaler: The `torch.amp.GradScaler` that scales the loss, if there is one. The gradients are divided by
             its scale, and dropped if any has overflowed. Call its `update()` after the block.
 
-    Example:
+    Examples:
         >>> import torch, embedps.torch
         >>> table = client.table("users", dim=1, optimizer=embedps.RowwiseAdagrad(lr=0.5))
         >>> users = embedps.torch.Embedding(table)

@@ -101,7 +101,7 @@ class Embedding(_OneTable):
             is 1, with a warning if there are several workers.
         timeout: Seconds for which a lookup or a push waits for a shard, before `ShardUnavailable`.
 
-    Example:
+    Examples:
         >>> import torch, embedps.torch
         >>> users = embedps.torch.Embedding(client.table("users", dim=8))
         >>> users(torch.tensor([[7, 42, 7], [2**62, 0, -1]])).shape
@@ -134,7 +134,7 @@ class EmbeddingBag(_OneTable):
         mode: "sum", "mean" or "max". Only "sum" takes `per_sample_weights`.
         include_last_offset: The offsets end with the number of IDs.
 
-    Example:
+    Examples:
         >>> import torch, embedps.torch
         >>> videos = embedps.torch.EmbeddingBag(client.table("videos", dim=8), mode="sum")
         >>> videos(torch.tensor([7, 42, 7]), offsets=torch.tensor([0, 2])).shape

@@ -14,7 +14,7 @@ x-node: &node
   environment: *environment
   restart: unless-stopped
   # Time to hand over the shards that it leads, and with memory durability to write its rows out.
-  stop_grace_period: 5m
+  stop_grace_period: 15m
   read_only: true
   cap_drop: [ALL]
 

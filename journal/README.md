@@ -41,6 +41,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [022: PyTorch: when to push, and how much](022-pytorch.md)
 - [023: Finding the slow server and the hot shard](023-seeing.md)
 - [024: Security](024-security.md)
+- [054: Docs for users, and a site that checks its links](054-docs.md)
+- [055: A portable wheel, and containers](055-wheel-and-containers.md)
 
 ## Scale
 

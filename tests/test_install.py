@@ -1,6 +1,7 @@
-"""The wheel gives the package and the command without Rust, and the documented examples work with them."""
+"""A portable wheel gives the package and the command without Rust, and the documented examples work."""
 
 import ast
+import importlib.resources
 import importlib.util
 import os
 import re
@@ -75,7 +76,12 @@ def test_a_clean_environment_gets_a_working_package_and_command(
     python, command = tmp_path / "venv/bin/python", tmp_path / "venv/bin/embedps"
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
     # Other tests are using target/release. What is tested here is the packaging, so it need not be optimized.
-    build = {"CARGO_TARGET_DIR": str(ROOT / "target/wheel"), "MATURIN_PEP517_ARGS": "--profile dev"}
+    # It is linked as by `make wheel`, so the build fails if the code comes to need a newer glibc.
+    build = {
+        "CARGO_TARGET_DIR": str(ROOT / "target/wheel"),
+        "MATURIN_PEP517_ARGS": "--profile dev --zig --compatibility manylinux2014",
+        "CARGO_ZIGBUILD_ZIG_PATH": str(importlib.resources.files("ziglang") / "zig"),
+    }
     subprocess.run(
         [python, "-m", "pip", "wheel", "--quiet", "--no-deps", "--wheel-dir", tmp_path, ROOT],
         check=True,
@@ -83,7 +89,7 @@ def test_a_clean_environment_gets_a_working_package_and_command(
     )
     # From here on there is no Rust, nor any other compiler.
     monkeypatch.setenv("PATH", str(python.parent))
-    (wheel,) = tmp_path.glob("embedps-*-abi3-*.whl")
+    (wheel,) = tmp_path.glob("embedps-*-abi3-*manylinux2014*.whl")
     subprocess.run([python, "-m", "pip", "install", "--quiet", wheel], check=True)
 
     assert subprocess.run([command, "no-such-command"], capture_output=True).returncode == 2

@@ -48,6 +48,7 @@ test-rust:
 test-sim: build
 	target/release/embedps-sim --seeds $(SEEDS)
 	target/release/embedps-sim --seeds $(SEEDS) --turnover
+	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
 
 test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal

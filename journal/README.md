@@ -16,6 +16,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
 - [037: Old disks from a group that is growing](037-bare-majorities.md)
 - [038: A congested node waits for stragglers](038-congestion.md)
+- [044: A rollback is shown by claims, and halts the shard](044-rollbacks.md)
 - [039: A leader that is slow, but not silent](039-slow-leaders.md)
 
 ## Speed

@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has replicas that hear too few others, so their shards refuse requests"
 
+      - alert: EmbedpsShardHalted
+        expr: embedps_replicas{phase="halted"} > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards on {{ $labels.instance }} have lost acknowledged pushes and refuse everybody; see `embedps status`"
+
       - alert: EmbedpsNoNodeAnswers
         expr: max by (job) (up{job=~"embedps.*"}) == 0
         for: 30s

@@ -19,6 +19,16 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{alertname="EmbedpsSlowNode", peer="c"}', value: 1}]
 
+  - name: a shard has halted after a rollback
+    interval: 30s
+    input_series:
+      - {series: 'embedps_replicas{job="embedps", instance="a", phase="halted"}', values: 0 2x4}
+      - {series: 'embedps_replicas{job="embedps", instance="b", phase="following"}', values: 2x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance, severity) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="EmbedpsShardHalted", instance="a", severity="critical"}', value: 1}]
+
   - name: a quick restart wakes nobody, and a lasting outage does
     interval: 30s
     input_series:

@@ -24,7 +24,15 @@ from embedps._definitions import (
     Uniform,
     Zeros,
 )
-from embedps._errors import ConnectError, Error, PushError, ShardUnavailable, TableConflict, TableNotFound
+from embedps._errors import (
+    ConnectError,
+    Error,
+    PushError,
+    PushesLost,
+    ShardUnavailable,
+    TableConflict,
+    TableNotFound,
+)
 from embedps._handles import Handle
 from embedps._native import VERSION as __version__
 from embedps._table import Table
@@ -43,6 +51,7 @@ __all__ = [
     "Normal",
     "Optimizer",
     "PushError",
+    "PushesLost",
     "RowwiseAdagrad",
     "ShardUnavailable",
     "Table",

@@ -69,3 +69,12 @@ class ClosedTooSoon(ShardUnavailable, PushError):
     def __init__(self, message: str, shards: Sequence[int] = (), *outcomes: Sequence[int]) -> None:
         ShardUnavailable.__init__(self, message, shards)
         PushError.__init__(self, message, *outcomes)
+
+
+class PushesLost(RuntimeWarning):
+    """Shards have lost pushes that they had acknowledged to this client, and an operator has accepted that.
+
+    It is a warning, given once for each `embedps recover`, and the client goes on.
+    """
+
+    __module__ = "embedps"

@@ -4,6 +4,10 @@ Each is a few exact replacements in a scratch copy of the source. It names one o
 that must then fail, and the words with which it must. A build error or any other failure is no catch.
 """
 
-from planted import data, identities, pushes, reads, replicas, stops, storage
+from planted import data, identities, pushes, reads, replicas, rollbacks, stops, storage
 
-BUGS = [*pushes.BUGS, *reads.BUGS, *replicas.BUGS, *stops.BUGS, *storage.BUGS, *data.BUGS, *identities.BUGS]
+BUGS = [
+    bug
+    for kind in (pushes, reads, replicas, rollbacks, stops, storage, data, identities)
+    for bug in kind.BUGS
+]

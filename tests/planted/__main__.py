@@ -57,10 +57,10 @@ class Copy:
     def run(self, check: Seeds | RustTest | PythonTest) -> tuple[str, str | None]:
         """What the check printed, and the line in which it failed as it should, if it did."""
         match check:
-            case Seeds(says, turnover):
+            case Seeds(says, mode):
                 command = ["cargo", "run", "--release", "--locked", "-p", "embedps-sim", "--"]
                 command += [f"--seeds={SEEDS}", f"--threads={self.cores}", f"--stop-at={says}"]
-                command += ["--turnover"] if turnover else []
+                command += mode.split()
                 failure = rf"^FAILED \d+ times: {re.escape(says)}.*\n.*\n *(.*)"
             case RustTest(file, name, says):
                 _, crate, folder, target, *_ = Path(file).with_suffix("").parts

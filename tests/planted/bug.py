@@ -29,7 +29,8 @@ class Seeds:
     """The simulator's random runs, of which one must fail in this way."""
 
     says: str
-    turnover: bool = False
+    # An option of the simulator.
+    mode: str = ""
 
 
 @dataclass(frozen=True)

@@ -26,14 +26,16 @@ BUGS = [
         "A shard applies whatever comes under a session that it no longer remembers.",
         [
             Edit(VETTING, "self.state.sessions.next_sequence(tag.session)", "@.or(Some(tag.sequence))"),
-            Edit(SESSIONS, "return Verdict::SessionEnded;", "return Verdict::Apply;"),
+            Edit(
+                SESSIONS, "else {\n            return Verdict::SessionEnded;", "else { return Verdict::Apply;"
+            ),
         ],
         Seeds("AppliedTwice"),
     ),
     Bug(
         "ended-session-resends",
         "When its session has ended, the client sends the pushes in doubt again in the next one.",
-        [Edit(WINDOW, "Ok(Answer::SessionEnded) => {", f"@ {FORGET_TAGS}")],
+        [Edit(WINDOW, "Session::Open { id, .. } if id == session => {", f"@ {FORGET_TAGS}")],
         Seeds("AppliedTwice"),
     ),
     Bug(

@@ -14,7 +14,7 @@ BUGS = [
     Bug(
         "ignores-own-pushes",
         "A replica answers a client before it has applied that client's last saved push.",
-        [Edit(f"{REPLICA}/pulls.rs", "self.applied >= pull.min_index", "(@ || true)")],
+        [Edit(f"{REPLICA}/pulls.rs", "self.holds(&signed.claim)", "(@ || true)")],
         Seeds("OwnPushMissing"),
     ),
     Bug(
@@ -80,7 +80,7 @@ BUGS = [
     Bug(
         "stale-mark-votes",
         "A replica that hears of a later life of its own goes on trusting its mark.",
-        [Edit(LIVES, "self.distrust_disk(cx, None);", "")],
+        [Edit(LIVES, "self.distrust_disk(cx);", "")],
         story("old_disks", "two_that_lack_a_push_refuse_after_a_stale_mark", FORGOTTEN),
     ),
     Bug(
@@ -151,7 +151,7 @@ BUGS = [
         "recovering-witness-vouches",
         "Among three voters of five, a witness that is recovering itself counts like any other.",
         [Edit(f"{REPLICA}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
-        Seeds(STALE, turnover=True),
+        Seeds(STALE, mode="--turnover"),
     ),
     Bug(
         "votes-below-floor",

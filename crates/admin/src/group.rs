@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Forgot, Member, Membership, NodeState, Phase, Relic, ReplicaReport, Settings,
-    ShardId,
+    Address, ClusterMap, Halted, History, Member, Membership, NodeState, Phase, Relic, ReplicaReport,
+    Settings, ShardId,
 };
 
 use crate::Reports;
@@ -44,7 +44,7 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         for replica in &report.replicas {
             if let Some(group) = groups.get_mut(&replica.shard) {
                 group.replicas.push((node, replica));
-                if replica.members.index > group.members.index {
+                if replica.members.is_newer_than(group.members) {
                     group.members = &replica.members;
                 }
             }
@@ -94,17 +94,23 @@ impl<'a> Group<'a> {
 
     /// The nodes of the voters that know their disks to have lost writes.
     pub(crate) fn forgetful(&self) -> Vec<&'a Address> {
-        sorted(self.voters().filter(|(_, replica)| replica.forgot.is_some()).map(|(node, _)| node))
+        sorted(self.voters().filter(|(_, replica)| replica.rolled_back).map(|(node, _)| node))
     }
 
-    /// The nodes with whose history some voter has found its own to be at odds.
-    pub(crate) fn contradicting(&self) -> Vec<&'a Address> {
-        let mut nodes = sorted(self.voters().filter_map(|(_, replica)| match &replica.forgot {
-            Some(Forgot::HistoryOf(node)) => Some(node),
-            _ => None,
-        }));
-        nodes.dedup();
-        nodes
+    /// The replicas that have halted for a loss which no `recover` has accepted.
+    pub(crate) fn halted(&self) -> impl Iterator<Item = (&'a Address, &'a Halted)> {
+        let current = self.replicas.iter().filter(|(_, it)| !self.is_replaced(&it.members.history));
+        current.filter_map(|&(node, replica)| Some((node, replica.halted.as_ref()?)))
+    }
+
+    /// Whether `recover` has put another history in the place of this one.
+    pub(crate) fn is_replaced(&self, history: &History) -> bool {
+        self.memberships().any(|members| members.history.replaces(history.id))
+    }
+
+    /// Every one that is known, of whichever history.
+    pub(crate) fn memberships(&self) -> impl Iterator<Item = &'a Membership> {
+        self.replicas.iter().map(|(_, replica)| &replica.members).chain([self.members])
     }
 
     /// Whether a voter waits to hear if the group has grown, as its voters are too few to vouch for each other.
@@ -134,9 +140,9 @@ impl<'a> Group<'a> {
     /// The nodes of a majority of the voters that have all their rows, and know of nothing lost. If their disks are
     /// current, one of them holds every acknowledged push. `None` if there is no such majority.
     pub(crate) fn intact_majority(&self) -> Option<Vec<&'a Address>> {
-        let intact = self.voters().filter(|(_, replica)| replica.whole && replica.forgot.is_none());
+        let intact = self.voters().filter(|(_, replica)| replica.whole && !replica.rolled_back);
         let nodes = sorted(intact.map(|(node, _)| node));
-        (nodes.len() >= self.members.majority() && self.contradicting().is_empty()).then_some(nodes)
+        (nodes.len() >= self.members.majority() && self.halted().next().is_none()).then_some(nodes)
     }
 
     /// Whether some voter answers pulls.
@@ -149,6 +155,7 @@ impl<'a> Group<'a> {
         // The catalog may keep a voter on a node that is no longer active, for want of another.
         (voters == self.wanted || (self.id == ShardId::CATALOG && voters > self.wanted))
             && self.leader().is_some()
+            && self.halted().next().is_none()
             && self.voters().filter(|(_, replica)| replica.fresh).count() == voters
     }
 

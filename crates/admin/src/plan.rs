@@ -6,22 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
-use embedps_protocol::{Address, ClusterMap, NodeState, Op, Phase, Position, ReplicaId, ShardId};
+use embedps_protocol::{
+    Address, ClusterMap, History, HistoryId, NodeState, Op, Phase, Position, ReplicaId, ShardId,
+};
 
 use crate::Reports;
 use crate::group::{Group, groups};
 use crate::text::{group_names, listed};
-
-/// The start of 2026. Indexes then stay below 2^53, which JSON and Prometheus hold exactly, for centuries.
-const CLOCK_ORIGIN: Duration = Duration::from_secs(1_767_225_600);
-/// More than any log grows.
-const INDEXES_PER_MS: u64 = 1000;
-/// A clock that is less than a second ahead of the log is a wrong one.
-const MIN_LEAD: u64 = 1000 * INDEXES_PER_MS;
-/// Without a clock, this is beyond what any silent replica may have reached.
-const BLIND_LEAD: u64 = 1 << 40;
 
 /// What `embedps recover` would do.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,6 +55,8 @@ pub struct Restart {
     pub source: Source,
     /// The highest index of the group that anyone reports.
     pub above: u64,
+    /// The histories that anyone reports, or knows of.
+    pub replaces: Vec<HistoryId>,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
     pub missing: Vec<Address>,
     /// Those of them that do not answer.
@@ -75,7 +69,9 @@ pub struct Restart {
     pub alive: bool,
     /// The nodes of the voters that know their disks to have lost writes.
     pub forgetful: Vec<Address>,
-    /// Whether its replicas have found that they have different histories.
+    /// Whether it has halted, because it lacks an entry that it once committed.
+    pub halted: bool,
+    /// Whether the source has that entry, and so another history than the replicas that lack it.
     pub forked: bool,
     /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
     pub alone: bool,
@@ -122,15 +118,12 @@ impl RecoveryPlan {
 }
 
 impl Restart {
-    /// The request for [`Restart::node`], which every retry must repeat. `unix_time` is the operator's wall clock.
-    ///
-    /// The new log must outrank every old one, even that of an earlier `recover` which only a disk that is away
-    /// knows of. So its index follows the clock, where that is ahead of all that the nodes report.
-    pub fn op(&self, replica: ReplicaId, map: Arc<ClusterMap>, unix_time: Duration) -> Op {
-        let by_clock = unix_time.saturating_sub(CLOCK_ORIGIN).as_millis() as u64 * INDEXES_PER_MS;
-        let index = if by_clock > self.above + MIN_LEAD { by_clock } else { self.above + BLIND_LEAD };
+    /// The request for [`Restart::node`], which every retry must repeat. `random` names the new replica and its history.
+    pub fn op(&self, random: u64, map: Arc<ClusterMap>) -> Op {
+        let (replica, id) = (ReplicaId(random.max(1)), HistoryId(random.max(1)));
+        let history = History::after(id, self.above, self.replaces.iter().copied());
         let (given_up, force) = (self.given_up.clone(), self.forced);
-        Op::Recover { shard: self.shard, replica, above: self.above, index, map, given_up, force }
+        Op::Recover { shard: self.shard, replica, history, map, given_up, force }
     }
 
     fn consequence(&self) -> String {
@@ -157,6 +150,10 @@ impl Restart {
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
                  LOSES: acknowledged pushes that are only in the other history."
+            ),
+            Source::Replica(_) if self.halted => format!(
+                "start anew from the replica on {node}.\n    \
+                 LOSES: the acknowledged pushes that were made after its disk was saved."
             ),
             Source::Replica(_) if self.forgetful.contains(node) && self.missing.is_empty() => format!(
                 "start anew from the replica on {node}.\n    \
@@ -191,6 +188,9 @@ fn is_alive(group: &Group) -> bool {
 }
 
 fn is_stuck(group: &Group, history: &[&Group], reports: &Reports) -> bool {
+    if group.halted().next().is_some() {
+        return true;
+    }
     if history.iter().any(|past| is_alive(past)) {
         return false;
     }
@@ -214,7 +214,12 @@ fn is_stuck(group: &Group, history: &[&Group], reports: &Reports) -> bool {
 /// `None` if no node is left to start on.
 fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
     let whole = group.replicas.iter().filter(|(_, replica)| replica.whole);
-    let best_replica = whole.max_by_key(|(_, replica)| (replica.last, replica.applied));
+    // Of two histories the map's is kept, and within one the branch that has what the group halted for.
+    let best_replica = whole.max_by_key(|(_, replica)| {
+        let history = &replica.members.history;
+        let rank = (!group.is_replaced(history), history.id == group.members.history.id);
+        (rank, replica.halted.as_ref().is_some_and(|it| it.holds_it), replica.last, replica.applied)
+    });
     let best_relic = group.relics.iter().max_by_key(|(_, relic)| relic.position);
     let (node, source) = match (best_replica, best_relic) {
         (Some(&(node, replica)), _) => (node, Source::Replica(replica.last)),
@@ -227,20 +232,27 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
     };
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
     let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
+    let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.loss.claim));
+    let known =
+        group.memberships().map(|members| members.index).chain(losses.clone().map(|it| it.position.index));
+    let histories = group.memberships().flat_map(|members| members.history.ids());
     let map_version = if group.id == ShardId::CATALOG { map.version } else { 0 };
     let missing: Vec<_> = group.missing_witnesses().into_iter().cloned().collect();
     Some(Restart {
         shard: group.id,
         node: node.clone(),
         source,
-        above: replicas.chain(relics).fold(group.members.index.max(map_version), u64::max),
+        above: replicas.chain(relics).chain(known).fold(map_version, u64::max),
+        replaces: histories.chain(losses.map(|claim| claim.history)).collect(),
         given_up: missing.iter().filter(|&node| !reports.contains_key(node)).cloned().collect(),
         missing,
         intact: group.intact_majority().map(|nodes| nodes.into_iter().cloned().collect()),
         forced: false,
         alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),
-        forked: !group.contradicting().is_empty(),
+        halted: group.halted().next().is_some(),
+        forked: group.halted().any(|(_, it)| it.holds_it)
+            || group.memberships().any(|it| !group.members.history.includes(it.history.id)),
         alone: group.is_too_small_to_prove(),
     })
 }

@@ -75,15 +75,26 @@ fn silent(
 fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
-    let (forgetful, contradicting) = (group.forgetful(), group.contradicting());
-    if !contradicting.is_empty() {
-        let (stopped, others) = (listed(&forgetful), listed(&contradicting));
+    if let Some((_, halted)) = group.halted().next() {
+        let holders = sorted(group.halted().filter(|(_, it)| it.holds_it).map(|(node, _)| node));
+        let remedy = if holders.is_empty() {
+            "Put newer disks back if there are any, and run `embedps recover`, which keeps the best and accepts the loss".into()
+        } else {
+            let others = sorted(group.halted().filter(|(_, it)| !it.holds_it).map(|(node, _)| node));
+            format!(
+                "There are two histories, one on {} and one on {}, and each may hold acknowledged pushes. Save the \
+                 folders and run `embedps recover`, which keeps the first; to keep the other, stop the first's nodes",
+                listed(&holders),
+                if others.is_empty() { "nodes that are down".into() } else { listed(&others) },
+            )
+        };
+        let what = if group.id == ShardId::CATALOG { "changes to the map" } else { "acknowledged pushes" };
+        let holder = &halted.loss.holder;
         return format!(
-            "two histories, after an old disk passed for a current one: {stopped} stopped on hearing from \
-             {others}. Each may hold acknowledged pushes. Save the folders, stop all but the node whose history \
-             you keep, and run `embedps recover`"
+            "HALTED: {holder} knows of {what} that are missing, so disks were rolled back. {remedy}"
         );
     }
+    let forgetful = group.forgetful();
     if forgetful.len() >= group.members.majority() {
         let forgetful = listed(&forgetful);
         return format!(

@@ -1,9 +1,9 @@
 //! Watches the cluster, and carries out a [`RecoveryPlan`] once the operator has accepted it.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ReplicaId, ShardId};
+use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ShardId};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -91,6 +91,13 @@ impl Admin {
             let status = survey.status();
             let idle = status.groups().filter(|group| !group.serving || group.leader.is_none());
             let idle: Vec<_> = idle.map(|group| group.id).filter(|id| ids.contains(id)).collect();
+            let halted: Vec<_> = status.groups().filter(|group| group.halted).map(|group| group.id).collect();
+            if halted.iter().any(|id| ids.contains(id)) {
+                return Err(Error::Invalid(format!(
+                    "{} halted again, for a history that the disks had forgotten; run `embedps recover` once more",
+                    group_names(&halted)
+                )));
+            }
             if idle.is_empty() {
                 return Ok(status);
             }
@@ -109,8 +116,7 @@ impl Admin {
         map: &Arc<ClusterMap>,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let op = restart.op(ReplicaId(embedps_net::random().max(1)), map.clone(), unix_time);
+        let op = restart.op(embedps_net::random(), map.clone());
         loop {
             let why = match self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await {
                 Ok(Ok(Answer::Done)) => return Ok(()),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, Op, ShardId};
+use embedps_protocol::{Address, Answer, Claims, ClusterMap, Op, ShardId};
 use embedps_table::{Cursor, TableId};
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +22,7 @@ pub struct Scan<'a> {
     map: Arc<ClusterMap>,
     shard: ShardId,
     table: TableId,
-    barrier: u64,
+    barrier: Claims,
     patience: Duration,
     /// Picks the voter to ask, and grows when one fails.
     turn: usize,
@@ -39,9 +39,19 @@ impl Admin {
         table: TableId,
         patience: Duration,
     ) -> Result<Scan<'_>, Error> {
-        let mut scan = Scan { admin: self, map, shard, table, barrier: 0, patience, turn: 0, map_turn: 0 };
-        let index = |answer| if let Answer::Saved { index, .. } = answer { Some(index) } else { None };
-        scan.barrier = scan.insist(Op::Barrier { shard }, index).await?;
+        let mut scan = Scan {
+            admin: self,
+            map,
+            shard,
+            table,
+            barrier: Claims::default(),
+            patience,
+            turn: 0,
+            map_turn: 0,
+        };
+        let claims =
+            |answer| if let Answer::Saved { claim, .. } = answer { Some([claim].into()) } else { None };
+        scan.barrier = scan.insist(Op::Barrier { shard }, claims).await?;
         // That was the leader, which has the most to do.
         scan.turn += 1;
         Ok(scan)
@@ -51,8 +61,11 @@ impl Admin {
 impl Scan<'_> {
     /// The bytes of the [`embedps_table::batch::Page`] that starts at this hash.
     pub async fn page(&mut self, hash: u32) -> Result<Bytes, Error> {
-        let op =
-            Op::Scan { shard: self.shard, min_index: self.barrier, from: Cursor { table: self.table, hash } };
+        let op = Op::Scan {
+            shard: self.shard,
+            claims: self.barrier.clone(),
+            from: Cursor { table: self.table, hash },
+        };
         self.insist(op, |answer| if let Answer::Rows(page) = answer { Some(page) } else { None }).await
     }
 

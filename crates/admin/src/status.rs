@@ -78,6 +78,8 @@ pub struct GroupStatus {
     pub healthy: bool,
     /// Whether some replica answers pulls.
     pub serving: bool,
+    /// Whether it has lost acknowledged pushes, and refuses everybody until `embedps recover`.
+    pub halted: bool,
     pub leader: Option<Address>,
     /// The nodes of its voters, present or not.
     pub replicas: Vec<Address>,
@@ -233,6 +235,7 @@ impl GroupStatus {
             id: group.id,
             healthy: group.is_healthy(),
             serving: group.is_fresh(),
+            halted: group.halted().next().is_some(),
             leader: group.leader().cloned(),
             replicas: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),
             missing: group.missing().into_iter().cloned().collect(),

@@ -115,7 +115,7 @@ impl Admin {
     }
 
     pub(crate) async fn map_of(&self, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
-        match self.links.call(node, callee, Op::Map { have: 0 }, QUICK).await {
+        match self.links.call(node, callee, Op::Map { have: 0, claims: Default::default() }, QUICK).await {
             Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
             Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
             Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),

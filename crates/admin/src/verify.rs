@@ -94,7 +94,7 @@ impl Admin {
         while walk.next != Cursor::END {
             let op = Op::StartDigest { shard, from: walk.next };
             let index = match self.links.ask(leader, Some(cluster), op, SLOW).await {
-                Ok(Ok(Answer::Saved { index, .. })) => index,
+                Ok(Ok(Answer::Saved { claim, .. })) => claim.claim.position.index,
                 other => return Err(excuse(leader, other)),
             };
             let reading = voters.iter().map(|voter| self.read_digest(cluster, &voter.node, shard, index));

@@ -3,9 +3,7 @@
 mod fixtures;
 
 use embedps_admin::{RecoveryPlan, Reports, Source, Status};
-use embedps_protocol::{
-    Address, Forgot, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId,
-};
+use embedps_protocol::{Address, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -124,7 +122,7 @@ fn nothing_is_said_to_be_lost_only_while_a_majority_is_intact() {
             .map(|text| text.to_lowercase().contains("loses nothing if the disks of a, b are current"))
     };
     assert_eq!(says_so(|_| ()), [true; 2]);
-    assert_eq!(says_so(|replica| replica.forgot = Some(Forgot::Writes)), [false; 2]);
+    assert_eq!(says_so(|replica| replica.rolled_back = true), [false; 2]);
     assert_eq!(says_so(|replica| replica.whole = false), [false; 2]);
     assert_eq!(says_so(|replica| replica.id = ReplicaId(99)), [false; 2]);
 }

@@ -29,7 +29,11 @@ async fn verdict_with(third_node: Script) -> Verdict {
         tokio::spawn(serve(listener, move |op| match op {
             Op::Map { .. } => Ok(Answer::Map(MapUpdate::Whole(map.clone().into()))),
             Op::Inspect => Ok(Answer::Report(report.clone().into())),
-            Op::StartDigest { from, .. } => Ok(Answer::Saved { index: from.table.0, credit_bytes: 0 }),
+            Op::StartDigest { from, .. } => {
+                let mut claim = embedps_protocol::SignedClaim::default();
+                claim.claim.position.index = from.table.0;
+                Ok(Answer::Saved { claim, credit_bytes: 0 })
+            }
             Op::ReadDigest { index, .. } => {
                 let to = if index < 2 { Cursor { table: TableId(index + 1), hash: 0 } } else { Cursor::END };
                 script(index, Digest { to, rows: 10, hash: index })
@@ -55,7 +59,9 @@ async fn serve(
             let accepted = embedps_net::accept(stream, own, &Credentials::default()).await;
             let Ok((_, Connection { mut reader, mut writer, .. })) = accepted else { return };
             while let Ok(Request { id, op, .. }) = reader.read().await {
-                let _ = writer.write(Response { id, leader: None, map_version: 0, result: answer(op) }).await;
+                let _ = writer
+                    .write(Response { id, leader: None, map_version: 0, map_claim: None, result: answer(op) })
+                    .await;
             }
         });
     }

@@ -77,11 +77,11 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
     let Ok(Answer::Session(session)) = raw.ask(Op::OpenSession { shard, key: 1 }).await else { panic!() };
     let push = |session, sequence, batch: &[u8]| {
         let tag = PushTag { session, sequence, answered_below: 0 };
-        Op::Push { shard, tag, tables_version, batch: batch.to_vec().into() }
+        Op::Push { shard, tag, claims: Default::default(), tables_version, batch: batch.to_vec().into() }
     };
     let pull = |shard, keys: &[u8]| Op::Pull {
         shard,
-        min_index: 0,
+        claims: Default::default(),
         tables_version,
         hedge: false,
         keys: keys.to_vec().into(),
@@ -105,7 +105,11 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
         raw.assert_refuses(push(session, sequence, &[&good[..], bad].concat())).await;
     }
     assert_eq!(raw.ask(push(session, u64::MAX, &good)).await, Err(Decline::Gap));
-    assert_eq!(raw.ask(push(SessionId { key: 2, ..session }, 0, &good)).await, Ok(Answer::SessionEnded));
+    let forged = SessionId { key: 2, ..session };
+    assert_eq!(
+        raw.ask(push(forged, 0, &good)).await,
+        Ok(Answer::SessionEnded { session: forged, recovered: None })
+    );
 
     let four_gigabytes = section(wide.id, 0, &vec![7; 1 << 20], &[]);
     for keys in [&good[..], &[0; 3], &section(TableId(99), 0, &[7], &[]), &four_gigabytes] {

@@ -64,6 +64,8 @@ pub enum Outcome {
 pub struct PushReport {
     /// For each shard that it touched, in order.
     pub shards: Vec<(ShardId, Outcome)>,
+    /// Those on which it is in doubt because they have halted, having lost other pushes.
+    pub halted: Vec<ShardId>,
 }
 
 impl PushReport {
@@ -92,6 +94,14 @@ impl fmt::Display for PushReport {
         let in_doubt = self.shards_where(|outcome| *outcome == Outcome::InDoubt);
         if !in_doubt.is_empty() {
             write!(f, ", in doubt on shards {in_doubt:?} (pushing it again may apply it twice)")?;
+        }
+        if !self.halted.is_empty() {
+            write!(
+                f,
+                ", since on shards {:?} {}",
+                self.halted.iter().map(|it| it.0).collect::<Vec<_>>(),
+                Refusal::Halted
+            )?;
         }
         Ok(())
     }

@@ -154,7 +154,7 @@ fn meta(commit: u64) -> Meta {
 
 fn entry(index: u64) -> Entry {
     let payload = vec![index as u8; 3_000 * (index as usize % 3)].into();
-    Entry { position: Position { term: 1, index }, command: Command::Noop, payload }
+    Entry { position: Position { term: 1, index, ..Position::default() }, command: Command::Noop, payload }
 }
 
 fn head() -> CheckpointHead {

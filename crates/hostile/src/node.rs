@@ -10,8 +10,8 @@ use std::time::Duration;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, ClusterId, ClusterMap, Durability, MapDelta, MapUpdate, Op, Position, PushTag, Request,
-    SessionId, Settings, ShardId,
+    Answer, ClusterId, ClusterMap, Durability, History, HistoryId, MapDelta, MapUpdate, Op, Position,
+    PushTag, Request, SessionId, Settings, ShardId,
 };
 use embedps_replica::disk::Trust;
 use embedps_table::{Cursor, TableId};
@@ -160,7 +160,13 @@ impl<'a> Attack<'a> {
 
     fn push(&mut self) -> Op {
         let batch = sound_batch(&mut self.dice, self.table, SPEC.dim);
-        Op::Push { shard: SHARD, tag: self.tag, tables_version: self.table.0, batch }
+        Op::Push {
+            shard: SHARD,
+            tag: self.tag,
+            claims: Default::default(),
+            tables_version: self.table.0,
+            batch,
+        }
     }
 
     fn honest_op(&mut self) -> Op {
@@ -168,7 +174,13 @@ impl<'a> Attack<'a> {
             0..=10 => self.push(),
             11 | 12 => {
                 let keys = sound_batch(&mut self.dice, self.table, 0);
-                Op::Pull { shard: SHARD, min_index: 0, tables_version: self.table.0, hedge: false, keys }
+                Op::Pull {
+                    shard: SHARD,
+                    claims: Default::default(),
+                    tables_version: self.table.0,
+                    hedge: false,
+                    keys,
+                }
             }
             13 => Op::StartDigest { shard: SHARD, from: Cursor::START },
             14 => Op::CreateTable { name: NAMES[self.dice.below(NAMES.len())].into(), spec: SPEC },
@@ -204,8 +216,7 @@ impl<'a> Attack<'a> {
         let op = Op::Recover {
             shard,
             replica: forge(&mut self.dice)?,
-            above: self.dice.number(),
-            index: self.dice.number(),
+            history: History::after(HistoryId(self.dice.number()), self.dice.number(), [HistoryId(0)]),
             map,
             given_up: Vec::new(),
             force: !self.dice.one_in(4),
@@ -242,12 +253,15 @@ impl<'a> Attack<'a> {
                 (to, frame) = (dice.below(self.cluster.machines.len()), forge(dice).unwrap_or(frame));
                 Some(note)
             }
-            (3..=6, Note::Replica { shard, from, to, lives, .. }) => {
-                forge(dice).map(|body| Note::Replica { shard, from, to, lives, body })
+            (3..=6, Note::Replica { shard, from, to, lives, history, committed, .. }) => {
+                forge(dice).map(|body| Note::Replica { shard, from, to, lives, history, committed, body })
             }
-            (7..=10, Note::Replica { shard, from, to, lives, body: Body::Raft(real) }) => {
+            (
+                7..=10,
+                Note::Replica { shard, from, to, lives, history, committed, body: Body::Raft(real) },
+            ) => {
                 let body = forge(dice).map(|forged| Body::Raft(blend(dice, real, forged)));
-                body.map(|body| Note::Replica { shard, from, to, lives, body })
+                body.map(|body| Note::Replica { shard, from, to, lives, history, committed, body })
             }
             (_, note) => mutate(dice, note),
         };
@@ -260,12 +274,17 @@ impl<'a> Attack<'a> {
     fn hostile_map(&mut self) {
         let to = self.dice.below(self.cluster.machines.len());
         let Some(map) = self.cluster.machines[to].node.map().cloned() else { return };
-        let delta = MapDelta { from: map.version, to: map.version.wrapping_add(1), changes: Vec::new() };
+        let from = map.lineage.last();
+        let delta = MapDelta {
+            from,
+            to: Position { index: map.version.wrapping_add(1), ..from },
+            changes: Vec::new(),
+        };
         let note = if self.dice.one_in(2) {
             forge(&mut self.dice)
                 .map(|changes| Note::Map(MapUpdate::Deltas(vec![MapDelta { changes, ..delta }])))
         } else {
-            let map = ClusterMap { version: delta.to, ..ClusterMap::clone(&map) };
+            let map = ClusterMap { version: delta.to.index, ..ClusterMap::clone(&map) };
             mutate(&mut self.dice, Note::Map(MapUpdate::Whole(map.into())))
         };
         let (from, notes) = (NAMES[0].into(), note.into_iter().collect());
@@ -306,11 +325,14 @@ impl<'a> Attack<'a> {
 fn blend(dice: &mut Dice, real: RaftMessage, forged: RaftMessage) -> RaftMessage {
     let mut near = |number| if dice.one_in(4) { dice.instead_of(number) } else { number };
     let term = near(real.term);
-    let [position, commit] = [real.position.max(real.commit), real.commit]
-        .map(|at| Position { term: near(at.term), index: near(at.index) });
+    let [position, commit] = [real.position.max(real.commit), real.commit].map(|at| Position {
+        term: near(at.term),
+        index: near(at.index),
+        ..at
+    });
     let mut entries = forged.entries;
     for (nth, entry) in (1..).zip(&mut entries) {
-        entry.position = Position { term, index: position.index.wrapping_add(nth) };
+        entry.position = Position { term, index: position.index.wrapping_add(nth), ..position };
     }
     let kind = if entries.len() > 1 { RaftKind::Append } else { forged.kind };
     RaftMessage { kind, term, position, commit, entries, ..forged }

@@ -23,8 +23,11 @@ fn restart_with(trust: Trust, mut tamper: impl FnMut(&mut Note) -> bool) -> Atta
 
 #[test]
 fn entries_in_a_vote_do_not_reach_the_log() {
-    let stowaway =
-        Entry { position: Position { term: 1, index: 1 << 40 }, command: Command::Noop, payload: "".into() };
+    let stowaway = Entry {
+        position: Position { term: 1, index: 1 << 40, ..Position::default() },
+        command: Command::Noop,
+        payload: "".into(),
+    };
     let mut attack = restart_with(Trust::Current, |note| match note {
         Note::Replica { body: Body::Raft(message), .. } if message.kind == RaftKind::VoteResponse => {
             message.entries.push(stowaway.clone());

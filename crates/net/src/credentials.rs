@@ -8,7 +8,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use embedps_protocol::Role;
+use embedps_protocol::{ClaimKeys, Role};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -183,6 +183,11 @@ impl Credentials {
     pub fn page_key(&self) -> Result<String, SettingError> {
         self.require_owner()?;
         Ok(self.held().secrets()[0].page_key())
+    }
+
+    /// For a node to sign and check claims with, under each of the secrets.
+    pub fn claim_keys(&self) -> ClaimKeys {
+        ClaimKeys::new(&self.held().secrets().iter().map(Secret::claim_key).collect::<Vec<_>>())
     }
 
     /// Whether it is the page's key for any of the secrets.

@@ -12,6 +12,7 @@ use sha2::Sha256;
 
 /// How the tokens begin. Neither these labels nor the handshake's are the start of another.
 const TOKENS: [(Role, &str); 2] = [(Role::Train, "embedps-train-"), (Role::Read, "embedps-read-")];
+const CLAIM_KEY_LABEL: &[u8] = b"claims";
 const PAGE_KEY_LABEL: &[u8] = b"status page";
 
 /// The cluster's secret, or a token. The default is the empty secret.
@@ -41,6 +42,10 @@ impl Secret {
     /// What a caller of that role holds, if this is the cluster's secret.
     pub(crate) fn held_by(&self, role: Role) -> Self {
         self.token(role).map_or_else(|| self.clone(), Self::new)
+    }
+
+    pub(crate) fn claim_key(&self) -> [u8; 32] {
+        self.prove(&[CLAIM_KEY_LABEL])
     }
 
     pub(crate) fn page_key(&self) -> String {

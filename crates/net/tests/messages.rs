@@ -10,7 +10,13 @@ const SIZES: [usize; 10] = [0, 1, 100, 16_360, 16_384, 7, 70_000, 3 << 20, 2, 3]
 
 fn rows(size: usize) -> Response {
     let rows: Bytes = (0..size).map(|at| (at % 251) as u8).collect();
-    Response { id: size as u64, leader: None, map_version: 1, result: Ok(Answer::Rows(rows)) }
+    Response {
+        id: size as u64,
+        leader: None,
+        map_version: 1,
+        map_claim: None,
+        result: Ok(Answer::Rows(rows)),
+    }
 }
 
 async fn carry_all_sizes(mut writer: Writer, mut reader: Reader) {

@@ -96,7 +96,9 @@ impl Clients {
     pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
         let Some(outlet) = self.outlets.get(&id) else { return };
         let Response { id, map_version, .. } = response;
-        let instead = |result| _ = outlet.outbox.send(Response { id, leader: None, map_version, result });
+        let instead = |result| {
+            _ = outlet.outbox.send(Response { id, leader: None, map_version, map_claim: None, result })
+        };
         let encoded = encode(response);
         let bytes = encoded.byte_len();
         if !encoded.is_sendable() {
@@ -174,8 +176,13 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
         } else {
             let why = format!("this needs {needed}, and the client has {}", guest.role);
             let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-            let _ =
-                open.outlet.outbox.send(Response { id: request.id, leader: None, map_version: 0, result });
+            let _ = open.outlet.outbox.send(Response {
+                id: request.id,
+                leader: None,
+                map_version: 0,
+                map_claim: None,
+                result,
+            });
         }
     }
 }
@@ -185,7 +192,13 @@ mod tests {
     use super::*;
 
     fn rows() -> Response {
-        Response { id: 0, leader: None, map_version: 0, result: Ok(Answer::Rows(vec![0; 4000].into())) }
+        Response {
+            id: 0,
+            leader: None,
+            map_version: 0,
+            map_claim: None,
+            result: Ok(Answer::Rows(vec![0; 4000].into())),
+        }
     }
 
     fn open(clients: &mut Clients, id: u64, role: Role, reserve: &Pool) -> Outlet {

@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use embedps_net::now;
+use embedps_net::{Credentials, now};
 use embedps_protocol::{Answer, NodeReport, Time};
 use embedps_replica::{Node, Output};
 use embedps_store::{Store, StoreEvent};
@@ -31,6 +31,8 @@ const BATCH_TIME: Duration = Duration::from_millis(1);
 const STOP_NOTICE_PERIOD: Duration = Duration::from_secs(5);
 /// How long a node that has stopped waits for its sockets, and again for its disk.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+/// The secrets may be replaced while the node runs.
+const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
     pub(crate) node: Node,
@@ -41,6 +43,7 @@ pub(crate) struct Driver {
     pub(crate) own: OwnIdentity,
     pub(crate) rows: Rows,
     pub(crate) watch: Watch,
+    pub(crate) credentials: Credentials,
 }
 
 impl Driver {
@@ -57,7 +60,12 @@ impl Driver {
         let mut stop_notice_at: Option<Time> = None;
         let mut timer = std::pin::pin!(sleep(Duration::ZERO));
         let mut timer_is_for = None;
+        let mut keys_due = Time::default();
         loop {
+            if now() >= keys_due {
+                keys_due = now() + KEYS_PERIOD;
+                self.node.set_claim_keys(self.credentials.claim_keys());
+            }
             self.poll()?;
             if self.node.is_stopped() {
                 return Ok(());

@@ -202,6 +202,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         node,
         store,
         clients,
+        credentials: options.credentials.clone(),
         seeds: Seeds::new(options.credentials.clone(), inbox.clone()),
         peers: Peers::new(own.clone(), options.credentials, express, budget.lane_bytes()),
         own,

@@ -5,7 +5,7 @@ use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
-use crate::{Change, Member};
+use crate::{Change, History, Loss, Member, Progress, Reign, ShardId};
 
 /// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,6 +13,15 @@ use crate::{Change, Member};
 pub struct Position {
     pub term: u64,
     pub index: u64,
+    /// Of the leader that made the entry. Two positions that are equal in this too name the same entry.
+    pub reign: Reign,
+}
+
+impl Position {
+    /// Whether it is that entry, or a later one of the same leader. Every log that holds it then holds the other.
+    pub fn covers(self, other: Self) -> bool {
+        (self.term, self.reign) == (other.term, other.reign) && self.index >= other.index
+    }
 }
 
 /// One client's stream of pushes to one shard.
@@ -21,6 +30,7 @@ pub struct SessionId {
     /// Of the entry that opened it, so a late duplicate of that request opens another instead of reviving it.
     pub index: u64,
     /// Drawn by the client, so no other can use the session.
+    #[serde(with = "postcard::fixint::le")]
     pub key: u64,
 }
 
@@ -43,6 +53,8 @@ pub enum Refusal {
     TableDropped(TableId),
     #[error("a node of the shard is at its memory limit; add nodes, delete rows or raise --memory-limit")]
     OutOfMemory,
+    #[error("{}", crate::request::HALTED)]
+    Halted,
     #[error("{0}")]
     Invalid(String),
     #[error(
@@ -77,6 +89,7 @@ pub enum Command {
     Tables(TableChanges),
     /// Replaces the group's members. It differs from the last such entry by one member.
     Members {
+        history: History,
         voters: Vec<Member>,
         learners: Vec<Member>,
     },
@@ -86,6 +99,11 @@ pub enum Command {
     Catalog(Vec<Change>),
     /// Ages the shard, and deletes the expired rows of a range.
     Sweep(Sweep),
+    /// Updates the claims that the catalog keeps of the shards. Only in the catalog's log.
+    Record(Vec<(ShardId, Progress)>),
+    /// Stops the group until `embedps recover`. It goes through the log so that a deposed leader, which may
+    /// well lack a committed entry, raises no false alarm.
+    Halt(Loss),
 }
 
 /// One entry of a log.
@@ -105,7 +123,11 @@ impl Command {
         match self {
             Self::Noop | Self::Push(_) | Self::Repeat(_) => 0,
             Self::Tables(changes) => list_bytes(&changes.defined) + list_bytes(&changes.dropped),
-            Self::Members { voters, learners } => list_bytes(voters) + list_bytes(learners),
+            Self::Members { history, voters, learners } => {
+                list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
+            }
+            Self::Record(reports) => list_bytes(reports),
+            Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),
             other => encoded_bytes(other),
         }

@@ -5,6 +5,7 @@
 mod activity;
 pub mod codec;
 mod entry;
+mod history;
 mod map;
 mod names;
 pub mod peer;
@@ -15,18 +16,21 @@ mod time;
 
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, Position, PushTag, Refusal, SessionId};
+pub use history::{
+    Claim, ClaimKeys, History, HistoryId, Holder, Lineage, Loss, Progress, Reign, SignedClaim, Verdict,
+};
 pub use map::{
     Change, ClusterMap, Durability, MapDelta, MapUpdate, Member, Membership, NodeInfo, NodeState, Placement,
     Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
-pub use report::{Counters, Forgot, Gauges, NodeReport, Phase, Relic, ReplicaReport};
-pub use request::{Answer, Decline, LeaderHint, Op, Request, Response};
+pub use report::{Counters, Gauges, Halted, NodeReport, Phase, Relic, ReplicaReport};
+pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
 pub use time::Time;
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 
 /// No read is further than this behind the acknowledged pushes.
 pub const MAX_STALENESS: std::time::Duration = std::time::Duration::from_millis(200);

@@ -10,7 +10,10 @@ use std::time::Duration;
 use embedps_table::{Table, TableId, TableSet, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, ClusterId, Position, ReplicaId, ShardId};
+use crate::{Address, Claim, ClusterId, History, Lineage, Position, Reign, ReplicaId, ShardId, Verdict};
+
+/// The catalog's reigns that a map remembers, counting only those in which it changed.
+const MAX_MAP_REIGNS: usize = 32;
 
 /// Where a push must be before it is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,10 +76,14 @@ pub struct Member {
 /// The members of a group, as a committed entry of its log set them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
-    /// Of that entry. Of two memberships of a group, the one with the greater index is the newer.
+    /// The one in which they are members. No replica ever belongs to two.
+    pub history: History,
+    /// Of that entry.
     pub index: u64,
     /// Of that entry.
     pub term: u64,
+    /// Of that entry.
+    pub reign: Reign,
     /// The replicas that count in every majority.
     pub voters: Vec<Member>,
     /// Replicas being built. They count for nothing and serve nothing.
@@ -86,7 +93,17 @@ pub struct Membership {
 impl Membership {
     /// Of the entry that set them.
     pub fn position(&self) -> Position {
-        Position { term: self.term, index: self.index }
+        Position { term: self.term, index: self.index, reign: self.reign }
+    }
+
+    /// That this entry is committed.
+    pub fn claim(&self) -> Claim {
+        Claim { history: self.history.id, position: self.position() }
+    }
+
+    /// Whether these members came after the others. Of two histories that do not know each other, neither did.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        self.index > other.index && self.history.includes(other.history.id)
     }
 
     /// The voters, then the learners.
@@ -154,6 +171,8 @@ pub struct ClusterMap {
     pub cluster: ClusterId,
     /// The index in the catalog's log of the last change.
     pub version: u64,
+    /// Of the changes so far. A catalog that was rolled back uses the same versions again, for other maps.
+    pub lineage: Lineage,
     /// Seeds the hashes that spread IDs over shards and segments.
     pub seed: u64,
     pub settings: Settings,
@@ -188,8 +207,8 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct MapDelta {
-    pub from: u64,
-    pub to: u64,
+    pub from: Position,
+    pub to: Position,
     pub changes: Vec<Change>,
 }
 
@@ -221,12 +240,33 @@ impl ClusterMap {
 
     /// Applies the delta if it starts from this version, and says whether it did.
     pub fn apply(&mut self, delta: &MapDelta) -> bool {
-        if delta.from != self.version || delta.to <= delta.from {
+        if delta.from != self.lineage.last() || delta.to.index <= self.version {
             return false;
         }
+        self.advance_to(delta.to);
         delta.changes.iter().for_each(|change| self.edit(change));
-        self.version = delta.to;
         true
+    }
+
+    /// Gives the map the version of this entry of the catalog's log.
+    pub fn advance_to(&mut self, position: Position) {
+        self.version = position.index;
+        self.lineage.extend(position, MAX_MAP_REIGNS);
+    }
+
+    /// That the catalog has committed this map.
+    pub fn claim(&self) -> Claim {
+        Claim { history: self.catalog.members.history.id, position: self.lineage.last() }
+    }
+
+    /// Whether this map came after the other, and by changes to it or by `embedps recover`.
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        self.version > other.version && self.judge(&other.claim()) != Verdict::Contradicted
+    }
+
+    /// What it says of the claim for another map.
+    pub fn judge(&self, claim: &Claim) -> Verdict {
+        self.lineage.judge(&self.catalog.members.history, claim)
     }
 
     /// Makes one change, and leaves the version alone.
@@ -241,14 +281,16 @@ impl ClusterMap {
             }
             Change::Members(shard, members) => {
                 if let Some(placement) = self.placement_mut(*shard)
-                    && members.index > placement.members.index
+                    && members.is_newer_than(&placement.members)
                 {
                     placement.members.clone_from(members);
                 }
             }
             Change::CreateTable(name, spec) => {
                 if self.tables.named(name).is_none() {
-                    self.tables.version = self.tables.version.saturating_add(1);
+                    // The step depends on the reign, so a catalog that was rolled back gives out other IDs.
+                    let step = 1 + u64::from(self.lineage.last().reign.0);
+                    self.tables.version = self.tables.version.saturating_add(step);
                     let id = TableId(self.tables.version);
                     self.tables.tables.push(Table::new(id, name.clone(), *spec));
                 }

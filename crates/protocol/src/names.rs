@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Drawn at random by `embedps init`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClusterId(pub u64);
+pub struct ClusterId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// `host:port`: how a node is reached, and also its name. The host is resolved anew for each connection.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct ShardId(pub u32);
 /// The node that will hold a replica draws its ID when it creates it. So a replica that was lost with its
 /// disk can never be made again, and its votes and promises are never taken over by one that forgot them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ReplicaId(pub u64);
+pub struct ReplicaId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl ShardId {
     /// The group that keeps the cluster map. It is replicated like a shard, but has no rows.

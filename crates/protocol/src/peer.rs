@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Answer, ClusterId, Entry, MapUpdate, Membership, Op, Position, ReplicaId, Response, ShardId,
+    Address, Answer, Claim, ClusterId, Entry, HistoryId, Loss, MapUpdate, Membership, Op, Position, Progress,
+    ReplicaId, Response, ShardId,
 };
 
 /// Two nodes keep a connection for each, so that heartbeats and votes never wait behind rows.
@@ -39,12 +40,15 @@ pub struct Frame {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Note {
-    /// From one replica to another.
+    /// From one replica to another. `committed` is the newest entry that the sender knows to be so,
+    /// unless the body names it.
     Replica {
         shard: ShardId,
         from: ReplicaId,
         to: ReplicaId,
         lives: Lives,
+        history: HistoryId,
+        committed: Option<Position>,
         body: Body,
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive.
@@ -58,6 +62,18 @@ pub enum Note {
     /// Answers an announcement. `leads` is whether the sender leads the catalog.
     Welcome {
         leads: bool,
+    },
+    /// To the catalog: asks what it has recorded of these shards, and from their leaders says how far they are.
+    /// `maps` are the claims for this node's map, and for one that a client has shown it.
+    Report {
+        process: u64,
+        shards: Vec<(ShardId, Option<Progress>)>,
+        maps: Vec<Loss>,
+    },
+    /// Answers `Report`.
+    Recorded {
+        process: u64,
+        shards: Vec<(ShardId, Claim)>,
     },
     /// Asks for what is newer than the frame's `map_version`.
     WantMap,
@@ -168,10 +184,12 @@ pub enum Body {
         round: u64,
     },
     /// `committed` is `None` while the sender may have forgotten what it knew before a restart.
+    /// It counts towards a proof only once the sender has been `checked` against the catalog.
     /// `fit` is whether it could take over as leader, and `brisk` whether its node gets entries through promptly.
     Echo {
         round: u64,
         committed: Option<Position>,
+        checked: bool,
         fit: bool,
         brisk: bool,
     },
@@ -206,6 +224,8 @@ pub enum Body {
     },
     /// The newest membership that the sender knows.
     Members(Membership),
+    /// The sender's history has lost committed entries, and serves nobody.
+    Halted(Loss),
     /// From a node, in the name of a replica that it does not have.
     Absent,
 }
@@ -300,6 +320,8 @@ impl Note {
     /// The connection that it travels on.
     pub fn lane(&self) -> Lane {
         match self {
+            // The catalog's entries hold no rows, and every shard's progress is recorded through them.
+            Self::Replica { shard: ShardId::CATALOG, body: Body::Raft(_), .. } => Lane::Control,
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
             Self::Replica { body: Body::Parcel { .. }, .. } | Self::Map(_) => Lane::Copy,
             Self::Relayed { response, .. } if matches!(response.result, Ok(Answer::Map(_))) => Lane::Copy,

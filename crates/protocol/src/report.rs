@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Address, Member, Membership, Position, ReplicaId, ShardId};
+use crate::{Activity, Address, Loss, Member, Membership, Position, ReplicaId, ShardId};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +76,8 @@ pub enum Phase {
     Following,
     /// In the group, as its leader.
     Leading,
+    /// Refusing everybody until `embedps recover`.
+    Halted,
 }
 
 /// One replica, now.
@@ -99,8 +101,9 @@ pub struct ReplicaReport {
     pub missing: Vec<Address>,
     /// Whom its recovery waits for. That can be a voter that only a log names, and `members` does not.
     pub awaited: Vec<Member>,
-    /// Only while that keeps it from voting.
-    pub forgot: Option<Forgot>,
+    /// Whether its disk is known to lack writes that were synced, while that keeps it from voting.
+    pub rolled_back: bool,
+    pub halted: Option<Halted>,
     /// Of each table that has any.
     pub rows: Vec<(TableId, u64)>,
     pub row_bytes: u64,
@@ -110,13 +113,13 @@ pub struct ReplicaReport {
     pub gauges: Gauges,
 }
 
-/// What a replica knows itself to have lost.
+/// A replica of a group that has lost committed entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Forgot {
-    /// Its disk lacks writes that were synced.
-    Writes,
-    /// Perhaps entries that this node holds as committed: their two logs contradict each other.
-    HistoryOf(Address),
+pub struct Halted {
+    /// What showed that.
+    pub loss: Loss,
+    /// Whether this replica has the entry that others lack.
+    pub holds_it: bool,
 }
 
 /// How far a replica is behind, and what waits in it.

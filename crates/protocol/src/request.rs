@@ -12,9 +12,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, ClusterId, ClusterMap, MapUpdate, NodeReport, NodeState, PushTag, Refusal, ReplicaId, SessionId,
-    Settings, ShardId,
+    Address, Claim, ClusterId, ClusterMap, History, MapUpdate, NodeReport, NodeState, PushTag, Refusal,
+    ReplicaId, SessionId, Settings, ShardId, SignedClaim,
 };
+
+pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
+                                  everybody until `embedps recover` accepts that";
+
+/// What a shard has acknowledged to a client. A replica answers only if its state holds them all.
+pub type Claims = Arc<[SignedClaim]>;
 
 /// From a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,11 +40,10 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Op {
-    /// To any voter, for [`Answer::Rows`]. `min_index` is the highest [`Answer::Saved`] the client has had
-    /// from the shard. `hedge` says that another replica is late with it, and is only counted.
+    /// To any voter, for [`Answer::Rows`]. `hedge` says that another replica is late with it, and is only counted.
     Pull {
         shard: ShardId,
-        min_index: u64,
+        claims: Claims,
         tables_version: u64,
         hedge: bool,
         #[serde(skip)]
@@ -48,6 +53,7 @@ pub enum Op {
     Push {
         shard: ShardId,
         tag: PushTag,
+        claims: Claims,
         tables_version: u64,
         #[serde(skip)]
         batch: Bytes,
@@ -59,7 +65,8 @@ pub enum Op {
     /// To any member, for the [`Response::leader`], and [`Answer::Done`] or [`Answer::Backlog`] unless it is unfit for pulls.
     FindLeader { shard: ShardId },
     /// To any node, for [`Answer::Map`] from its own copy. `have` is the client's version, or 0.
-    Map { have: u64 },
+    /// `claims` are from [`Response::map_claim`], and expose a catalog that was rolled back.
+    Map { have: u64, claims: Claims },
 
     /// To the catalog's leader, for an [`Answer::Map`] that holds every change made before the request.
     LatestMap { have: u64 },
@@ -81,15 +88,13 @@ pub enum Op {
     /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
     /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
     ///
-    /// `replica` is drawn by the asker and makes a retry harmless. `above` is the highest index of the group
-    /// that any node reported, and `index`, far beyond it, is where the log starts anew. `map` is the newest that any
+    /// `replica` and the ID of `history` are drawn by the asker, and make a retry harmless. `map` is the newest that any
     /// node holds. Without `force` it is refused if the group still serves, or if one of the nodes that are `given_up`,
     /// as the asker does not hear them, is running and holds a part of it.
     Recover {
         shard: ShardId,
         replica: ReplicaId,
-        above: u64,
-        index: u64,
+        history: History,
         map: Arc<ClusterMap>,
         given_up: Vec<Address>,
         force: bool,
@@ -101,7 +106,7 @@ pub enum Op {
     /// The catalog answers as it does [`Op::LatestMap`]. Neither writes to a log.
     Barrier { shard: ShardId },
     /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
-    Scan { shard: ShardId, min_index: u64, from: Cursor },
+    Scan { shard: ShardId, claims: Claims, from: Cursor },
 }
 
 impl Op {
@@ -127,6 +132,8 @@ pub struct Response {
     pub leader: Option<LeaderHint>,
     /// Of this node's map, so that the client notices when its own is old.
     pub map_version: u64,
+    /// Beside an [`Answer::Map`] or an [`Answer::Table`], for the map that it comes from.
+    pub map_claim: Option<Box<SignedClaim>>,
     /// The answer, or why this node gives none now.
     pub result: Result<Answer, Decline>,
 }
@@ -146,16 +153,20 @@ pub enum Answer {
     Done,
     /// The rows of the keys, in their order.
     Rows(#[serde(skip)] Bytes),
-    /// Acknowledged: every replica that has applied its log up to `index` holds it.
+    /// Acknowledged: every state that holds `claim` holds it.
     /// `credit_bytes` is how much the client should have in flight to this shard, so that none is declined.
     Saved {
-        index: u64,
+        claim: SignedClaim,
         credit_bytes: u64,
     },
     /// It was not applied, and never will be. A refused push has used up its sequence number.
     Refused(Refusal),
     /// The shard no longer knows the session, nor whether an earlier copy of this push was applied.
-    SessionEnded,
+    SessionEnded {
+        session: SessionId,
+        /// If `embedps recover` ended it: at least how long ago. A push first sent since then was not applied.
+        recovered: Option<Duration>,
+    },
     Session(SessionId),
     Map(MapUpdate),
     /// `tables_version` is that of the catalog once the table existed.
@@ -205,6 +216,16 @@ pub enum Decline {
     Gap,
     #[error("the node is stopping")]
     Stopping,
+    /// Only from a leader. If the claim is genuine and the leader is not deposed, the shard is about to halt.
+    #[error(
+        "the shard lacks a push that it acknowledged to this client; its disks may have been rolled back"
+    )]
+    LacksPush,
+    #[error("{HALTED}")]
+    Halted,
+    /// Send the request again without this claim.
+    #[error("one of the client's claims is out of date")]
+    Outdated(Claim, ClaimFate),
     /// Only for [`Op::Init`].
     #[error("ask {0} instead")]
     Redirect(Address),
@@ -217,6 +238,17 @@ pub enum Decline {
     /// Only for [`Op::Init`].
     #[error("{nodes:?} have yet to agree; it must be able to reach them by these names")]
     Enlisting { nodes: Vec<Address> },
+}
+
+/// Why a claim is of no more use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimFate {
+    /// The shard holds it, but will soon have forgotten its reign. This one takes its place.
+    Renewed(SignedClaim),
+    /// The push is lost, and `embedps recover` has accepted that.
+    Lost,
+    /// The shard has forgotten its reign, and cannot tell.
+    Unknown,
 }
 
 impl Message for Request {

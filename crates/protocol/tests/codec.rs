@@ -15,13 +15,13 @@ const TAG: PushTag =
     PushTag { session: SessionId { index: 3, key: u64::MAX }, sequence: 5, answered_below: 4 };
 
 fn push(batch: Bytes) -> Request {
-    let op = Op::Push { shard: ShardId(2), tag: TAG, tables_version: 1, batch };
+    let op = Op::Push { shard: ShardId(2), tag: TAG, claims: Default::default(), tables_version: 1, batch };
     Request { cluster: Some(ClusterId(7)), relay: false, id: 1, op }
 }
 
 /// Has a payload in every place that a frame can have one, and empty ones between them.
 fn frame() -> Frame {
-    let position = Position { term: 2, index: 9 };
+    let position = Position { term: 2, index: 9, ..Position::default() };
     let entry =
         |payload: &'static str| Entry { position, command: Command::Push(TAG), payload: payload.into() };
     let append = RaftMessage {
@@ -38,6 +38,8 @@ fn frame() -> Frame {
     let start = Some(Start { position, state: "state".into() });
     let parcel = Parcel { start, entries: vec![entry("fourth")], piece: Some(piece), applied: 9 };
     let note = |body| Note::Replica {
+        history: Default::default(),
+        committed: None,
         shard: ShardId::CATALOG,
         from: ReplicaId(1),
         to: ReplicaId(2),
@@ -71,11 +73,11 @@ fn a_message_decodes_from_exactly_its_own_bytes() {
         cluster: None,
         relay: false,
         id: 0,
-        op: Op::Pull { shard: ShardId(0), min_index: 1, tables_version: 2, hedge: false, keys },
+        op: Op::Pull { shard: ShardId(0), claims: Default::default(), tables_version: 2, hedge: false, keys },
     });
     for result in [Ok(Answer::Rows("rows".into())), Ok(Answer::Done), Err(Decline::Redirect("host:2".into()))]
     {
-        check(Response { id: u64::MAX, leader: None, map_version: 3, result });
+        check(Response { id: u64::MAX, leader: None, map_version: 3, map_claim: None, result });
     }
 }
 
@@ -115,7 +117,13 @@ fn the_largest_map_can_be_sent() {
     // The longest name that a host can have, on every member of groups that are all on the move.
     let node = Address::from(format!("{}:65535", "h".repeat(253)).as_str());
     let members = |count| vec![Member { id: ReplicaId(u64::MAX), node: node.clone() }; count];
-    let members = Membership { index: u64::MAX, term: u64::MAX, voters: members(6), learners: members(1) };
+    let members = Membership {
+        index: u64::MAX,
+        term: u64::MAX,
+        voters: members(6),
+        learners: members(1),
+        ..Membership::default()
+    };
     let placement = Placement { members, target: vec![node; 5] };
     let spec =
         TableSpec::new(1024, Optimizer::Ftrl { lr: 1.0, beta: 1.0, l1: 1.0, l2: 1.0 }, Init::Zeros, u64::MAX);

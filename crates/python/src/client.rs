@@ -8,6 +8,7 @@ use pyo3::prelude::*;
 
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
+use crate::losses;
 use crate::process::{Local, block_on, runtime, seconds};
 use crate::pulling::Pulling;
 use crate::table::{Definition, Table};
@@ -97,7 +98,7 @@ impl Client {
         };
         let editing = self.client.get()?.edit(&table.0, ids.as_slice()?, edit, seconds(timeout));
         let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
-        Ok(Ack::new(ack, self.push_wait.clone()))
+        Ok(Ack::new(ack, self.push_wait.clone(), self.client.get()?.losses()))
     }
 
     fn shard_of<'py>(
@@ -125,6 +126,7 @@ impl Client {
         Ok(Pull::new(
             Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats),
             self.pull_wait.clone(),
+            client.losses(),
         ))
     }
 
@@ -140,6 +142,7 @@ impl Client {
             Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
         });
         let (client, gradients) = (self.client.get()?, gradients.collect::<PyResult<Vec<_>>>()?);
+        losses::warn(py, &client.losses())?;
         let wait = &self.push_wait;
         let pushed = if partial {
             wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
@@ -148,16 +151,20 @@ impl Client {
                 .map(|ack| (ack, Vec::new()))
         };
         pushed
-            .map(|(ack, skipped)| (Ack::new(ack, wait.clone()), errors::shards(&skipped)))
+            .map(|(ack, skipped)| (Ack::new(ack, wait.clone(), client.losses()), errors::shards(&skipped)))
             .map_err(exception)
     }
 
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
-        self.push_wait.time(|| block_on(py, self.client.get()?.flush(seconds(timeout))))?.map_err(exception)
+        let client = self.client.get()?;
+        self.push_wait.time(|| block_on(py, client.flush(seconds(timeout))))?.map_err(exception)?;
+        losses::warn(py, &client.losses())
     }
 
     fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
-        block_on(py, self.client.get()?.close(seconds(timeout)))?.map_err(exception)
+        let client = self.client.get()?;
+        block_on(py, client.close(seconds(timeout)))?.map_err(exception)?;
+        losses::warn(py, &client.losses())
     }
 
     /// For pulls and for pushes, in seconds.

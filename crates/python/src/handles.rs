@@ -1,10 +1,11 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
-use embedps_client::{Error, Rows};
+use embedps_client::{Error, Losses, Rows};
 use numpy::PyArray1;
 use pyo3::prelude::*;
 
 use crate::errors::exception;
+use crate::losses;
 use crate::process::{Local, block_on, seconds};
 use crate::pulling::Pulling;
 use crate::waits::Wait;
@@ -13,18 +14,18 @@ use crate::waits::Wait;
 pub(crate) struct Pull {
     pulling: Local<Pulling>,
     waited: Wait,
+    losses: Losses,
 }
 
 impl Pull {
-    pub(crate) fn new(pulling: Pulling, waited: Wait) -> Self {
-        Self { pulling: Local::new(pulling), waited }
+    pub(crate) fn new(pulling: Pulling, waited: Wait, losses: Losses) -> Self {
+        Self { pulling: Local::new(pulling), waited, losses }
     }
 
     fn outcome(&self, py: Python) -> PyResult<&Rows> {
-        self.waited
-            .time(|| block_on(py, self.pulling.get()?.result()))?
-            .as_ref()
-            .map_err(|error| exception(error.clone()))
+        let outcome = self.waited.time(|| block_on(py, self.pulling.get()?.result()))?;
+        losses::warn(py, &self.losses)?;
+        outcome.as_ref().map_err(|error| exception(error.clone()))
     }
 }
 
@@ -55,11 +56,12 @@ impl Pull {
 pub(crate) struct Ack {
     ack: Local<embedps_client::Ack>,
     waited: Wait,
+    losses: Losses,
 }
 
 impl Ack {
-    pub(crate) fn new(ack: embedps_client::Ack, waited: Wait) -> Self {
-        Self { ack: Local::new(ack), waited }
+    pub(crate) fn new(ack: embedps_client::Ack, waited: Wait, losses: Losses) -> Self {
+        Self { ack: Local::new(ack), waited, losses }
     }
 }
 
@@ -73,6 +75,7 @@ impl Ack {
     /// Waits, and raises if it has failed.
     fn check(&self, py: Python) -> PyResult<()> {
         let report = self.waited.time(|| block_on(py, self.ack.get()?.wait()))?;
+        losses::warn(py, &self.losses)?;
         if report.is_saved() { Ok(()) } else { Err(exception(Error::Push(vec![report.clone()]))) }
     }
 }

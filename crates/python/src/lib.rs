@@ -8,6 +8,7 @@ mod client;
 mod command;
 mod errors;
 mod handles;
+mod losses;
 mod process;
 mod pulling;
 mod table;

@@ -31,6 +31,8 @@ pub struct Limits {
     pub disk_patience: Duration,
     /// How long to wait for another replica before trying something else.
     pub peer_patience: Duration,
+    /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
+    pub catalog_patience: Duration,
     /// When this many clients push within half a tick, their small pushes wait for each other.
     pub crowd: usize,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
@@ -84,6 +86,7 @@ impl Default for Limits {
             pull_wait: Duration::from_millis(50),
             disk_patience: Duration::from_secs(2),
             peer_patience: Duration::from_secs(2),
+            catalog_patience: Duration::from_secs(5),
             crowd: 4,
             hot_rows_per_s: 50_000,
             row_bytes: u64::MAX,

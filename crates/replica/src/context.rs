@@ -7,7 +7,8 @@ use std::time::Duration;
 use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Counters, Decline, LeaderHint, MapDelta, Response, ShardId, Time,
+    Address, Answer, Claim, ClaimKeys, ClusterId, ClusterMap, Counters, Decline, LeaderHint, MapDelta,
+    Response, ShardId, SignedClaim, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) limits: Limits,
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) claim_keys: ClaimKeys,
     pub(crate) stopping: bool,
     /// The stop has got as far as writing the replicas that are in memory to the disk.
     pub(crate) saving: bool,
@@ -111,6 +113,7 @@ impl Context {
             limits: config.limits.clone(),
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             map: None,
+            claim_keys: ClaimKeys::default(),
             stopping: false,
             saving: false,
             out_of_memory: false,
@@ -162,6 +165,18 @@ impl Context {
         self.map.as_ref().map_or(0, |map| map.version)
     }
 
+    pub(crate) fn sign(&self, shard: ShardId, claim: Claim) -> SignedClaim {
+        self.claim_keys.sign(self.cluster(), shard, claim)
+    }
+
+    pub(crate) fn is_genuine(&self, shard: ShardId, claim: &SignedClaim) -> bool {
+        self.claim_keys.accept(self.cluster(), shard, claim)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.map.as_ref().map_or(ClusterId(0), |map| map.cluster)
+    }
+
     /// Silence for this long means that a replica is not there.
     pub(crate) fn election_timeout(&self) -> Duration {
         self.limits.tick * self.limits.election_ticks as u32
@@ -180,7 +195,19 @@ impl Context {
     }
 
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
-        let response = Response { id: to.id, leader, map_version: self.map_version(), result };
+        let map = self.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_))));
+        let map_claim = map.map(|map| self.sign(ShardId::CATALOG, map.claim()).into());
+        self.respond_with_claim(to, leader, map_claim, result);
+    }
+
+    pub(crate) fn respond_with_claim(
+        &mut self,
+        to: Asker,
+        leader: Option<LeaderHint>,
+        map_claim: Option<Box<SignedClaim>>,
+        result: Result<Answer, Decline>,
+    ) {
+        let response = Response { id: to.id, leader, map_version: self.map_version(), map_claim, result };
         match to.route {
             Route::Relay { process } => {
                 if let Some(node) = self.relays.get(&process).cloned() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::Lives;
-use embedps_protocol::{ClusterMap, Entry, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,8 @@ pub struct Meta {
     pub lives: Lives,
     /// What it starts from after a restart.
     pub origin: Origin,
+    /// Once it knows that its history has lost committed entries. It then never enters its group again.
+    pub halted: Option<Loss>,
 }
 
 /// What a replica's rows can be brought back from. Any checkpoint older than that is only a relic.

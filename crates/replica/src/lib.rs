@@ -17,6 +17,7 @@ mod receipts;
 mod replica;
 mod reserve;
 pub mod spare;
+mod trust;
 mod worker;
 
 pub use config::{Config, Limits};

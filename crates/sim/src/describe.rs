@@ -15,9 +15,11 @@ pub(crate) fn input(input: &Input) {
     }
     match input {
         Input::Request(from, request) => match (&request.op, request.id) {
-            (Op::Pull { shard, min_index, .. }, id) => trace!(%shard, min_index, "<- {from} #{id} Pull"),
+            (Op::Pull { shard, claims, .. }, id) => {
+                trace!(%shard, "<- {from} #{id} Pull {:?}", claims.iter().map(|it| it.claim).collect::<Vec<_>>())
+            }
             (Op::Push { shard, tag, .. }, id) => trace!(%shard, "<- {from} #{id} {tag:?}"),
-            (Op::Recover { shard, index, .. }, id) => trace!(%shard, index, "<- {from} #{id} Recover"),
+            (Op::Recover { shard, history, .. }, id) => trace!(%shard, ?history, "<- {from} #{id} Recover"),
             (op, id) => trace!("<- {from} #{id} {op:?}"),
         },
         Input::Frame(frame) => notes(&format!("<- {}", frame.from), frame),

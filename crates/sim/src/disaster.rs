@@ -1,9 +1,7 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
-use std::time::Duration;
-
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{Durability, ReplicaId, ShardId};
+use embedps_protocol::{Durability, ShardId};
 use tracing::info;
 
 use crate::dice::ms;
@@ -12,8 +10,6 @@ use crate::{Weather, World};
 
 /// `embedps recover` looks this many times, a second apart, before it calls a majority lost.
 const SURVEYS: usize = 4;
-/// On the operator's clock.
-const UNIX_TIME_AT_START: Duration = Duration::from_secs(1_800_000_000);
 
 impl World {
     /// Takes the majority of one group, and of whichever others share its nodes. Then sees the cluster through.
@@ -130,9 +126,9 @@ impl World {
             self.witness.fewest_voters.insert(shard, 1);
             self.recovered.insert(shard);
             if may_lose && shard != ShardId::CATALOG {
-                self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
+                self.begin_epoch(shard);
             }
-            let op = restart.op(ReplicaId(self.dice.bits() | 1), map.clone(), UNIX_TIME_AT_START + self.now);
+            let op = restart.op(self.dice.bits(), map.clone());
             self.insist("recover", |_| Some(node), &op);
             self.count("disaster: group recovered");
         }

@@ -127,6 +127,11 @@ impl World {
         LeftBehind { image: self.snapshot(node), mark: self.machines[node].disk.mark.take() }
     }
 
+    /// The node's disk and mark, as a snapshot of its whole machine would hold them.
+    pub fn save_with_mark(&self, node: usize) -> LeftBehind {
+        LeftBehind { image: self.snapshot(node), mark: self.machines[node].disk.mark }
+    }
+
     /// Starts the node on the machine that it left, where the mark vouches for the disk as it was then.
     pub fn move_back(&mut self, node: usize, left: &LeftBehind) {
         self.crash(node);

@@ -120,7 +120,8 @@ impl World {
         while from != Cursor::END {
             let answer =
                 self.insist("a digest", |world| world.leader(shard), &Op::StartDigest { shard, from });
-            let Answer::Saved { index, .. } = answer else { panic!("a digest is not started: {answer:?}") };
+            let Answer::Saved { claim, .. } = answer else { panic!("a digest is not started: {answer:?}") };
+            let index = claim.claim.position.index;
             let mut digests = Vec::new();
             for node in self.voters(shard) {
                 digests.push((0..20).find_map(|_| {

@@ -29,6 +29,10 @@ pub(crate) struct Ledger {
     reads: Vec<Read>,
     /// What some replica has applied, as worker, weight and row.
     applied: BTreeSet<(u32, i32, u64)>,
+    /// Between a rollback and its verdict, a worker is promised only its own pushes.
+    pub(crate) is_rolled_back: bool,
+    /// The pulls of those times, without the other workers' columns.
+    own_pulls: Vec<Pull>,
 }
 
 struct Epoch {
@@ -56,6 +60,8 @@ pub struct Service {
     pub pushes_saved: usize,
     /// Refused, left in doubt, or turned away by a full window.
     pub pushes_failed: usize,
+    /// Of those.
+    pub pushes_in_doubt: usize,
 }
 
 fn nanos(time: Duration) -> u64 {
@@ -113,9 +119,24 @@ impl Ledger {
             pull.rows.push(id);
             pull.values.extend(values);
         }
-        if !pull.rows.is_empty() {
-            self.history.pulls.push(pull);
+        if pull.rows.is_empty() {
+            return;
         }
+        if !self.is_rolled_back {
+            return self.history.pulls.push(pull);
+        }
+        let values = pull.values.iter_mut().enumerate();
+        values.filter(|(at, _)| at % ORACLE_DIM / 2 != worker as usize).for_each(|(_, value)| *value = 0.0);
+        self.own_pulls.push(pull);
+    }
+
+    /// One of the shard's oracle rows, and how many pushes to it have been acknowledged to each worker.
+    pub(crate) fn saved_in_first_row(&self, shard: ShardId) -> (u64, BTreeMap<u32, usize>) {
+        let (id, mut counts) = (self.epochs[&shard].rows[0], BTreeMap::new());
+        let saved =
+            self.history.pushes.iter().filter(|it| it.outcome == Outcome::Saved && it.rows.contains(&id));
+        saved.for_each(|push| *counts.entry(push.worker).or_default() += 1);
+        (id, counts)
     }
 
     pub(crate) fn read(&mut self, (began, now): (Duration, Duration), shard: ShardId, served: bool) {
@@ -148,7 +169,14 @@ impl Ledger {
 
     /// Holds every pull so far to the promises.
     pub(crate) fn judge(&self) {
-        let verdict = check(&[self.narrowed()]);
+        let history = self.narrowed();
+        for worker in self.own_pulls.iter().map(|pull| pull.worker).collect::<BTreeSet<_>>() {
+            let pushes = history.pushes.iter().filter(|push| push.worker == worker).cloned().collect();
+            let pulls = self.own_pulls.iter().filter(|pull| pull.worker == worker).cloned().collect();
+            let verdict = check(&[History { pushes, pulls, clock_error_ns: 0 }]);
+            assert!(verdict.passed(), "a worker misses its own pushes after a rollback: {verdict}");
+        }
+        let verdict = check(&[history]);
         assert!(verdict.passed(), "{verdict}");
     }
 
@@ -184,6 +212,7 @@ impl World {
                 Outcome::Refused | Outcome::InDoubt => service.pushes_failed += 1,
                 Outcome::Pending => {}
             }
+            service.pushes_in_doubt += usize::from(push.outcome == Outcome::InDoubt);
         }
         service
     }

@@ -17,7 +17,7 @@
 //! | `plan` | what a seed draws |
 //! | `world`, `time`, `network`, `names`, `disk` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
-//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover` | what can go wrong, who chooses, and within which bounds |
+//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks` | what can go wrong, who chooses, and within which bounds |
 //! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -38,6 +38,7 @@ mod network;
 mod operator;
 mod plan;
 mod regrowth;
+mod rollbacks;
 mod run;
 mod time;
 mod trace;
@@ -53,7 +54,7 @@ pub use ledger::Service;
 pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
-pub use run::{Failure, Success, run, run_turnover};
+pub use run::{Failure, Success, run, run_rollbacks, run_turnover};
 pub use trace::Trace;
 pub use witness::Moment;
 pub use world::{Coverage, World};

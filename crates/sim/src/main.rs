@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use embedps_sim::{Coverage, Failure, Success, Trace, run, run_turnover};
+use embedps_sim::{Coverage, Failure, Success, Trace, run, run_rollbacks, run_turnover};
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
 const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
@@ -34,6 +34,9 @@ struct Args {
     /// Aim all faults at old disks and changes of members
     #[arg(long)]
     turnover: bool,
+    /// Put majorities back on old disks
+    #[arg(long, conflicts_with = "turnover")]
+    rollbacks: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -48,9 +51,20 @@ struct Args {
     shard: Option<String>,
 }
 
+type Run = fn(u64) -> Result<Success, Failure>;
+
 impl Args {
     fn run(&self, seed: u64) -> Result<Success, Failure> {
-        if self.turnover { run_turnover(seed) } else { run(seed) }
+        self.mode().1(seed)
+    }
+
+    /// Its option, and its run.
+    fn mode(&self) -> (&'static str, Run) {
+        match self {
+            Self { turnover: true, .. } => (" --turnover", run_turnover),
+            Self { rollbacks: true, .. } => (" --rollbacks", run_rollbacks),
+            _ => ("", run),
+        }
     }
 }
 
@@ -132,11 +146,11 @@ fn sweep(seeds: u64, args: &Args) -> bool {
             soonest.at
         );
         println!("  {:.400}", soonest.message.lines().next().unwrap_or_default());
-        let kind = if args.turnover { " --turnover" } else { "" };
+        let kind = args.mode().0;
         println!("  cargo run --release -p embedps-sim --{kind} --seed {seed} --trace");
     }
     let is_missed = |path: &&str| summary.coverage.get(path).is_none_or(|count| *count == 0);
-    let must_cover = summary.passed >= COVERING_SEEDS && !args.turnover;
+    let must_cover = summary.passed >= COVERING_SEEDS && args.mode().0.is_empty();
     let missed: Vec<_> = REQUIRED_PATHS.lines().filter(is_missed).filter(|_| must_cover).collect();
     missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
     let (hours, took) = (summary.simulated.as_secs_f64() / 3600.0, began.elapsed());

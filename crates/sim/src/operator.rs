@@ -190,24 +190,29 @@ impl World {
 
     /// Pulls all the shard's oracle rows from this very node, for the checker. Says whether it got them.
     pub fn read_from(&mut self, node: usize, shard: ShardId) -> bool {
-        let tables = self.map().expect("a node runs").tables.clone();
-        let table = tables.named(TABLES[ORACLE].0).expect("the oracle table is never dropped");
         let ids =
             self.ledger.rows().find(|(it, _)| *it == shard).expect("every shard has an epoch").1.to_vec();
+        let began = self.now;
+        let Some(values) = self.read_rows(node, shard, &ids) else { return false };
+        self.ledger.pulled(
+            (began, self.now),
+            MAX_WORKERS as u32,
+            ids.into_iter().zip(values.chunks(ORACLE_DIM)),
+        );
+        true
+    }
+
+    /// Rows of the oracle table, as a client that has pushed nothing would get them from this node.
+    pub(crate) fn read_rows(&mut self, node: usize, shard: ShardId, ids: &[u64]) -> Option<Vec<f32>> {
+        let tables = self.map().expect("a node runs").tables.clone();
+        let table = tables.named(TABLES[ORACLE].0).expect("the oracle table is never dropped");
         let header = batch::header(table.id, 0, ids.len() as u32);
         let keys: Bytes = header.into_iter().chain(ids.iter().flat_map(|id| id.to_le_bytes())).collect();
-        let began = self.now;
-        match self.ask(node, Op::Pull { shard, min_index: 0, tables_version: table.id.0, hedge: false, keys })
-        {
-            Some(Ok(Answer::Rows(bytes))) => {
-                let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
-                assert!(values.len() == ids.len() * ORACLE_DIM, "a pull returns too much or too little");
-                let rows = ids.into_iter().zip(values.chunks(ORACLE_DIM));
-                self.ledger.pulled((began, self.now), MAX_WORKERS as u32, rows);
-                true
-            }
-            Some(Ok(answer)) => panic!("a pull gets no rows: {answer:?}"),
-            _ => false,
-        }
+        let pull =
+            Op::Pull { shard, claims: Default::default(), tables_version: table.id.0, hedge: false, keys };
+        let Answer::Rows(bytes) = self.ask(node, pull)?.ok()? else { panic!("a pull gets no rows") };
+        let values: Vec<_> = bytes.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect();
+        assert!(values.len() == ids.len() * ORACLE_DIM, "a pull returns too much or too little");
+        Some(values)
     }
 }

@@ -162,6 +162,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         disk_patience: ms(tiny(300, 1500, 2000)),
         peer_patience: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
+        catalog_patience: Limits::default().catalog_patience,
         crowd: tiny(1, 2, usual.crowd as u64) as usize,
         hot_rows_per_s: 1,
         row_bytes: u64::MAX,

@@ -6,6 +6,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 use crate::nemesis::Nemesis;
+use crate::rollbacks::suffer_rollbacks;
 use crate::turnover::suffer_turnover;
 use crate::{Coverage, Host, Plan, World, trace};
 
@@ -62,6 +63,11 @@ pub fn run(seed: u64) -> Result<Success, Failure> {
 /// As [`run`], with all faults aimed at old disks and changes of members.
 pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_turnover(seed))
+}
+
+/// As [`run`], with majorities that go back to old disks.
+pub fn run_rollbacks(seed: u64) -> Result<Success, Failure> {
+    judge(|| suffer_rollbacks(seed))
 }
 
 fn judge(suffer: impl FnOnce() -> World + panic::UnwindSafe) -> Result<Success, Failure> {

@@ -15,7 +15,7 @@ use embedps_protocol::{
 use embedps_replica::disk::Record;
 
 use crate::Host;
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Group};
 
 /// A bad time for a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +62,7 @@ pub(crate) struct Witness {
     settings: Settings,
     agreement: Agreement,
     /// By shard and term.
-    leaders: BTreeMap<(ShardId, u64), ReplicaId>,
+    leaders: BTreeMap<(Group, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
     asked: BTreeMap<(usize, Host, u64), Asked>,
     /// The nodes that have ever synced the push.
@@ -77,6 +77,11 @@ pub(crate) struct Witness {
     rounds: BTreeMap<ReplicaId, Vec<RangeInclusive<u64>>>,
     /// For each shard: when its highest acknowledged index grew, and to what.
     acknowledged: BTreeMap<ShardId, Vec<(Duration, u64)>>,
+    /// For each shard: the highest index that the catalog has said it has recorded.
+    recorded: BTreeMap<ShardId, u64>,
+    /// While a majority may have forgotten its terms, its votes and its entries.
+    is_rolled_back: bool,
+    pub(crate) may_halt: bool,
     /// The fewest that the shard has ever had, if fewer than it should.
     pub(crate) fewest_voters: BTreeMap<ShardId, usize>,
     /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
@@ -101,6 +106,9 @@ impl Witness {
             synced_ends: BTreeMap::new(),
             rounds: BTreeMap::new(),
             acknowledged: BTreeMap::new(),
+            recorded: BTreeMap::new(),
+            is_rolled_back: false,
+            may_halt: false,
             fewest_voters: BTreeMap::new(),
             confirmers: BTreeSet::new(),
             doomed: BTreeMap::new(),
@@ -115,9 +123,29 @@ impl Witness {
         }
     }
 
+    pub(crate) fn expect_rollback(&mut self, catalog_helps: bool) {
+        self.is_rolled_back = true;
+        let recorded = self.recorded.iter().filter(|_| catalog_helps);
+        self.acknowledged = recorded.map(|(shard, index)| (*shard, vec![(Duration::ZERO, *index)])).collect();
+    }
+
+    pub(crate) fn end_rollback(&mut self) {
+        (self.is_rolled_back, self.agreement, self.leaders, self.recorded) = Default::default();
+    }
+
+    /// `recover` may lose pushes, and its indexes may be below those of a history that it does not know of.
+    pub(crate) fn forget_acknowledged(&mut self, shard: ShardId) {
+        self.acknowledged.remove(&shard);
+        self.recorded.remove(&shard);
+    }
+
     pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
         for note in &frame.notes {
-            let Note::Replica { shard, from, to, lives, body } = note else { continue };
+            if let Note::Recorded { shards, .. } = note {
+                self.recorded.extend(shards.iter().map(|(shard, claim)| (*shard, claim.position.index)));
+            }
+            let Note::Replica { shard, from, to, lives, history, body, .. } = note else { continue };
+            let group = (*shard, *history);
             let is_synced = lives.of(*from) <= self.synced_lives.get(from).copied().unwrap_or(0);
             assert!(
                 is_synced || !self.is_on_disk(*shard),
@@ -126,8 +154,10 @@ impl Witness {
             let moment = match body {
                 Body::Raft(message) => {
                     self.require_synced(sender, *shard, *from, message);
-                    self.agreement.saw_raft(*shard, (*from, *to), message);
-                    self.saw_raft(*shard, *from, message)
+                    if !self.is_rolled_back {
+                        self.agreement.saw_raft(group, (*from, *to), message);
+                    }
+                    self.saw_raft(group, *from, message)
                 }
                 Body::Members(members) => {
                     self.agreement.saw_members(*shard, members);
@@ -178,6 +208,9 @@ impl Witness {
 
     /// A replica that would answer a pull now must be up to date, whether or not anyone pulls.
     pub(crate) fn saw_report(&self, now: Duration, report: &NodeReport) {
+        if let Some(replica) = report.replicas.iter().find(|replica| replica.halted.is_some()) {
+            assert!(self.may_halt, "a false alarm: shard {}, {:?}", replica.shard, replica.halted);
+        }
         for replica in report.replicas.iter().filter(|replica| replica.fresh) {
             let (shard, applied) = (replica.shard, replica.applied);
             let mut acknowledged = self.acknowledged.get(&shard).into_iter().flatten().rev();
@@ -191,12 +224,20 @@ impl Witness {
         }
     }
 
-    fn saw_raft(&mut self, shard: ShardId, from: ReplicaId, message: &RaftMessage) -> Option<Moment> {
+    fn saw_raft(
+        &mut self,
+        group @ (shard, _): Group,
+        from: ReplicaId,
+        message: &RaftMessage,
+    ) -> Option<Moment> {
         match message.kind {
             RaftKind::Append | RaftKind::Heartbeat => {
                 let term = message.term;
-                let leader = *self.leaders.entry((shard, term)).or_insert(from);
-                assert!(leader == from, "a term has two leaders: shard {shard}, term {term}");
+                let leader = *self.leaders.entry((group, term)).or_insert(from);
+                assert!(
+                    leader == from || self.is_rolled_back,
+                    "a term has two leaders: shard {shard}, term {term}"
+                );
                 let changes = message.entries.iter().any(|it| matches!(it.command, Command::Members { .. }));
                 changes.then_some(Moment::ChangingMembers)
             }
@@ -252,9 +293,10 @@ impl Witness {
                 "a shard serves without a majority: shard {shard} lost it at {doomed:?}, and was asked at {at:?}"
             );
         }
-        let (Some(tag), Ok(Answer::Saved { index, .. })) = (push, &response.result) else { return };
+        let (Some(tag), Ok(Answer::Saved { claim, .. })) = (push, &response.result) else { return };
+        let index = &claim.claim.position.index;
         let acknowledged = self.acknowledged.entry(shard).or_default();
-        if acknowledged.last().is_none_or(|(_, highest)| highest < index) {
+        if !self.is_rolled_back && acknowledged.last().is_none_or(|(_, highest)| highest < index) {
             acknowledged.push((now, *index));
         }
         self.pass(Moment::Acknowledged, [node; 2]);

@@ -68,6 +68,8 @@ pub struct World {
     pub(crate) witness: Witness,
     /// The groups that the operator has started anew.
     pub(crate) recovered: BTreeSet<ShardId>,
+    /// Whether a majority has ever gone back to old disks.
+    pub(crate) has_rolled_back: bool,
     pub(crate) signatures: Signatures,
     pub(crate) coverage: Coverage,
     /// The operator's latest request, and its response.
@@ -102,6 +104,7 @@ impl World {
             ledger: Ledger::default(),
             witness: Witness::new(plan.settings),
             recovered: BTreeSet::new(),
+            has_rolled_back: false,
             signatures: Signatures::default(),
             coverage: Coverage::new(),
             question: (0, None),

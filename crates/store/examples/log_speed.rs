@@ -48,6 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         members,
         lives: Default::default(),
         origin: embedps_replica::disk::Origin::Copy(floor),
+        halted: None,
     };
     store.log(LogOp::Write { ticket: Ticket(0), records: vec![Record::Meta(SHARD, meta)] });
     next();
@@ -60,7 +61,11 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
             if index < first + count {
                 let payload = payloads[(index % in_flight) as usize].clone();
-                let entry = Entry { position: Position { term: 1, index }, command: Command::Noop, payload };
+                let entry = Entry {
+                    position: Position { term: 1, index, ..Position::default() },
+                    command: Command::Noop,
+                    payload,
+                };
                 store.log(LogOp::Write { ticket: Ticket(index), records: vec![Record::Entry(SHARD, entry)] });
             }
         }

@@ -18,13 +18,16 @@ async fn refusals_that_nobody_reads_do_not_stop_a_copy() {
         let opened = cluster.insist(SHARD, Role::Train, vec![Op::OpenSession { shard: SHARD, key }]).await;
         let [Answer::Session(session)] = opened[..] else { panic!("{opened:?}") };
         let push = |sequence| Op::Push {
+            claims: Default::default(),
             shard: SHARD,
             tag: PushTag { session, sequence, answered_below: 0 },
             tables_version: table.version,
             batch: batch::header(table.id, 5 + sequence as u32, 0).to_vec().into(),
         };
         let answers = cluster.insist(SHARD, Role::Train, (0..4000).map(push).collect()).await;
-        assert!(answers.iter().all(|answer| matches!(answer, Answer::Refused(_) | Answer::SessionEnded)));
+        assert!(
+            answers.iter().all(|answer| matches!(answer, Answer::Refused(_) | Answer::SessionEnded { .. }))
+        );
     }
     cluster.nodes.wipe(2).unwrap();
     cluster.nodes.restart(2).unwrap();
@@ -43,7 +46,7 @@ async fn answers_that_nobody_reads_stay_within_the_limit() {
     }
     for _ in 0..1000 {
         for reader in &mut readers {
-            reader.send(Op::Map { have: 0 }).await;
+            reader.send(Op::Map { have: 0, claims: Default::default() }).await;
         }
     }
     // Connections take turns, so once this one has had as many, theirs have been answered or are no longer read.
@@ -65,7 +68,10 @@ async fn a_read_token_writes_nothing_to_a_log() {
     let before = ends().await;
 
     for answer in cluster.insist(SHARD, Role::Read, vec![Op::Barrier { shard: SHARD }; 100]).await {
-        assert!(matches!(answer, Answer::Saved { index, .. } if index >= before[0]), "{answer:?}");
+        assert!(
+            matches!(answer, Answer::Saved { claim, .. } if claim.claim.position.index >= before[0]),
+            "{answer:?}"
+        );
     }
     for answer in cluster.insist(ShardId::CATALOG, Role::Read, vec![Op::LatestMap { have: 0 }; 100]).await {
         assert!(matches!(answer, Answer::Map(_)), "{answer:?}");
@@ -97,8 +103,13 @@ async fn pulls_that_were_held_must_find_room_for_their_rows() {
     let mut reader = cluster.dial(0, Role::Read).await;
     // They wait for the next table, and are all let go when it comes. If it comes too late they are declined.
     for tables_version in (wide.version + 1..).take(10) {
-        let pull =
-            Op::Pull { shard: SHARD, min_index: 0, tables_version, hedge: false, keys: keys.clone().into() };
+        let pull = Op::Pull {
+            shard: SHARD,
+            claims: Default::default(),
+            tables_version,
+            hedge: false,
+            keys: keys.clone().into(),
+        };
         for _ in 0..200 {
             assert!(reader.send(pull.clone()).await);
         }

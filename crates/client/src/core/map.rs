@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, MapUpdate, Op, Time};
+use embedps_protocol::{
+    Address, Answer, Claim, ClusterMap, Decline, MapUpdate, Op, SignedClaim, Time, Verdict,
+};
 use embedps_table::Table;
 use rand::seq::IndexedRandom;
 
@@ -14,6 +16,8 @@ use super::context::{Context, Task, Topic};
 
 /// The wait for a seed that does not answer doubles at most this often.
 const MAX_SEED_DOUBLINGS: u32 = 4;
+/// There are two while a newer map is on its way, and more only after a rollback.
+const MAX_CLAIMS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct MapState {
@@ -22,6 +26,8 @@ pub(super) struct MapState {
     pub declines: BTreeMap<Address, Decline>,
     /// The tables as this client last changed them. Its requests wait for a shard to know as much.
     pub own_tables_version: u64,
+    /// For the present map, and for any other that has been sent and that it has not come from. Oldest first.
+    claims: Vec<SignedClaim>,
     seeds: Vec<Address>,
     seeds_asked: usize,
     /// Requests in a row to seeds that had neither declined nor failed.
@@ -37,6 +43,19 @@ pub(super) struct MapState {
 impl MapState {
     pub(super) fn new(seeds: Vec<Address>) -> Self {
         Self { seeds, ..Self::default() }
+    }
+
+    pub(super) fn keep_claim(&mut self, new: SignedClaim) {
+        self.forget_past_claims();
+        if self.claims.len() < MAX_CLAIMS && self.claims.iter().all(|old| old.claim != new.claim) {
+            self.claims.push(new);
+        }
+    }
+
+    fn forget_past_claims(&mut self) {
+        let Some(map) = &self.current else { return };
+        let is_open = |claim: &Claim| matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted);
+        self.claims.retain(|it| it.claim == map.claim() || is_open(&it.claim));
     }
 
     /// The version to ask for changes from.
@@ -78,7 +97,13 @@ impl Context {
         }
         let drawn = self.draw_node();
         let node = self.map.shown.take().map(|(_, node)| node).or(drawn)?;
-        self.send(&node, Topic::Map, 0, Op::Map { have: self.map.have() });
+        self.map.forget_past_claims();
+        self.send(
+            &node,
+            Topic::Map,
+            0,
+            Op::Map { have: self.map.have(), claims: self.map.claims[..].into() },
+        );
         self.map.wanted = false;
         self.map.not_before = self.jittered(2 * self.limits.map_period);
         None
@@ -98,7 +123,7 @@ impl Context {
             return Some(*not_before);
         }
         let seed = seeds.get(seeds_asked.checked_rem(seeds.len())?)?.clone();
-        self.send(&seed, Topic::Map, 0, Op::Map { have: 0 });
+        self.send(&seed, Topic::Map, 0, Op::Map { have: 0, claims: Default::default() });
         self.map.seeds_asked += 1;
         // Such a seed may be sending the whole map to thousands of clients, and would send it again for each retry.
         let may_be_busy = self.nodes.failure(&seed).is_none() && !self.map.declines.contains_key(&seed);
@@ -131,7 +156,7 @@ impl Context {
                 true
             }
             (MapUpdate::Deltas(deltas), Some(map)) => {
-                deltas.iter().all(|delta| delta.to <= map.version || Arc::make_mut(map).apply(delta))
+                deltas.iter().all(|delta| delta.to.index <= map.version || Arc::make_mut(map).apply(delta))
             }
             (MapUpdate::Deltas(_), None) => false,
         };

@@ -4,6 +4,7 @@
 //! the refreshing of the map. An input changes a task's state and wakes it; the task then sends whatever its
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
+mod claims;
 mod context;
 mod detour;
 mod fan_out;
@@ -62,6 +63,8 @@ pub enum Output {
     Saved { call: CallId, shard: ShardId },
     /// Every part of a push has its outcome.
     Pushed(CallId, PushReport),
+    /// Pushes that this shard had acknowledged to this client are lost, and `embedps recover` has accepted that.
+    Lost(ShardId),
     /// The table that was created, opened or dropped, or all tables.
     Tables(CallId, Result<Vec<Table>, Error>),
 }
@@ -215,6 +218,9 @@ impl Core {
         };
         if topic != Topic::Map && !matches!(response.result, Err(Decline::WrongCluster(_))) {
             cx.saw_map_version(from, response.map_version);
+        }
+        if let Some(claim) = &response.map_claim {
+            cx.map.keep_claim(**claim);
         }
         if let Some(shard) = shard
             && cx.learn_route(shard, from, &response)

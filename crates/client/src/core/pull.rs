@@ -5,7 +5,7 @@
 //! once a probe has shown the node to be silent, it is *rescued*. Rescues have a budget too, because under overload
 //! every node looks silent now and then. It holds a whole pull, and without it a silence must last much longer.
 //!
-//! Every copy is sent after the pull was called, and carries the index of the last push saved by then. So
+//! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
 
 use std::collections::BTreeMap;
@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_READ_REQUEST_BYTES;
-use embedps_protocol::{Address, Answer, Decline, Op, Refusal, ShardId, Time};
+use embedps_protocol::{Address, Answer, Claims, Decline, Op, Refusal, ShardId, Time};
 use embedps_table::{Table, batch};
 use rand::Rng;
 
 use super::context::{Attempt, Context, Task, Topic};
 use super::latency::Latency;
 use super::slices::Slices;
-use super::{CallId, Output, Skip};
-use crate::{Error, Limits, PullPlan, Pulled};
+use super::{CallId, Output, Skip, claims};
+use crate::{Error, Limits, Outage, PullPlan, Pulled};
 
 /// A node hangs up on a read token that sends much more than this at once.
 const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
@@ -34,6 +34,9 @@ const RESCUE_SHARE: f64 = 0.05;
 const MIN_RESCUE_BURST: f64 = 16.0;
 /// With none left, a node has this many times as long to answer a probe.
 const PATIENCE_WITHOUT_RESCUES: u32 = 8;
+
+const UNVERIFIED: &str = "it has changed its leader too often since this client's last push to tell whether it still \
+                          holds that; the next pull goes ahead without the check";
 
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
@@ -64,7 +67,7 @@ struct Part {
     keys: Bytes,
     answer_bytes: usize,
     slices: Slices,
-    min_index: u64,
+    claims: Claims,
     tables_version: u64,
     skip: Skip,
     /// See [`super::fan_out`].
@@ -113,7 +116,7 @@ impl Pulls {
                 keys,
                 answer_bytes,
                 slices: Slices::default(),
-                min_index: cx.route(shard).saved_index,
+                claims: cx.route(shard).claims.list(),
                 tables_version,
                 skip,
                 place,
@@ -156,7 +159,15 @@ impl Pulls {
             _ => part.deadline,
         };
         let give_up_at = part.deadline.min(skip_at);
-        if now >= give_up_at {
+        if part.call.is_some() && std::mem::take(&mut cx.route(part.shard).is_unverified) {
+            let (call, outage) = (part.call, Outage { shard: part.shard, reason: UNVERIFIED.into() });
+            self.remove(cx, serial);
+            self.record(cx, call, |pulled| pulled.outages.push(outage));
+            return None;
+        }
+        // Only an operator can help a shard that has halted, so nobody waits for it.
+        let is_hopeless = part.call.is_some() && cx.halted_as_of(part.shard) > Some(part.started);
+        if now >= give_up_at || is_hopeless {
             // Replicas that answer probes but never pulls are failing too.
             let at = part.started + cx.limits.outage;
             cx.route(part.shard).unavailable_at.get_or_insert(at);
@@ -212,6 +223,11 @@ impl Pulls {
                 }
                 self.remove(cx, serial);
                 call.into_iter().for_each(|call| self.refuse(cx, call, refusal.clone()));
+            }
+            Err(Decline::Outdated(claim, fate)) => {
+                part.claims = claims::without(&part.claims, &claim, fate);
+                cx.nodes.pull_ended(&part.copies.remove(at).node);
+                cx.wake(Task::Pull(serial));
             }
             _ => {
                 let copy = part.copies.remove(at);
@@ -396,8 +412,9 @@ impl Part {
             cx.nodes.pull_ended(&self.copies.remove(0).node);
         }
         self.attempts = self.attempts.wrapping_add(1);
-        let Self { shard, min_index, tables_version, attempts: attempt, .. } = *self;
-        let op = Op::Pull { shard, min_index, tables_version, hedge, keys: self.keys.clone() };
+        let Self { shard, tables_version, attempts: attempt, .. } = *self;
+        let op =
+            Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys: self.keys.clone() };
         cx.send(&node, Topic::Pull(serial), attempt, op);
         cx.nodes.pull_sent(&node);
         self.copies.push(Sent { connection: cx.nodes.connection(&node), node, attempt, at: cx.now });

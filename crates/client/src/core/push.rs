@@ -79,6 +79,8 @@ impl Pushes {
     }
 
     pub(super) fn drive(&mut self, cx: &mut Context, shard: ShardId) -> Option<Time> {
+        let ended = self.windows.get_mut(&shard)?.end_if_halted(cx);
+        self.record(cx, shard, ended);
         self.windows.get_mut(&shard)?.drive(cx)
     }
 
@@ -124,12 +126,13 @@ impl Pushes {
     fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
         for (Part { serial, call, .. }, outcome) in ended {
             self.shards.remove(&serial);
-            if let Outcome::Saved { index } = outcome {
-                let route = cx.route(shard);
-                route.saved_index = route.saved_index.max(index);
+            if let Outcome::Saved { .. } = outcome {
                 cx.outputs.push(Output::Saved { call, shard });
             }
             let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");
+            if outcome == Outcome::InDoubt && cx.halted_as_of(shard).is_some() {
+                report.halted.push(shard);
+            }
             report.shards.push((shard, outcome));
             if report.shards.len() == *parts {
                 report.shards.sort_by_key(|(shard, _)| *shard);

@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Address, Decline, LeaderHint, Response, ShardId, Time};
+use embedps_protocol::{Address, Claim, ClaimFate, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
+use super::Output;
+use super::claims::HeldClaims;
 use super::context::Context;
 use super::detour::Detour;
 use super::fan_out::Places;
@@ -22,8 +24,9 @@ const QUESTIONS_PER_LEEWAY: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Route {
-    /// The highest index at which this client's pushes were saved. Pulls wait for it.
-    pub saved_index: u64,
+    pub claims: HeldClaims,
+    /// The shard could not tell whether it holds a claim, and no pull has failed for that yet.
+    pub is_unverified: bool,
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
     pub places: Places,
@@ -67,23 +70,30 @@ impl Context {
         if self.map.current.as_ref().and_then(|map| map.placement(shard)).is_none() {
             return false;
         }
+        if let Err(Decline::Outdated(claim, fate)) = &response.result {
+            self.retire_claim(shard, claim, *fate);
+        }
         let (now, soonest, route) = (self.now, self.limits.max_backoff, self.route(shard));
         let before = route.leader.clone();
         if let Err(decline) = &response.result {
-            if !matches!(decline, Decline::Gap | Decline::NotLeader) {
+            if !matches!(decline, Decline::Gap | Decline::NotLeader | Decline::Outdated(..)) {
                 route.declines.retain(|(node, ..)| node != from);
                 route.declines.push((from.clone(), now, decline.clone()));
                 route.declines.drain(..route.declines.len().saturating_sub(MAX_DECLINES));
             }
-            if !matches!(decline, Decline::Gap | Decline::Busy) {
+            if !matches!(decline, Decline::Gap | Decline::Busy | Decline::Outdated(..)) {
                 route.leader.take_if(|leader| leader.node == *from);
             }
         } else {
             route.declines.retain(|(node, ..)| node != from);
         }
+        // A leader's own word counts even with a lower term, which it has after a rollback.
         if let Some(hint) = &response.leader
             && !matches!(response.result, Err(Decline::WrongCluster(_)))
-            && route.leader.as_ref().is_none_or(|known| known.term < hint.term)
+            && route
+                .leader
+                .as_ref()
+                .is_none_or(|known| known.term < hint.term || (known.node == *from && hint.node == *from))
         {
             route.leader = Some(hint.clone());
         }
@@ -105,6 +115,32 @@ impl Context {
             self.doubt_map();
         }
         changed
+    }
+
+    fn retire_claim(&mut self, shard: ShardId, claim: &Claim, fate: ClaimFate) {
+        let serial = self.serial();
+        match (self.route(shard).claims.retire(claim, fate, serial), fate) {
+            (true, ClaimFate::Lost) => self.outputs.push(Output::Lost(shard)),
+            (true, ClaimFate::Unknown) => self.route(shard).is_unverified = true,
+            _ => {}
+        }
+    }
+
+    /// The last time at which the shard is known to have refused everybody, because it has lost pushes.
+    ///
+    /// One replica's word is not enough: it may not have heard yet that `embedps recover` has replaced it.
+    pub(super) fn halted_as_of(&mut self, shard: ShardId) -> Option<Time> {
+        let mut as_of =
+            self.routes.get(&shard)?.declines.iter().rfind(|(.., why)| *why == Decline::Halted)?.1;
+        let is_no_help =
+            |why: &Decline| matches!(why, Decline::Halted | Decline::NotHere | Decline::Uninitialized);
+        for node in self.replicas(shard) {
+            if !self.is_silent(&node, shard, self.limits.resend) {
+                let mut declines = self.route(shard).declines.iter();
+                as_of = as_of.min(declines.find(|(from, _, why)| *from == node && is_no_help(why))?.1);
+            }
+        }
+        Some(as_of)
     }
 
     /// Whether the node's last word on the shard was to decline. If that was a while ago it is asked again, by

@@ -3,7 +3,7 @@
 //! A part gets its sequence number when it is first sent, and keeps it and its session for good. Whatever goes
 //! wrong, the cure is a new *round*: every unanswered part is sent again from the oldest, under the same tags,
 //! and the shard tells the repeats from the new. If the session ends, the parts that have a number are in doubt
-//! and are never sent again.
+//! and are never sent again, unless they were first sent after `embedps recover` had ended it.
 //!
 //! Time alone starts no round: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
@@ -32,6 +32,8 @@ const TRUSTED_PARTS: usize = 10;
 const TRUSTED_MIN_WINDOWS: usize = 128;
 /// A worker that is being held back may run ahead by only one of so many parts of a span.
 const HELD_SPAN_DIVISOR: usize = 8;
+/// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
+const CLOCK_AGREEMENT: f64 = 0.96;
 
 pub(super) struct Part {
     pub serial: u64,
@@ -41,8 +43,16 @@ pub(super) struct Part {
     /// See [`super::fan_out`].
     pub place: Option<u32>,
     pub admitted: Time,
-    /// Its sequence number, once it has been sent.
-    pub sent: Option<u64>,
+    pub sent: Option<Sent>,
+}
+
+/// A part's first sending.
+#[derive(Clone, Copy)]
+pub(super) struct Sent {
+    sequence: u64,
+    at: Time,
+    /// Every copy carries the claims that the client took before this serial number.
+    serial: u64,
 }
 
 /// Parts that have left their window.
@@ -293,19 +303,21 @@ impl Window {
                 );
             }
             Session::Open { id, next_sequence } => {
-                let answered_below = self.parts[0].sent.unwrap_or(*next_sequence);
+                let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
                 let limit_bytes =
                     if self.failures == 0 { cx.limits.in_flight_bytes.min(self.credit_bytes) } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
                 {
                     cx.stats.push_resends += u64::from(part.sent.is_some());
-                    let sequence = *part.sent.get_or_insert(*next_sequence);
+                    let first = Sent { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
+                    let sequence = part.sent.get_or_insert(first).sequence;
                     *next_sequence = (*next_sequence).max(sequence + 1);
                     let tag = PushTag { session: *id, sequence, answered_below };
                     let op = Op::Push {
                         shard,
                         tag,
+                        claims: cx.route(shard).claims.list(),
                         tables_version: part.tables_version,
                         batch: part.batch.clone(),
                     };
@@ -339,20 +351,49 @@ impl Window {
         let Some(at) = found.ok().filter(|at| self.parts[*at].sent.is_some()) else { return Ended::new() };
         cx.wake(Task::Window(self.shard));
         match result {
-            Ok(Answer::Saved { index, credit_bytes }) => {
+            Ok(Answer::Saved { claim, credit_bytes }) => {
                 self.credit_bytes = credit_bytes as usize;
-                vec![(self.take(cx, at), Outcome::Saved { index })]
+                let (part, serial) = (self.take(cx, at), cx.serial());
+                let first_sent = part.sent.map_or(0, |sent| sent.serial);
+                cx.route(self.shard).claims.acknowledged(claim, first_sent, serial);
+                vec![(part, Outcome::Saved { index: claim.claim.position.index })]
             }
             Ok(Answer::Refused(refusal)) => vec![(self.take(cx, at), Outcome::Refused(refusal))],
-            Ok(Answer::SessionEnded) => {
-                self.session = Session::None;
-                self.new_round();
-                let sent = self.parts.iter().take_while(|part| part.sent.is_some()).count();
-                (0..sent).map(|_| (self.take(cx, 0), Outcome::InDoubt)).collect()
-            }
+            Ok(Answer::SessionEnded { session, recovered }) => match self.session {
+                Session::Open { id, .. } if id == session => {
+                    self.end_session(cx, recovered.unwrap_or_default().mul_f64(CLOCK_AGREEMENT))
+                }
+                // The part has since been sent under another.
+                _ => Ended::new(),
+            },
             Err(Decline::Busy) => self.declined_as_busy(cx, round),
             _ => self.declined(cx, round),
         }
+    }
+
+    /// The parts that were sent are in doubt, but for those first sent less than `ended` ago.
+    fn end_session(&mut self, cx: &mut Context, ended: Duration) -> Ended {
+        self.session = Session::None;
+        self.new_round();
+        for part in &mut self.parts {
+            part.sent.take_if(|sent| cx.now - sent.at < ended);
+        }
+        let sent = self.parts.iter().take_while(|part| part.sent.is_some()).count();
+        (0..sent).map(|_| (self.take(cx, 0), Outcome::InDoubt)).collect()
+    }
+
+    /// Gives up the parts that a shard which has halted has turned away. Only `recover` helps it, and ends the session.
+    pub(super) fn end_if_halted(&mut self, cx: &mut Context) -> Ended {
+        let as_of = self.parts.front().and_then(|_| cx.halted_as_of(self.shard));
+        let is_refused = |part: &Part| as_of > Some(part.admitted);
+        if !self.parts.front().is_some_and(is_refused) {
+            return Ended::new();
+        }
+        let mut ended = self.end_session(cx, Duration::ZERO);
+        while self.parts.front().is_some_and(is_refused) {
+            ended.push((self.take(cx, 0), Outcome::Refused(Refusal::Halted)));
+        }
+        ended
     }
 
     pub(super) fn handle_session(

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Ack, Config, link};
+use super::{Ack, Config, Losses, link};
 use crate::{CallId, Core, Error, Outcome, Output, Pulled, PushReport};
 
 /// The failed pushes kept for the next flush. Later ones are merged into the last.
@@ -27,6 +27,7 @@ const MAX_DIRECT_WAKES: usize = 16;
 
 pub(super) struct Driver {
     pub credentials: Credentials,
+    pub losses: Losses,
     state: Mutex<State>,
     runtime: Handle,
     /// Requests share their bytes with the windows, so the bound of all windows does for one node too.
@@ -106,6 +107,7 @@ impl Driver {
         };
         let driver = Arc::new(Self {
             credentials,
+            losses: Losses::default(),
             state: Mutex::new(state),
             runtime: Handle::current(),
             outbox_bytes,
@@ -221,6 +223,7 @@ impl Driver {
                     let _ = sender.send(result);
                 }
             }
+            Output::Lost(shard) => self.losses.add(shard),
             Output::Saved { call, shard } => {
                 if let Some(Waiter::Push(ack)) = state.waiters.get(&call) {
                     ack.note_saved(shard);

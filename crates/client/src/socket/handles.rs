@@ -1,5 +1,6 @@
 //! Calls that go on in the background.
 
+use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
@@ -92,5 +93,22 @@ impl Ack {
     pub(super) fn finish(&self, report: PushReport) {
         self.0.end.get_or_init(|| (report, Instant::now()));
         self.0.ended.notify_waiters();
+    }
+}
+
+/// The shards that have lost pushes which they had acknowledged to a client. An operator has accepted that with
+/// `embedps recover`, and the client goes on. Clones share the list.
+#[derive(Clone, Default)]
+pub struct Losses(Arc<Mutex<BTreeSet<ShardId>>>);
+
+impl Losses {
+    /// Those since the last call.
+    pub fn take(&self) -> BTreeSet<ShardId> {
+        std::mem::take(&mut self.0.lock().expect("nothing panics under this lock"))
+    }
+
+    pub(super) fn add(&self, shard: ShardId) {
+        tracing::warn!(%shard, "the shard has lost pushes that it had acknowledged to this client");
+        self.0.lock().expect("nothing panics under this lock").insert(shard);
     }
 }

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
-pub use self::handles::{Ack, Prefetch};
+pub use self::handles::{Ack, Losses, Prefetch};
 use crate::{
     Edit, Error, Gradients, Keys, Limits, Outage, Pace, PullPlan, PushPlan, Rows, Skip, Stats, TableCall,
 };
@@ -115,6 +115,11 @@ impl Client {
     /// What the client has done so far.
     pub fn stats(&self) -> Stats {
         self.driver().lock().core.stats()
+    }
+
+    /// Where the client notes the shards that have lost its pushes.
+    pub fn losses(&self) -> Losses {
+        self.driver().losses.clone()
     }
 
     /// How each node has served the client's pulls, the slowest first.

@@ -116,7 +116,7 @@ fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
 fn register_replicas(registry: &mut Registry, node: &NodeReport) {
     let replicas = || node.replicas.iter();
     let count = |test: &dyn Fn(&ReplicaReport) -> bool| replicas().filter(|replica| test(replica)).count() as f64;
-    let phases = [Phase::Loading, Phase::Recovering, Phase::Copying, Phase::Following, Phase::Leading];
+    let phases = [Phase::Loading, Phase::Recovering, Phase::Copying, Phase::Following, Phase::Leading, Phase::Halted];
     let phases = phases.map(|phase| (format!("{phase:?}").to_lowercase(), count(&|at| at.phase == phase)));
     registry.register("replicas", "On this node, that of the catalog included", family("phase", phases));
 

@@ -204,6 +204,7 @@ fn reason(decline: &Decline) -> &'static str {
         Decline::Behind => "behind",
         Decline::NoMajority { .. } => "no_majority",
         Decline::Busy => "busy",
+        Decline::LacksPush | Decline::Halted => "rolled_back",
         Decline::DiskTrouble => "disk_trouble",
         _ => "other",
     }
@@ -223,9 +224,21 @@ mod tests {
         let keys = [&batch::header(embedps_table::TableId(1), 0, 50)[..], &[0; 400]].concat();
         for id in 0..20 {
             let keys = keys.clone().into();
-            let op = Op::Pull { shard: ShardId(3), min_index: 0, tables_version: 1, hedge: id < 2, keys };
+            let op = Op::Pull {
+                shard: ShardId(3),
+                claims: Default::default(),
+                tables_version: 1,
+                hedge: id < 2,
+                keys,
+            };
             watch.request(at(100 * id), client, &Request { cluster: None, relay: false, id, op });
-            let rows = Response { id, leader: None, map_version: 0, result: Ok(Answer::Rows("".into())) };
+            let rows = Response {
+                id,
+                leader: None,
+                map_version: 0,
+                map_claim: None,
+                result: Ok(Answer::Rows("".into())),
+            };
             watch.output(at(100 * id + 7), &Output::Response(client, rows));
         }
         let activity = watch.activity(at(2000));

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use embedps_protocol::peer::{Frame, LobbyNote, Note};
-use embedps_protocol::{Address, Identity, Membership, ShardId, Time};
+use embedps_protocol::{Address, ClusterMap, Identity, Membership, ShardId, Time};
 
 use super::Node;
 use super::lobby::Lobby;
@@ -49,6 +49,13 @@ impl Discovery {
     pub(super) fn joined(&mut self) {
         self.lobby.close();
         self.last_announcement = None;
+    }
+
+    /// The catalog's leader, or if that is unknown, all who might be.
+    pub(super) fn catalog_nodes<'a>(&'a self, map: &'a ClusterMap) -> impl Iterator<Item = &'a Address> {
+        let leader = self.catalog_leader.as_ref().map(|(leader, _)| leader);
+        let members = map.catalog.members.members().map(|member| &member.node).chain(&map.catalog.target);
+        members.filter(|_| leader.is_none()).chain(leader).collect::<BTreeSet<_>>().into_iter()
     }
 
     pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
@@ -100,23 +107,24 @@ impl Node {
     }
 
     /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.
-    pub(super) fn announce(&mut self) {
+    /// Returns whether it was time to.
+    pub(super) fn announce(&mut self) -> bool {
         let (cx, discovery) = (&mut self.cx, &mut self.discovery);
         let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
         let has_waited = |span| discovery.last_announcement.is_none_or(|last| cx.now - last >= span);
         if !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
-            return;
+            return false;
         }
         let mut groups = Vec::new();
         for (shard, replica) in &self.replicas {
-            let listed =
-                cx.map.as_ref().and_then(|map| map.placement(*shard)).map_or(0, |known| known.members.index);
-            let newer = replica.members_to_announce(cx).filter(|members| members.index > listed);
+            let listed = cx.map.as_ref().and_then(|map| map.placement(*shard));
+            let is_newer = |members: &&Membership| listed.is_none_or(|it| members.is_newer_than(&it.members));
+            let newer = replica.members_to_announce(cx).filter(is_newer);
             groups.extend(newer.map(|members| (*shard, members.clone())));
         }
         let period = cx.announce_period(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
         if !is_eager && groups.is_empty() && !has_waited(period) {
-            return;
+            return false;
         }
         let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
         let rows = self.replicas.iter_mut().map(|(shard, replica)| (*shard, replica.take_client_rows()));
@@ -127,22 +135,19 @@ impl Node {
         discovery.announcements += 1;
         let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
         cx.outputs.extend(discovery.seeds.to_meet(seeds_are_due).cloned().map(Output::Meet));
-        let Some(map) = &cx.map else { return discovery.lobby.announce(cx, &discovery.seeds) };
+        let Some(map) = &cx.map else {
+            discovery.lobby.announce(cx, &discovery.seeds);
+            return true;
+        };
 
-        let mut recipients = BTreeSet::new();
-        let leader = discovery.catalog_leader.as_ref().map(|(leader, _)| leader);
-        match leader {
-            Some(leader) => recipients.extend([leader.clone()]),
-            None => {
-                let members = map.catalog.members.members().map(|member| &member.node);
-                recipients.extend(members.chain(&map.catalog.target).cloned());
-            }
-        }
+        let mut recipients: BTreeSet<_> = discovery.catalog_nodes(map).cloned().collect();
+        let leader = discovery.catalog_leader.as_ref();
         // A seed that the map has forgotten may return empty. It should hear of its cluster before `init` finds it.
         let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
         recipients.extend(discovery.seeds.names(Some(map.cluster)).filter(is_due).cloned());
         let note = Note::Announce { zone: self.zone.clone(), groups, loads };
         recipients.iter().for_each(|node| cx.send(node, note.clone()));
+        true
     }
 
     /// Any frame from a node that has a map makes the waiting one ask for it.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, Member, Membership, NodeInfo, Placement,
-    Refusal, ReplicaId, Settings,
+    Address, Answer, ClusterId, ClusterMap, Decline, Lineage, MapUpdate, Member, Membership, NodeInfo,
+    Placement, Refusal, ReplicaId, Settings,
 };
 
 use super::Node;
@@ -70,7 +70,7 @@ fn first_map(
                 index: FIRST_POSITION.index,
                 term: FIRST_POSITION.term,
                 voters,
-                learners: Vec::new(),
+                ..Membership::default()
             },
             target,
         }
@@ -79,6 +79,7 @@ fn first_map(
     ClusterMap {
         cluster,
         version: FIRST_POSITION.index,
+        lineage: Lineage::starting_at(FIRST_POSITION),
         seed,
         settings,
         nodes,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{Address, Change, ClusterMap, MapDelta, MapUpdate, Placement, ShardId, Time};
+use embedps_protocol::{Address, Change, ClusterMap, Holder, MapDelta, MapUpdate, Placement, ShardId, Time};
 
 use super::Node;
 use crate::disk::Record;
@@ -53,7 +53,7 @@ impl Node {
     /// What one who has version `have` lacks.
     pub(super) fn map_update(&self, map: &Arc<ClusterMap>, have: u64) -> MapUpdate {
         let deltas = &self.maps.deltas;
-        match deltas.iter().position(|delta| delta.from == have) {
+        match deltas.iter().position(|delta| delta.from.index == have) {
             _ if have >= map.version => MapUpdate::Deltas(Vec::new()),
             Some(first) => MapUpdate::Deltas(deltas.range(first..).cloned().collect()),
             None => MapUpdate::Whole(map.clone()),
@@ -110,7 +110,7 @@ impl Node {
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
         let before = self.cx.map_version();
         for delta in deltas {
-            if let Some(map) = self.cx.map.as_mut().filter(|map| map.version == delta.from)
+            if let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
                 && Arc::make_mut(map).apply(&delta)
             {
                 self.maps.keep(delta);
@@ -123,9 +123,11 @@ impl Node {
 
     pub(super) fn adopt_map(&mut self, map: Arc<ClusterMap>) {
         let is_first = self.cx.map.is_none();
-        let same_cluster =
-            self.cx.map.as_ref().is_none_or(|ours| (ours.cluster, ours.seed) == (map.cluster, map.seed));
-        if map.version <= self.cx.map_version() || !same_cluster || map.shards.is_empty() {
+        // A map from a catalog that was rolled back may lack tables, and the shards here would drop them.
+        let follows = |ours: &Arc<ClusterMap>| {
+            (ours.cluster, ours.seed) == (map.cluster, map.seed) && map.is_newer_than(ours)
+        };
+        if !self.cx.map.as_ref().is_none_or(follows) || map.shards.is_empty() {
             return;
         }
         self.cx.map = Some(map.clone());
@@ -143,7 +145,7 @@ impl Node {
         self.cx.write(Record::Map(map.clone()));
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {
-                replica.hear_members(&mut self.cx, placement.members.clone());
+                replica.hear_members(&mut self.cx, placement.members.clone(), Holder::Catalog);
                 self.touched.insert(*shard);
             }
         }

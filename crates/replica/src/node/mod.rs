@@ -8,6 +8,7 @@ mod lobby;
 mod maps;
 mod pacing;
 mod relay;
+mod reports;
 mod requests;
 mod roll_call;
 mod seeds;
@@ -21,12 +22,15 @@ use std::time::Duration;
 
 use embedps_protocol::codec::message_bytes;
 use embedps_protocol::peer::{Body, Frame, Lane, Lives, Note};
-use embedps_protocol::{Address, ClusterMap, Membership, NodeReport, Relic, ReplicaId, ShardId, Time};
+use embedps_protocol::{
+    Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, Relic, ReplicaId, ShardId, Time,
+};
 
 use self::discovery::Discovery;
 use self::freezes::Freezes;
 use self::maps::Maps;
 use self::pacing::Pacing;
+use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
@@ -61,6 +65,7 @@ pub struct Node {
     discovery: Discovery,
     maps: Maps,
     pacing: Pacing,
+    reports: Reports,
     /// For the orders to recover that have yet to be carried out or refused.
     roll_calls: BTreeMap<ShardId, RollCall>,
     /// While this node leads the catalog.
@@ -93,6 +98,7 @@ impl Node {
             checkpoints: found.checkpoints,
             maps: Maps::default(),
             pacing: Pacing::default(),
+            reports: Reports::default(),
             roll_calls: BTreeMap::new(),
             steward: None,
         }
@@ -112,9 +118,14 @@ impl Node {
 
     fn handle_note(&mut self, sender: &Sender, map_version: u64, note: Note) {
         match note {
-            Note::Replica { shard, from, to, lives, body } => {
-                self.deliver(sender, shard, (from, to), &lives, body)
+            Note::Replica { shard, from, to, lives, history, committed, body } => {
+                let named =
+                    if let Body::Raft(message) = &body { message.commit } else { Position::default() };
+                let claim = Claim { history, position: committed.unwrap_or(named) };
+                self.deliver(sender, shard, (from, to), (&lives, claim), body)
             }
+            Note::Report { process, shards, maps } => self.handle_report(sender.node, process, shards, maps),
+            Note::Recorded { process, shards } => self.handle_recorded(process, shards),
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
@@ -143,14 +154,17 @@ impl Node {
         sender: &Sender,
         shard: ShardId,
         (from, to): (ReplicaId, ReplicaId),
-        lives: &Lives,
+        known: (&Lives, Claim),
         body: Body,
     ) {
         if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
-            replica.handle_note(cx, sender, from, lives, body);
+            replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
-            let (lives, body) = (Lives::default(), Body::Absent);
-            self.cx.send(sender.node, Note::Replica { shard, from: to, to: from, lives, body });
+            let ((lives, history, committed), body) = (Default::default(), Body::Absent);
+            self.cx.send(
+                sender.node,
+                Note::Replica { shard, from: to, to: from, lives, history, committed, body },
+            );
         }
     }
 
@@ -158,15 +172,12 @@ impl Node {
         if self.cx.map.as_ref().and_then(|map| map.placement(shard)).is_none() || self.cx.stopping {
             return;
         }
-        if let Some((replica, cx)) = self.touch(shard) {
-            replica.hear_members(cx, members.clone());
-        }
         self.bury(shard);
-        if !self.cx.out_of_memory || shard == ShardId::CATALOG {
-            let replica =
-                self.replicas.entry(shard).or_insert_with(|| Replica::invited(&mut self.cx, shard, members));
-            replica.handle_invite(&mut self.cx, node, leader);
+        let has_room = !self.cx.out_of_memory || shard == ShardId::CATALOG;
+        if has_room && !self.replicas.contains_key(&shard) {
+            self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
+        self.with(shard, |replica, cx| replica.handle_invite(cx, node, leader, members));
     }
 
     /// The disk has done something that [`Output::Log`] or [`Output::Checkpoint`] asked for.
@@ -194,6 +205,11 @@ impl Node {
     pub fn handle_rows(&mut self, now: Time, shard: ShardId, ticket: Ticket, result: RowResult) {
         self.set_time(now);
         self.with(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
+    }
+
+    /// Sets the keys with which it signs and checks clients' claims. They follow the cluster's secrets.
+    pub fn set_claim_keys(&mut self, keys: ClaimKeys) {
+        self.cx.claim_keys = keys;
     }
 
     /// From now on the node declines requests, and hands over the groups that it leads. In memory mode it then
@@ -277,7 +293,8 @@ impl Node {
         self.watch_link();
         self.wait_for_stragglers();
         self.tend_cluster();
-        self.announce();
+        let has_announced = self.announce();
+        self.report_to_catalog(has_announced);
     }
 
     fn advance(&mut self, shard: ShardId) {

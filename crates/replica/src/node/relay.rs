@@ -23,8 +23,8 @@ impl Node {
             return self.cx.respond(asker, None, Err(Decline::NotHere));
         }
         match (self.next_stop(asker, shard), push) {
-            (Some(leader), Proposal::Push { tag, tables_version, batch }) => {
-                self.relay(asker, &leader, Op::Push { shard, tag, tables_version, batch });
+            (Some(leader), Proposal::Push { tag, claims, tables_version, batch }) => {
+                self.relay(asker, &leader, Op::Push { shard, tag, claims, tables_version, batch });
             }
             (_, push) => self.with(shard, |replica, cx| replica.submit(cx, asker, push)),
         }
@@ -64,7 +64,7 @@ impl Node {
             self.cx.cover("push answered through a relay");
             let asker =
                 Asker { connection: ConnectionId(connection), id: response.id, route: Route::Gathered };
-            self.cx.respond(asker, response.leader, response.result);
+            self.cx.respond_with_claim(asker, response.leader, response.map_claim, response.result);
         }
     }
 }
@@ -83,8 +83,12 @@ mod tests {
         let start = |seed| Node::new(config.clone(), Default::default(), seed, Time::default());
         let (earlier, mut node) = (start(1), start(2));
         for (process, responses) in [(earlier.discovery.process, 0), (node.discovery.process, 1)] {
-            let result = Ok(Answer::Saved { index: 1, credit_bytes: 0 });
-            node.handle_relayed(process, 0, Response { id: 7, leader: None, map_version: 0, result });
+            let result = Ok(Answer::Saved { claim: Default::default(), credit_bytes: 0 });
+            node.handle_relayed(
+                process,
+                0,
+                Response { id: 7, leader: None, map_version: 0, map_claim: None, result },
+            );
             let outputs = node.poll(Time::default());
             assert_eq!(outputs.filter(|output| matches!(output, Output::Response(..))).count(), responses);
         }

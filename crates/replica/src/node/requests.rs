@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::Holding;
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, NodeInfo, NodeState, Op, Phase, Position, Refusal,
-    ReplicaId, Request, ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, Decline, History, Membership, NodeInfo, NodeState, Op,
+    Phase, Refusal, ReplicaId, Request, ShardId, Time,
 };
 use embedps_table::TableSpec;
 
@@ -64,19 +64,14 @@ impl Node {
             Op::Pull { shard: ShardId::CATALOG, .. } | Op::Push { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
-            Op::Pull { shard, min_index, tables_version, keys, .. } => {
-                let pull = Pull {
-                    asker,
-                    arrived: self.cx.now,
-                    min_index,
-                    tables_version,
-                    wanted: Wanted::Keys(keys),
-                };
+            Op::Pull { shard, claims, tables_version, keys, .. } => {
+                let pull =
+                    Pull { asker, arrived: self.cx.now, claims, tables_version, wanted: Wanted::Keys(keys) };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
-            Op::Scan { shard, min_index, from } => {
+            Op::Scan { shard, claims, from } => {
                 let (tables_version, wanted) = (from.table.0, Wanted::Page(from));
-                let pull = Pull { asker, arrived: self.cx.now, min_index, tables_version, wanted };
+                let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
             Op::FindLeader { shard } => {
@@ -91,16 +86,19 @@ impl Node {
             Op::LatestMap { .. } => {
                 return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker));
             }
-            Op::Map { have } => return Some(Ok(Answer::Map(self.map_update(map, have)))),
             Op::Recover { .. } if self.cx.stopping => return Some(Err(Decline::Stopping)),
-            Op::Recover { shard, replica, above, index, map, given_up, force } => {
-                let takeover = Takeover { id: replica, index };
-                return Some(self.recover(shard, takeover, above, map, given_up, force));
+            Op::Map { have, claims } => {
+                self.handle_map_claims(map, &claims);
+                return Some(Ok(Answer::Map(self.map_update(map, have))));
+            }
+            Op::Recover { shard, replica, history, map, given_up, force } => {
+                let takeover = Takeover { id: replica, history };
+                return Some(self.recover(shard, takeover, map, given_up, force));
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
-            Op::Push { shard, tag, tables_version, batch } => {
-                self.pace(asker, shard, Proposal::Push { tag, tables_version, batch });
+            Op::Push { shard, tag, claims, tables_version, batch } => {
+                self.pace(asker, shard, Proposal::Push { tag, claims, tables_version, batch });
                 return None;
             }
             Op::OpenSession { shard, key } => {
@@ -141,39 +139,33 @@ impl Node {
         &mut self,
         shard: ShardId,
         takeover: Takeover,
-        above: u64,
         map: Arc<ClusterMap>,
         given_up: Vec<Address>,
         force: bool,
     ) -> Result<Answer, Decline> {
         let refuse =
             |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
-        let Takeover { id, index } = takeover;
+        let (id, history, index) = (takeover.id, &takeover.history, takeover.history.first_index);
         self.adopt_map(map);
-        let listed = self
-            .cx
-            .map
-            .as_ref()
-            .and_then(|map| map.placement(shard))
-            .map(|placement| placement.members.position());
-        let Some(listed) = listed.filter(|_| above < index && index < MAX_INDEX / 2 && id.0 != 0) else {
+        let listed = self.cx.map.as_ref().and_then(|map| map.placement(shard)).map(|it| it.members.clone());
+        let is_sound = index < MAX_INDEX / 2 && id.0 != 0 && history.id.0 != 0;
+        let Some(listed) = listed.filter(|_| is_sound && history.replaced.len() <= History::MAX_REPLACED)
+        else {
             return refuse("there is no such shard or position");
         };
-        // It may have had a lower index. Ordinary changes that the plan did not see have an ordinary term.
-        let is_from_another_order = |members: Position| members.index.min(members.term) > above;
+        let follows = |members: &Membership| history.replaces(members.history.id) && members.index < index;
         self.bury(shard);
         let report =
             self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
         match &report {
             Some((intended, report)) if *intended == id => {
-                return if report.fresh { Ok(Answer::Done) } else { Err(Decline::Behind) };
+                let is_done = report.fresh || report.halted.is_some();
+                return if is_done { Ok(Answer::Done) } else { Err(Decline::Behind) };
             }
             // A late copy of an order that has been carried out must not be carried out again.
-            _ if listed.index >= index => return Ok(Answer::Done),
-            _ if is_from_another_order(listed) => return refuse(OUTDATED_PLAN),
-            Some((_, report))
-                if is_from_another_order(report.members.position()) || report.last.index >= index =>
-            {
+            _ if listed.history.includes(history.id) => return Ok(Answer::Done),
+            _ if !follows(&listed) => return refuse(OUTDATED_PLAN),
+            Some((_, report)) if !follows(&report.members) || report.last.index >= index => {
                 return refuse(OUTDATED_PLAN);
             }
             _ => {}

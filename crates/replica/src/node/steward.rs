@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::Note;
-use embedps_protocol::{Address, Change, ClusterMap, Membership, NodeInfo, NodeState, ShardId, Time};
+use embedps_protocol::{
+    Address, Change, ClusterMap, Membership, NodeInfo, NodeState, Progress, ShardId, Time,
+};
 
 use super::Node;
 use super::discovery::SILENT_ANNOUNCEMENTS;
@@ -21,6 +23,8 @@ pub(super) struct Steward {
     /// The zone of each node that has announced itself, and when it last did.
     heard: BTreeMap<Address, (String, Time)>,
     groups: BTreeMap<ShardId, Membership>,
+    /// What the shards' leaders have reported since the last round.
+    pub(super) progress: BTreeMap<ShardId, Progress>,
     /// What each node that is up last announced.
     loads: BTreeMap<Address, Vec<(ShardId, u32)>>,
     /// The nodes that last said that they are at their memory limit.
@@ -78,7 +82,7 @@ impl Steward {
 
         let mut changes = Vec::new();
         for (shard, members) in std::mem::take(&mut self.groups) {
-            if map.placement(shard).is_some_and(|placement| members.index > placement.members.index) {
+            if map.placement(shard).is_some_and(|placement| members.is_newer_than(&placement.members)) {
                 changes.push(Change::Members(shard, members));
             }
         }
@@ -140,6 +144,7 @@ impl Node {
             last_round: cx.now,
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
+            progress: BTreeMap::new(),
             loads: BTreeMap::new(),
             full: BTreeSet::new(),
             heat: Heat::default(),
@@ -164,6 +169,9 @@ impl Node {
             let changes = steward.decide(cx, map);
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);
+            }
+            if !steward.progress.is_empty() && !cx.log_full {
+                catalog.record(cx, std::mem::take(&mut steward.progress).into_iter().collect());
             }
         }
     }

@@ -17,7 +17,7 @@ fn info(zone: &str) -> NodeInfo {
 
 fn membership(nodes: &[Address]) -> Membership {
     let voters = nodes.iter().map(|node| Member { id: ReplicaId(0), node: node.clone() }).collect();
-    Membership { index: 1, term: 1, voters, learners: vec![] }
+    Membership { index: 1, term: 1, voters, ..Membership::default() }
 }
 
 fn voters(placement: &Placement) -> BTreeSet<&Address> {
@@ -45,6 +45,7 @@ impl Cluster {
         let map = ClusterMap {
             cluster: ClusterId(1),
             version: 1,
+            lineage: Default::default(),
             seed: 1,
             settings: Settings {
                 shards,

@@ -42,14 +42,17 @@ impl Replica {
             // One round serves all who wait, and the next is begun only when that is over.
             if round == self.proofs.next_round() {
                 self.probe(cx);
-                self.proofs.conclude(&self.state.members, self.applied);
+                self.conclude_proofs();
             }
             let result = if self.leader.is_none() {
                 Err(Decline::NotLeader)
             } else if self.proofs.has_proven(round) {
                 Ok(match &self.state.map {
                     Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),
-                    None => Answer::Saved { index: self.applied, credit_bytes: 0 },
+                    None => Answer::Saved {
+                        claim: cx.sign(self.shard, self.claim_at(self.applied_position())),
+                        credit_bytes: 0,
+                    },
                 })
             } else if cx.now - arrived >= cx.limits.peer_patience {
                 Err(self.why_not(cx, Decline::Behind))

@@ -1,7 +1,7 @@
 //! Drives Raft: its messages, its timers, and who may vote or stand.
 
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
-use embedps_protocol::{Command, Entry, LeaderHint, Position, ReplicaId};
+use embedps_protocol::{Command, Entry, LeaderHint, Position, Reign, ReplicaId};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
@@ -10,9 +10,10 @@ use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
 use super::handover::node_was_choked;
 use super::leader::Leader;
 use super::log::outline;
+use super::recovery::Recovery;
 use super::{Replica, Stage};
 use crate::context::Context;
-use crate::disk::Origin;
+use crate::disk::{Origin, Trust};
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.applied`.
@@ -51,8 +52,43 @@ impl Replica {
         self.proofs.clear();
     }
 
+    /// Leaves the group with its rows whole, and takes back all that it was about to say.
+    pub(super) fn step_out(&mut self, cx: &mut Context) {
+        self.leave_group(cx);
+        self.journal.drop_held_messages();
+        if matches!(self.stage, Stage::Joined { .. }) {
+            self.stage = Stage::Whole;
+        }
+    }
+
+    /// The disk has passed for current, and is not. The replica recovers like any whose disk is old.
+    pub(super) fn distrust_disk(&mut self, cx: &mut Context) {
+        self.step_out(cx);
+        self.meta.trust = Trust::RolledBack;
+        self.save_meta(cx);
+        self.recovery = Some(Recovery::new(cx));
+    }
+
+    /// A leader's heartbeat names no entry beyond those that the follower has confirmed to it. Only a machine that
+    /// was restored with its memory, or a disk that lies, can have forgotten one.
+    fn has_forgotten(&self, message: &RaftMessage) -> bool {
+        message.kind == RaftKind::Heartbeat
+            && message.term >= self.meta.term
+            && message.commit.index > self.log().last().index
+            && self.engine.raft().is_some()
+            && self.recovery.is_none()
+    }
+
     pub(super) fn handle_raft(&mut self, cx: &mut Context, from: ReplicaId, mut message: RaftMessage) {
-        self.check_for_amnesia(cx, from, &message);
+        if self.has_forgotten(&message) {
+            tracing::error!(
+                shard = %self.shard,
+                "the replica has forgotten entries that it confirmed, so its disk is an old one; it stops \
+                 until it has caught up with all the others"
+            );
+            cx.cover("replica hears that it forgot entries");
+            return self.distrust_disk(cx);
+        }
         if self.end_at_own_promotion(&mut message) && message.entries.is_empty() {
             return cx.cover("append dropped until the promotion is committed");
         }
@@ -130,7 +166,9 @@ impl Replica {
     /// Appends an entry as the leader, and returns its index.
     pub(super) fn propose(&mut self, cx: &mut Context, command: Command, payload: bytes::Bytes) -> u64 {
         let raft = self.engine.raft_mut().expect("a leader is in its group");
-        let position = Position { term: raft.term, index: raft.raft_log.last_index() + 1 };
+        let last = raft.store().last();
+        let position = Position { index: last.index + 1, ..last };
+        assert!(position.term == raft.term, "a leader's log ends in its own reign");
         assert!(raft.state == StateRole::Leader && raft.append_entry(&mut [outline(position)]));
         self.absorb(cx, vec![Entry { position, command, payload }]);
         position.index
@@ -159,8 +197,9 @@ impl Replica {
                 .into_iter()
                 .filter(|entry| entry.position.index >= first)
                 .for_each(|entry| self.append(cx, entry));
-            let position = Position { term, index };
-            if self.log().last() != position {
+            // The one entry that Raft makes by itself is that with which a leader opens its term.
+            if (self.log().last().term, self.log().last().index) != (term, index) {
+                let position = Position { term, index, reign: Reign(cx.rng.random()) };
                 self.append(cx, Entry { position, command: Command::Noop, payload: Default::default() });
             }
             self.engine.raft_mut().expect("still in").raft_log.stable_entries(index, term);
@@ -170,7 +209,6 @@ impl Replica {
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
                 cx.counters.elections_won += 1;
-                self.newest_leader = Some((term, self.meta.id));
                 self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
             }
         }
@@ -251,7 +289,11 @@ impl Replica {
             return self.hollow_out(cx, position);
         }
         // Raft answers an append from before its commit index with that index, and the leader goes on from there.
-        self.handle_raft(cx, from, RaftMessage::empty_append(term, Position { term: 1, index: 0 }));
+        self.handle_raft(
+            cx,
+            from,
+            RaftMessage::empty_append(term, Position { term: 1, ..Position::default() }),
+        );
     }
 
     /// Tells Raft how far the log is synced and applied, and sends followers what they lack.

@@ -126,10 +126,12 @@ pub(super) fn change_members(raft: &mut Raft<Log>, old: &Membership, new: &Membe
 /// Our form of a message that Raft wants sent, with the entries it names.
 pub(super) fn to_wire(message: &eraftpb::Message, log: &Log) -> Option<RaftMessage> {
     let (kind, _) = *KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
+    // A response may name a term and an index that are not of one entry here. Only Raft looks at those.
+    let named = Position { term: message.log_term, index: message.index, ..Position::default() };
     Some(RaftMessage {
         kind,
         term: message.term,
-        position: Position { term: message.log_term, index: message.index },
+        position: log.position(named.index).filter(|own| own.term == named.term).unwrap_or(named),
         commit: log.position(message.commit).unwrap_or_default(),
         reject: message.reject,
         reject_hint: message.reject_hint,
@@ -152,7 +154,8 @@ pub(super) fn from_wire(
             let mut end = position;
             let in_order = message.entries.iter().all(|entry| {
                 let before = std::mem::replace(&mut end, entry.position);
-                Some(end.index) == before.index.checked_add(1) && end.term >= before.term
+                Some(end.index) == before.index.checked_add(1)
+                    && (end.term > before.term || end.covers(before))
             });
             in_order && position.term > 0 && end.term <= term
         }

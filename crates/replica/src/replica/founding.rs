@@ -4,25 +4,28 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::{ClusterMap, Member, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, History, Member, Membership, Position, Reign, ReplicaId, ShardId};
 
 use super::copy::Copy;
 use super::engine::Engine;
 use super::journal::Journal;
 use super::log::Log;
 use super::sessions::Sessions;
+use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
+use crate::trust::Probation;
 
 /// Where the log of every new cluster's groups starts.
-pub(crate) const FIRST_POSITION: Position = Position { term: 1, index: 1 };
+pub(crate) const FIRST_POSITION: Position = Position { term: 1, index: 1, reign: Reign(0) };
+/// After `recover`, the tables' version is this many times the index at least. Each new table takes a long step.
+const TABLE_VERSIONS_PER_INDEX: u64 = 1 << 12;
 
 /// An operator's order to start the group anew from this replica alone.
 pub(crate) struct Takeover {
     pub(crate) id: ReplicaId,
-    /// Far beyond the old group's indexes and terms, so that everything new outranks everything old.
-    pub(crate) index: u64,
+    pub(crate) history: History,
 }
 
 impl Replica {
@@ -77,6 +80,7 @@ impl Replica {
             self.stage = Stage::Whole;
         }
         (self.takeover, self.recovery) = (Some(takeover), None);
+        (self.probation, self.in_history_since) = (Probation::Over, cx.now);
     }
 
     /// The identity that this replica has or is about to take.
@@ -88,14 +92,20 @@ impl Replica {
         // The lost replicas may have committed and acknowledged any entry that is here.
         self.meta.commit = self.log().last().index;
         self.apply_committed(cx);
-        let Some(Takeover { id, index }) = self.takeover.take_if(|_| self.applied == self.meta.commit) else {
+        let Some(Takeover { id, mut history }) = self.takeover.take_if(|_| self.applied == self.meta.commit)
+        else {
             return;
         };
         tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
         cx.cover("group recovered by the operator");
+        // The operator does not see which history a checkpoint is from.
+        history.replace(self.state.members.history.ids());
+        let position @ Position { term, index, reign } = history.first_position();
         let members = Membership {
+            history,
             index,
-            term: index,
+            term,
+            reign,
             voters: vec![Member { id, node: cx.address.clone() }],
             learners: Vec::new(),
         };
@@ -104,14 +114,16 @@ impl Replica {
         if self.shard == ShardId::CATALOG {
             let newest = self.state.map.iter().chain(&cx.map).max_by_key(|map| map.version);
             self.state.map = newest.map(|map| {
-                let mut map = ClusterMap { version: index, ..ClusterMap::clone(map) };
+                let mut map = ClusterMap::clone(map);
+                map.advance_to(position);
                 map.catalog.members = members.clone();
-                // Lost entries may have given out table IDs.
-                map.tables.version = map.tables.version.max(index);
+                // Shards and clients may know of tables that lost entries made, and must take them for dropped.
+                let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
+                map.tables.version = map.tables.version.max(least);
                 Arc::new(map)
             });
         }
-        self.found(cx, id, members, Position { term: index, index });
+        self.found(cx, id, members, position);
     }
 
     fn found(&mut self, cx: &mut Context, id: ReplicaId, members: Membership, position: Position) {
@@ -119,6 +131,7 @@ impl Replica {
         self.meta = Self::first_meta(id, members.clone());
         (self.meta.term, self.meta.commit) = (position.term, position.index);
         (self.engine, self.journal) = (Engine::out(Log::after(position)), Journal::default());
+        self.state.lineage.extend(position, MAX_REIGNS);
         (self.state.members, self.applied, self.stage) = (members, position.index, Stage::Founding);
     }
 

@@ -20,6 +20,7 @@ use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
 use super::handover::node_was_choked;
 use super::{Replica, Stage};
 use crate::context::Context;
+use crate::trust::Probation;
 
 /// How long a proof lasts. The 2% held back cover a clock that runs slow.
 const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
@@ -39,12 +40,12 @@ struct Round {
     number: u64,
     /// Read before the question was sent.
     asked_at: Time,
-    /// Commit indexes, this replica's among them.
-    answers: Vec<(ReplicaId, u64)>,
+    /// Commit positions, this replica's among them.
+    answers: Vec<(ReplicaId, Position)>,
 }
 
 impl Round {
-    fn answer_of(&self, replica: ReplicaId) -> Option<u64> {
+    fn answer_of(&self, replica: ReplicaId) -> Option<Position> {
         self.answers.iter().find(|(id, _)| *id == replica).map(|(_, commit)| *commit)
     }
 }
@@ -88,7 +89,7 @@ impl Proofs {
         self.next_round.wrapping_sub(round).wrapping_sub(1)
     }
 
-    fn begin(&mut self, now: Time, me: ReplicaId, commit: u64) -> u64 {
+    fn begin(&mut self, now: Time, me: ReplicaId, commit: Position) -> u64 {
         let is_awaited = |round: &Round| self.awaited.is_some_and(|first| is_no_earlier(round.number, first));
         self.rounds.retain(|round| now - round.asked_at < LEASE || is_awaited(round));
         let number = self.next_round;
@@ -97,7 +98,7 @@ impl Proofs {
         number
     }
 
-    fn record(&mut self, number: u64, from: ReplicaId, commit: u64) {
+    fn record(&mut self, number: u64, from: ReplicaId, commit: Position) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.number == number)
             && round.answer_of(from).is_none()
         {
@@ -105,11 +106,12 @@ impl Proofs {
         }
     }
 
-    /// Extends the lease by the newest round that is now proven. `members` are those as of `applied`.
-    pub(super) fn conclude(&mut self, members: &Membership, applied: u64) {
-        let proven = self.rounds.iter().rposition(|round| {
-            members.is_majority(|id| round.answer_of(id).is_some_and(|commit| commit <= applied))
-        });
+    /// Extends the lease by the newest round that is now proven. `members` are those of the applied state.
+    pub(super) fn conclude(&mut self, members: &Membership, is_applied: impl Fn(Position) -> bool) {
+        let proven = self
+            .rounds
+            .iter()
+            .rposition(|round| members.is_majority(|id| round.answer_of(id).is_some_and(&is_applied)));
         if let Some(at) = proven {
             self.lease_end = Some(self.rounds[at].asked_at + LEASE);
             self.proven = Some(self.rounds[at].number);
@@ -125,11 +127,15 @@ fn is_no_earlier(round: u64, other: u64) -> bool {
 
 impl Replica {
     /// The commit position, unless the replica may have known a later one before it started.
-    fn trusted_commit(&self, cx: &Context) -> Option<Position> {
+    pub(super) fn trusted_commit(&self, cx: &Context) -> Option<Position> {
         let Stage::Joined { started_at } = self.stage else { return None };
         self.log().position(self.meta.commit).filter(|committed| {
             *committed >= started_at && self.recovery.is_none() && !self.awaits_three_votes(cx)
         })
+    }
+
+    pub(super) fn conclude_proofs(&mut self) {
+        self.proofs.conclude(&self.state.members, |commit| self.state.lineage.reigns_since(commit).is_some());
     }
 
     /// Whether this replica may answer a pull that arrived at `time`.
@@ -145,15 +151,19 @@ impl Replica {
         let is_fed =
             leader.is_some_and(|peer| peer.fit_since.is_some() && peer.heard_within(LEASE / 2, cx.now));
         let answered = |round: &Round| {
-            members.is_majority(|id| round.answer_of(id).is_some_and(|commit| is_fed || commit <= last_index))
+            members.is_majority(|id| {
+                round.answer_of(id).is_some_and(|commit| is_fed || commit.index <= last_index)
+            })
         };
         let oldest = self.proofs.rounds.iter().find(|round| answered(round));
         members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
     }
 
     pub(super) fn probe(&mut self, cx: &mut Context) {
-        let Some(committed) = self.trusted_commit(cx) else { return };
-        let round = self.proofs.begin(cx.now, self.meta.id, committed.index);
+        let Some(committed) = self.trusted_commit(cx).filter(|_| self.probation == Probation::Over) else {
+            return;
+        };
+        let round = self.proofs.begin(cx.now, self.meta.id, committed);
         for member in self.meta.members.members().filter(|member| member.id != self.meta.id) {
             self.send(cx, member.id, Body::Probe { round });
         }
@@ -169,7 +179,8 @@ impl Replica {
             && self.is_able(cx)
             && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
         let brisk = self.is_able(cx) && cx.is_brisk();
-        self.send(cx, from, Body::Echo { round, committed: self.trusted_commit(cx), fit, brisk });
+        let (committed, checked) = (self.trusted_commit(cx), self.probation == Probation::Over);
+        self.send(cx, from, Body::Echo { round, committed, checked, fit, brisk });
     }
 
     pub(super) fn handle_echo(
@@ -177,7 +188,7 @@ impl Replica {
         cx: &mut Context,
         from: ReplicaId,
         round: u64,
-        committed: Option<Position>,
+        (committed, checked): (Option<Position>, bool),
         (fit, brisk): (bool, bool),
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
@@ -186,10 +197,11 @@ impl Replica {
         peer.brisk = brisk;
         if let Some(committed) = committed {
             peer.note_progress(committed.index, cx.now);
-            self.proofs.record(round, from, committed.index);
+            if checked {
+                self.proofs.record(round, from, committed);
+            }
             // With the leader gone, this lets the follower that heard less from it serve too.
             self.learn_commit(committed);
-            self.check_history(cx, from, committed);
         }
     }
 }

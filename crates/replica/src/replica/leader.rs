@@ -10,7 +10,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Answer, Change, ClusterMap, Command, Decline, Entry, PushTag, SessionId, Time};
+use embedps_protocol::{
+    Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
+    SessionId, ShardId, Time,
+};
 
 use super::Replica;
 use super::aging::Aging;
@@ -21,10 +24,11 @@ use super::turns::Turns;
 use crate::context::{Asker, Context};
 use crate::reserve::Loan;
 use crate::spare;
+use crate::trust::Probation;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
-    Push { tag: PushTag, tables_version: u64, batch: Bytes },
+    Push { tag: PushTag, claims: Claims, tables_version: u64, batch: Bytes },
     Command(Command),
 }
 
@@ -50,6 +54,10 @@ pub(super) struct Leader {
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
+    /// The catalog's claim, once that has been found in order in this term. See [`super::rollbacks`].
+    pub(super) checked: Option<Claim>,
+    /// Whether it has proposed to halt the group.
+    pub(super) is_halting: bool,
 }
 
 struct Pending {
@@ -76,6 +84,8 @@ impl Leader {
             allowance_bytes: None,
             last_handover: now,
             aging: Aging::default(),
+            checked: None,
+            is_halting: false,
         }
     }
 
@@ -146,7 +156,7 @@ impl Proposal {
     pub(crate) fn cost_bytes(&self) -> usize {
         REQUEST_COST_BYTES
             + match self {
-                Self::Push { batch, .. } => batch.len(),
+                Self::Push { claims, batch, .. } => size_of_val(&**claims) + batch.len(),
                 Self::Command(command) => command.extra_bytes(),
             }
     }
@@ -165,6 +175,12 @@ impl Proposal {
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
         let is_push = matches!(proposal, Proposal::Push { .. });
+        if let Proposal::Push { claims, .. } = &proposal
+            && let Err(decline) = self.check_claims(cx, claims)
+        {
+            cx.counters.declined_pushes += 1;
+            return self.respond(cx, asker, Err(decline));
+        }
         let decline = match &mut self.leader {
             None if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
             None => self.why_not(cx, Decline::NotLeader),
@@ -188,7 +204,8 @@ impl Replica {
 
     /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
     pub(crate) fn is_in_office(&self) -> bool {
-        self.leader.as_ref().is_some_and(|leader| self.applied >= leader.first_index)
+        self.leader.as_ref().is_some_and(|leader| self.applied >= leader.first_index && !leader.is_halting)
+            && self.probation == Probation::Over
             && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
     }
 
@@ -224,6 +241,11 @@ impl Replica {
         self.propose(cx, Command::Catalog(changes), Bytes::new());
     }
 
+    /// Has the catalog keep what the shards' leaders have reported.
+    pub(crate) fn record(&mut self, cx: &mut Context, reports: Vec<(ShardId, Progress)>) {
+        self.propose(cx, Command::Record(reports), Bytes::new());
+    }
+
     /// Moves what has arrived into the log.
     pub(super) fn admit(&mut self, cx: &mut Context) {
         if !self.is_in_office() {
@@ -237,7 +259,7 @@ impl Replica {
             let tag = proposal.tag();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
-                Proposal::Push { tag, tables_version, batch } => {
+                Proposal::Push { tag, tables_version, batch, .. } => {
                     self.vet_push(cx, tag, tables_version, batch)
                 }
             };
@@ -302,12 +324,15 @@ impl Replica {
         while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
             && self.majority_knows(index)
         {
+            // A leader answers only for its own entries, and its log ends in them.
+            let claim = self.claim_at(Position { index, ..self.log().last() });
+            let shard = self.shard;
             let leader = self.leader_mut();
             let (pending, outcome) = leader.unacknowledged.pop_front().expect("just seen");
             let result = match outcome {
                 Outcome::Saved => {
                     let credit_bytes = leader.throttle.credit_bytes(&cx.limits, disk, bound_bytes);
-                    Ok(Answer::Saved { index, credit_bytes })
+                    Ok(Answer::Saved { claim: cx.sign(shard, claim), credit_bytes })
                 }
                 Outcome::OutOfOrder => Err(Decline::Gap),
                 Outcome::Other(answer) => Ok(answer),

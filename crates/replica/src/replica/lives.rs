@@ -39,7 +39,7 @@ impl Replica {
                      it stops until it has caught up with all the others"
                 );
                 cx.cover("replica hears of its later life");
-                self.distrust_disk(cx, None);
+                self.distrust_disk(cx);
             }
             self.note_life(id, life);
             is_news = true;

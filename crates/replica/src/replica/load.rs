@@ -16,6 +16,7 @@ use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
+use crate::trust::Probation;
 
 /// Pieces that may wait for the rows at once.
 const MAX_PIECES_IN_FLIGHT: usize = 2;
@@ -69,6 +70,9 @@ impl Replica {
         let checkpoint = checkpoint.filter(is_ours).filter(|_| !matches!(origin, Origin::Copy(_)));
         let mut replica = Self::new(cx, shard, meta, Stage::Copying(Copy::default()));
         replica.durable = true;
+        if shard != ShardId::CATALOG {
+            replica.probation = Probation::START;
+        }
         match checkpoint {
             Some(head) => match Log::on_disk(head.position, outlines) {
                 Some(log) => {

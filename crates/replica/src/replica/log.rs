@@ -61,13 +61,14 @@ impl Log {
     }
 
     pub(super) fn is_next(&self, position: Position) -> bool {
-        position.index == self.last.index + 1 && position.term >= self.last.term
+        position.index == self.last.index + 1
+            && (position.term > self.last.term || position.covers(self.last))
     }
 
     pub(super) fn position(&self, index: u64) -> Option<Position> {
         (self.base.index..=self.last.index).contains(&index).then(|| {
             let start = self.term_starts.iter().rev().find(|start| start.index <= index);
-            Position { term: start.unwrap_or(&self.base).term, index }
+            Position { index, ..*start.unwrap_or(&self.base) }
         })
     }
 
@@ -101,11 +102,13 @@ impl Log {
         if entry.position.term != self.last.term {
             self.term_starts.push_back(entry.position);
         }
-        if let Command::Members { voters, learners } = &entry.command {
-            let Position { term, index } = entry.position;
+        if let Command::Members { history, voters, learners } = &entry.command {
+            let Position { term, index, reign } = entry.position;
             self.memberships.push_back(Membership {
+                history: history.clone(),
                 index,
                 term,
+                reign,
                 voters: voters.clone(),
                 learners: learners.clone(),
             });

@@ -6,8 +6,9 @@
 
 use bytes::Bytes;
 use embedps_protocol::peer::{Body, Note, RaftMessage};
-use embedps_protocol::{Address, Command, Member, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId};
 
+use super::leader::Leader;
 use super::peers::Standing;
 use super::{Fate, Replica, Stage, engine};
 use crate::context::Context;
@@ -21,16 +22,31 @@ impl Replica {
         Self::new(cx, shard, meta, Stage::Invited { until: cx.now + cx.limits.peer_patience * 2 })
     }
 
-    pub(crate) fn handle_invite(&mut self, cx: &mut Context, node: &Address, leader: ReplicaId) {
-        if matches!(self.stage, Stage::Invited { .. }) {
-            self.peers.meet(leader, node);
-            self.send(cx, leader, Body::Joining);
+    pub(crate) fn handle_invite(
+        &mut self,
+        cx: &mut Context,
+        node: &Address,
+        leader: ReplicaId,
+        members: Membership,
+    ) {
+        let is_new = matches!(self.stage, Stage::Invited { .. });
+        if is_new || members.history.id != self.history().id {
+            self.hear_members(cx, members, Holder::Node(node.clone()));
+        }
+        self.peers.meet(leader, node);
+        match self.stage {
+            Stage::Invited { .. } => self.send(cx, leader, Body::Joining),
+            Stage::Founding | Stage::Gone(_) => {}
+            // A replica that the leader does not count on may hold what the leader has lost. So it shows its claim,
+            // and gives way only when the leader has seen that and still answers with its members.
+            _ if self.takeover.is_none() => self.send(cx, leader, Body::Members(self.meta.members.clone())),
+            _ => {}
         }
     }
 
     /// Takes note of a committed membership.
     pub(super) fn adopt_members(&mut self, cx: &mut Context, members: Membership) {
-        if members.index > self.meta.members.index && engine::is_sound(&members.voters, &members.learners) {
+        if members.is_newer_than(&self.meta.members) && engine::is_sound(&members.voters, &members.learners) {
             self.peers.meet_all(&members);
             self.meta.members = members;
             self.save_meta(cx);
@@ -39,8 +55,20 @@ impl Replica {
 
     /// Takes note of a membership that another replica has synced. Only that may end a replica that was
     /// removed, because until then the others could need it as a witness after a power cut.
-    pub(crate) fn hear_members(&mut self, cx: &mut Context, members: Membership) {
-        if members.index < self.meta.members.index || self.takeover.is_some() {
+    pub(crate) fn hear_members(&mut self, cx: &mut Context, members: Membership, holder: Holder) {
+        let history = self.history();
+        if self.takeover.is_some() || history.replaces(members.history.id) {
+            return;
+        }
+        // Two runs of `recover` did not know of each other. A third must choose, so neither side gives way.
+        if !members.history.includes(history.id) {
+            cx.cover("replica hears of a rival history");
+            return self.halt(cx, Loss { claim: members.claim(), holder });
+        }
+        // Within a history that has halted, any replica may be the one to keep.
+        if members.index < self.meta.members.index
+            || (self.meta.halted.is_some() && members.history == *history)
+        {
             return;
         }
         let is_member = members.contains(self.meta.id);
@@ -102,7 +130,10 @@ impl Replica {
 
     /// The members, if this replica leads and may tell the catalog.
     pub(crate) fn members_to_announce(&self, cx: &Context) -> Option<&Membership> {
-        (self.leader.is_some() && self.are_members_settled(cx)).then_some(&self.meta.members)
+        // The catalog's map ends replicas, so it takes no members from a leader that may lack its record.
+        let is_checked = |leader: &Leader| leader.checked.is_some() || self.shard == ShardId::CATALOG;
+        (self.leader.as_ref().is_some_and(is_checked) && self.are_members_settled(cx))
+            .then_some(&self.meta.members)
     }
 
     pub(super) fn target<'a>(&self, cx: &'a Context) -> &'a [Address] {
@@ -199,7 +230,7 @@ impl Replica {
         cx.cover(why);
         self.propose(
             cx,
-            Command::Members { voters: members.voters, learners: members.learners },
+            Command::Members { history: members.history, voters: members.voters, learners: members.learners },
             Bytes::new(),
         );
     }

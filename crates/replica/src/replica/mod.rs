@@ -13,7 +13,6 @@
 //! [`pulls`], on the strength of [`freshness`].
 
 mod aging;
-mod amnesia;
 mod barriers;
 mod checkpoint;
 mod consensus;
@@ -40,6 +39,7 @@ mod regrowth;
 mod report;
 mod rest;
 mod rivals;
+mod rollbacks;
 mod row_work;
 mod sessions;
 mod source;
@@ -54,7 +54,7 @@ mod vetting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Body, Lives, Note, RaftMessage};
+use embedps_protocol::peer::{Body, Lives, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Membership, Position, ReplicaId, ShardId, Time,
 };
@@ -83,6 +83,7 @@ pub(crate) use self::stragglers::Need;
 use crate::RowResult;
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
+use crate::trust::Probation;
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -112,6 +113,9 @@ pub(crate) struct Replica {
     leader: Option<Leader>,
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
+    probation: Probation,
+    /// Since when, at least, it has belonged to its history.
+    in_history_since: Time,
 
     election_ticks: usize,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
@@ -122,8 +126,6 @@ pub(crate) struct Replica {
     lone_vote: Option<(ReplicaId, RaftMessage)>,
     /// The sender of the last heartbeat.
     last_leader: Option<ReplicaId>,
-    /// The highest term whose leader it has heard or been, and that leader.
-    newest_leader: Option<(u64, ReplicaId)>,
 }
 
 enum Stage {
@@ -164,7 +166,7 @@ impl Replica {
         Self {
             shard,
             durable: !stop::is_in_memory(cx, shard),
-            recovery: (meta.trust != Trust::Current).then(|| Recovery::new(cx, None)),
+            recovery: (meta.trust != Trust::Current && meta.halted.is_none()).then(|| Recovery::new(cx)),
             meta,
             stage,
             engine: Engine::out(Log::default()),
@@ -183,18 +185,29 @@ impl Replica {
             source: Source::default(),
             leader: None,
             takeover: None,
+            probation: Probation::Over,
+            in_history_since: cx.now,
             election_ticks: cx.limits.election_ticks + 1,
             stand_in_term: None,
             former_life: None,
             lone_vote: None,
             last_leader: None,
-            newest_leader: None,
         }
     }
 
     fn first_meta(id: ReplicaId, members: Membership) -> Meta {
         let (origin, trust) = (Origin::Copy(Position::default()), Trust::Current);
-        Meta { id, term: 0, vote: None, commit: 0, trust, members, lives: Lives::default(), origin }
+        Meta {
+            id,
+            term: 0,
+            vote: None,
+            commit: 0,
+            trust,
+            members,
+            lives: Lives::default(),
+            origin,
+            halted: None,
+        }
     }
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
@@ -221,6 +234,7 @@ impl Replica {
             leader.tick(cx);
         }
         self.tick_raft(cx);
+        self.tick_halted(cx);
         if self.is_probe_due(cx) {
             self.probe(cx);
         }
@@ -249,11 +263,8 @@ impl Replica {
             _ => {}
         }
         self.move_to_disk_if_stopping(cx);
-        if matches!(self.stage, Stage::Whole)
-            && self.floor().is_some()
-            && self.takeover.is_none()
-            && self.prepare_to_join(cx)
-        {
+        let may_join = self.floor().is_some() && self.takeover.is_none() && self.meta.halted.is_none();
+        if matches!(self.stage, Stage::Whole) && may_join && self.prepare_to_join(cx) {
             self.join(cx);
         }
         if matches!(self.stage, Stage::Joined { .. }) {
@@ -263,6 +274,7 @@ impl Replica {
                 self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
+                self.advance_probation(cx);
                 self.tell_commit(cx);
                 self.acknowledge(cx);
                 if !self.has_admissible(cx) {
@@ -270,7 +282,7 @@ impl Replica {
                 }
             }
             self.take_synced(cx);
-            self.proofs.conclude(&self.state.members, self.applied);
+            self.conclude_proofs();
         }
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
@@ -308,12 +320,22 @@ impl Replica {
     fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
         if let Some(peer) = self.peers.get(to) {
             let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
-            cx.send(&peer.node, Note::Replica { shard, from, to, lives, body });
+            // An append names its leader's newest commit anyway.
+            let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
+            let committed = Some(self.committed_position()).filter(|_| !is_append);
+            let history = self.history().id;
+            cx.send(&peer.node, Note::Replica { shard, from, to, lives, history, committed, body });
         }
     }
 
     pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
-        cx.respond(to, self.leader_hint(cx), result);
+        let has_halted = self.meta.halted.is_some() && self.takeover.is_none();
+        let result = result.map_err(|decline| if has_halted { Decline::Halted } else { decline });
+        // The catalog's own map may be ahead of its node's.
+        let map =
+            self.state.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
+        let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
+        cx.respond_with_claim(to, self.leader_hint(cx), map_claim, result);
     }
 
     pub(crate) fn id(&self) -> ReplicaId {

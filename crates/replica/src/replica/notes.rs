@@ -1,7 +1,7 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
-use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::{Body, Lives, RaftKind};
+use embedps_protocol::{Claim, Holder, ReplicaId};
 
 use super::peers::Standing;
 use super::source::Fetch;
@@ -14,7 +14,7 @@ impl Replica {
         cx: &mut Context,
         sender: &Sender,
         from: ReplicaId,
-        lives: &Lives,
+        (lives, committed): (&Lives, Claim),
         body: Body,
     ) {
         // A founder has not yet written who it is, so it can promise nothing.
@@ -23,6 +23,10 @@ impl Replica {
             || from == self.meta.id
         {
             return;
+        }
+        if !self.check_peer(cx, sender.node, committed, &body) {
+            self.peers.meet(from, sender.node).heard = Some(cx.now);
+            return self.turn_away(cx, from, committed, &body);
         }
         self.hear_lives(cx, lives);
         let peer = self.peers.meet(from, sender.node);
@@ -81,11 +85,11 @@ impl Replica {
             }
             Body::Knows { index } => self.peers.knows(from, index),
             Body::Probe { round } => self.handle_probe(cx, from, round),
-            Body::Echo { round, committed, fit, brisk } => {
-                self.handle_echo(cx, from, round, committed, (fit, brisk))
+            Body::Echo { round, committed, checked, fit, brisk } => {
+                self.handle_echo(cx, from, round, (committed, checked), (fit, brisk))
             }
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
-            Body::Tell { nonce, testimony } => self.handle_tell(cx, from, nonce, testimony),
+            Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender.node), nonce, testimony),
             Body::Fetch { nonce, committed, begun, rows_from } => {
                 self.handle_fetch(cx, from, Fetch { nonce, committed, begun, rows_from });
             }
@@ -93,9 +97,20 @@ impl Replica {
             Body::Joining => self.handle_joining(cx, from, sender.node),
             // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
             Body::Away { .. } => self.tell_members(cx, from),
-            Body::Members(members) if members.index < self.meta.members.index => self.tell_members(cx, from),
-            Body::Members(members) => self.hear_members(cx, members),
-            Body::Absent => {}
+            Body::Members(members) if self.meta.members.is_newer_than(&members) => {
+                self.tell_members(cx, from)
+            }
+            Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
+            Body::Absent | Body::Halted(_) => {}
+        }
+    }
+
+    /// Answers a note that was not read. Each side learns from the other's members which history must give way.
+    fn turn_away(&mut self, cx: &mut Context, to: ReplicaId, committed: Claim, body: &Body) {
+        if committed.history == self.history().id {
+            self.answer_halted(cx, to, body);
+        } else {
+            self.tell_members(cx, to);
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embedps_protocol::codec;
-use embedps_protocol::{Answer, Decline, Refusal, Time};
+use embedps_protocol::{Answer, Claims, Decline, Refusal, Time};
 use embedps_table::{Cursor, TableSet, batch};
 
 use super::Replica;
@@ -28,7 +28,7 @@ pub(super) struct Pulls {
 pub(crate) struct Pull {
     pub(crate) asker: Asker,
     pub(crate) arrived: Time,
-    pub(crate) min_index: u64,
+    pub(crate) claims: Claims,
     pub(crate) tables_version: u64,
     pub(crate) wanted: Wanted,
 }
@@ -54,7 +54,9 @@ impl Pulls {
 
 impl Pull {
     fn waiting_bytes(&self) -> usize {
-        REQUEST_COST_BYTES + if let Wanted::Keys(keys) = &self.wanted { keys.len() } else { 0 }
+        REQUEST_COST_BYTES
+            + size_of_val(&*self.claims)
+            + if let Wanted::Keys(keys) = &self.wanted { keys.len() } else { 0 }
     }
 }
 
@@ -63,6 +65,8 @@ impl Replica {
         self.pulls.last_arrival = pull.arrived;
         let decline = if cx.stopping {
             Decline::Stopping
+        } else if let Err(decline) = self.check_claims(cx, &pull.claims) {
+            decline
         } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
         } else {
@@ -97,7 +101,8 @@ impl Replica {
     }
 
     fn serve_or_hold(&mut self, cx: &mut Context, pull: Pull) {
-        let caught_up = self.applied >= pull.min_index && self.state.tables.version >= pull.tables_version;
+        let caught_up = pull.claims.iter().all(|signed| self.holds(&signed.claim))
+            && self.state.tables.version >= pull.tables_version;
         if !self.is_fresh(pull.arrived) || (!caught_up && !self.is_worth_waiting(cx, &pull)) {
             return self.decline_pull(cx, pull.asker, Decline::Behind);
         }
@@ -137,10 +142,11 @@ impl Replica {
 
     /// Behind a backlog of entries, a pull is better off at another replica.
     fn is_worth_waiting(&self, cx: &Context, pull: &Pull) -> bool {
-        let log = self.log();
-        let backlog_bytes = log.cached_bytes_between(self.applied, pull.min_index);
-        let is_close = pull.min_index <= log.last().index
-            && (backlog_bytes <= 2 * cx.limits.apply_bytes || pull.min_index <= self.applied + 2);
+        let (log, index) =
+            (self.log(), pull.claims.iter().map(|it| it.claim.position.index).max().unwrap_or(0));
+        let backlog_bytes = log.cached_bytes_between(self.applied, index);
+        let is_close = index <= log.last().index
+            && (backlog_bytes <= 2 * cx.limits.apply_bytes || index <= self.applied + 2);
         is_close && cx.now - pull.arrived < cx.limits.pull_wait
     }
 

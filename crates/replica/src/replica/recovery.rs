@@ -22,7 +22,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
-use embedps_protocol::{Address, Forgot, Member, Position, ReplicaId, Time};
+use embedps_protocol::{Address, Holder, Member, Position, ReplicaId, Time};
 use raft::StateRole;
 
 use super::engine::MAX_INDEX;
@@ -48,8 +48,6 @@ pub(super) struct Recovery {
     life: Option<u64>,
     /// Once every witness knows of that life.
     floor: Option<Position>,
-    /// A node whose committed entries differ from this replica's. No catching up mends that.
-    contradicted_by: Option<Address>,
 }
 
 struct Witness {
@@ -59,7 +57,7 @@ struct Witness {
 }
 
 impl Recovery {
-    pub(super) fn new(cx: &mut Context, contradicted_by: Option<Address>) -> Self {
+    pub(super) fn new(cx: &mut Context) -> Self {
         Self {
             nonce: cx.nonce(),
             began: cx.now,
@@ -68,15 +66,12 @@ impl Recovery {
             awaited: Vec::new(),
             life: None,
             floor: None,
-            contradicted_by,
         }
     }
 
-    /// Whether it should be replaced. One with a history of its own must be kept.
+    /// Whether it should be replaced.
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
-        self.floor.is_none()
-            && self.contradicted_by.is_none()
-            && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
+        self.floor.is_none() && cx.now - self.began > cx.limits.peer_patience * PATIENCE_BEFORE_REPLACEMENT
     }
 
     fn awaits(&self, id: ReplicaId) -> bool {
@@ -108,11 +103,9 @@ impl Replica {
         self.recovery.as_ref().map_or(Some(Position::default()), |recovery| recovery.floor)
     }
 
-    /// What the replica knows itself to have lost, while that keeps it out of its group.
-    pub(super) fn forgot(&self) -> Option<Forgot> {
-        let recovery = self.recovery.as_ref().filter(|recovery| recovery.floor.is_none())?;
-        let writes = (self.meta.trust == Trust::RolledBack).then_some(Forgot::Writes);
-        recovery.contradicted_by.clone().map(Forgot::HistoryOf).or(writes)
+    /// Whether the replica knows itself to have lost writes, while that keeps it out of its group.
+    pub(super) fn is_rolled_back(&self) -> bool {
+        self.floor().is_none() && self.meta.trust == Trust::RolledBack
     }
 
     /// Whom its recovery waits for, whichever membership names them.
@@ -122,7 +115,7 @@ impl Replica {
     }
 
     pub(super) fn continue_recovery(&mut self, cx: &mut Context) {
-        let Some(mut recovery) = self.recovery.take_if(|it| it.contradicted_by.is_none()) else { return };
+        let Some(mut recovery) = self.recovery.take() else { return };
         let own = Testimony { unproven: true, ..self.testimony(self.meta.id) };
         let heard = || recovery.witnesses.values().map(|witness| &witness.newest).chain([&own]);
         // With a majority known to have lost writes, nobody may have them.
@@ -239,7 +232,7 @@ impl Replica {
     pub(super) fn handle_tell(
         &mut self,
         cx: &mut Context,
-        from: ReplicaId,
+        (from, node): (ReplicaId, &Address),
         nonce: u64,
         testimony: Testimony,
     ) {
@@ -253,7 +246,7 @@ impl Replica {
                 .get(&from)
                 .map_or(testimony.last, |witness| witness.least.min(testimony.last));
             recovery.witnesses.insert(from, Witness { newest: testimony, least });
-            self.hear_members(cx, members);
+            self.hear_members(cx, members, Holder::Node(node.clone()));
         }
     }
 }

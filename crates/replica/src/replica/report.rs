@@ -32,6 +32,7 @@ impl Replica {
         let phase = match self.stage {
             Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,
             _ if self.takeover.is_some() => Phase::Loading,
+            _ if self.meta.halted.is_some() => Phase::Halted,
             _ if self.recovery.is_some() => Phase::Recovering,
             Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
 
@@ -50,7 +51,8 @@ impl Replica {
             members: self.meta.members.clone(),
             missing: self.missing(cx, &self.meta.members.voters),
             awaited: self.awaited(),
-            forgot: self.forgot(),
+            rolled_back: self.is_rolled_back(),
+            halted: self.halted().filter(|_| self.takeover.is_none()),
             rows: self.row_work.counts.iter().copied().filter(|(_, rows)| *rows > 0).collect(),
             row_bytes: self.row_work.bytes,
             sessions: self.state.sessions.len() as u64,

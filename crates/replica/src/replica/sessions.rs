@@ -128,9 +128,14 @@ impl Sessions {
         let Some(session) = self.find(tag.session).map(|at| &mut self.open[at]) else {
             return Verdict::SessionEnded;
         };
+        // The client has answers that were never given here, so the shard was rolled back. It would wait for ever.
+        if tag.answered_below > session.next {
+            self.close(tag.session);
+            return Verdict::SessionEnded;
+        }
         session.used = index;
         if tag.answered_below > session.answered_below {
-            session.answered_below = tag.answered_below.min(session.next);
+            session.answered_below = tag.answered_below;
             self.refusals.forget(tag.session.index, session.answered_below);
         }
         if (session.answered_below..session.next).contains(&tag.sequence) {

@@ -64,6 +64,7 @@ impl Replica {
             let after = if fetch.begun { fetch.committed.index } else { self.applied };
             if !matches!(self.stage, Stage::Whole | Stage::Joined { .. })
                 || after < self.log().base().index
+                || (fetch.begun && after <= self.applied && !self.log().holds(fetch.committed))
                 || self.is_cheaper_to_start_over(cx, after)
             {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });

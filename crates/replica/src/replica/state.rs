@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, Entry, MapDelta, Membership, PushTag, SessionId,
+    Answer, Change, ClusterMap, Command, Entry, Lineage, MapDelta, Membership, Position, PushTag, SessionId,
 };
 use embedps_table::{TableSet, batch};
 use serde::{Deserialize, Serialize};
@@ -16,17 +16,24 @@ use super::sessions::{Intent, Sessions, Verdict};
 use super::{Replica, engine};
 use crate::RowJob;
 use crate::context::Context;
+use crate::trust::Records;
+
+/// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
+pub(super) const MAX_REIGNS: usize = 1024;
 
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) members: Membership,
+    pub(super) lineage: Lineage,
     pub(super) sessions: Sessions,
     pub(super) tables: TableSet,
     /// See [`super::aging`].
     pub(super) age_s: u32,
     /// In the catalog's group alone.
     pub(super) map: Option<Arc<ClusterMap>>,
+    /// Likewise.
+    pub(super) records: Records,
 }
 
 impl State {
@@ -57,6 +64,7 @@ impl Replica {
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;
+            self.state.lineage.extend(entry.position, MAX_REIGNS);
             let outcome = self.apply(cx, &entry);
             if let Some(leader) = &mut self.leader {
                 leader.applied(self.applied, &entry.command, outcome);
@@ -102,7 +110,13 @@ impl Replica {
                 self.take_digest(cx, *from);
                 return Outcome::Saved;
             }
-            Command::Catalog(changes) => return Outcome::Other(self.apply_catalog(cx, changes)),
+            Command::Catalog(changes) => {
+                return Outcome::Other(self.apply_catalog(cx, entry.position, changes));
+            }
+            Command::Record(reports) => {
+                reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
+            }
+            Command::Halt(loss) => self.halt(cx, loss.clone()),
         }
         Outcome::Other(Answer::Done)
     }
@@ -130,7 +144,9 @@ impl Replica {
             Verdict::OutOfOrder => Outcome::OutOfOrder,
             Verdict::SessionEnded => {
                 cx.cover("push after its session ended");
-                Outcome::Other(Answer::SessionEnded)
+                let is_recovered = tag.session.index < self.history().first_index;
+                let recovered = is_recovered.then(|| cx.now - self.in_history_since);
+                Outcome::Other(Answer::SessionEnded { session: tag.session, recovered })
             }
         }
     }
@@ -154,9 +170,9 @@ impl Replica {
         self.adopt_members(cx, members);
     }
 
-    fn apply_catalog(&mut self, cx: &mut Context, changes: &[Change]) -> Answer {
+    fn apply_catalog(&mut self, cx: &mut Context, to: Position, changes: &[Change]) -> Answer {
         let Some(map) = &mut self.state.map else { return Answer::Done };
-        let delta = MapDelta { from: map.version, to: self.applied, changes: changes.to_vec() };
+        let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
         Arc::make_mut(map).apply(&delta);
         cx.deltas.push(delta);
         let created =

@@ -39,7 +39,7 @@ impl Replica {
         let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
         match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
             Some(next) if tag.sequence == next => {}
-            Some(next) if tag.sequence > next => {
+            Some(next) if tag.sequence > next && tag.answered_below <= next => {
                 cx.cover("push declined for a gap");
                 return Err(Decline::Gap);
             }

@@ -216,8 +216,11 @@ mod tests {
     const SHARD: ShardId = ShardId(0);
 
     fn append(disk: &mut Disk, index: u64) {
-        let entry =
-            Entry { position: Position { term: 1, index }, command: Command::Noop, payload: "x".into() };
+        let entry = Entry {
+            position: Position { term: 1, index, ..Position::default() },
+            command: Command::Noop,
+            payload: "x".into(),
+        };
         let meta = Meta {
             id: ReplicaId(1),
             term: 1,
@@ -227,6 +230,7 @@ mod tests {
             members: Membership::default(),
             lives: Default::default(),
             origin: embedps_replica::disk::Origin::Copy(Position::default()),
+            halted: None,
         };
         let records = vec![Record::Meta(SHARD, meta), Record::Entry(SHARD, entry)];
         disk.submit_log(LogOp::Write { ticket: Ticket(index), records });

@@ -56,6 +56,8 @@ pub(crate) struct Worker {
     /// It takes no more steps.
     pub(crate) resting: bool,
     pub(crate) closed: bool,
+    /// The shards that it has been told have lost its pushes.
+    pub(crate) warned: BTreeSet<ShardId>,
 }
 
 impl Worker {
@@ -101,6 +103,7 @@ impl World {
             trials: Trials::default(),
             resting: false,
             closed: false,
+            warned: BTreeSet::new(),
         })));
         self.agenda.add(self.now, Event::Worker(number, WorkerEvent::Step));
         number
@@ -120,6 +123,10 @@ impl World {
         if self.workers.iter().flatten().all(|worker| worker.closed) {
             self.add_worker();
         }
+    }
+
+    pub(crate) fn drop_scratch_table(&mut self) {
+        self.run_worker(0, WorkerEvent::DropScratch);
     }
 
     fn is_cut_off(&self, worker: usize, node: usize) -> bool {
@@ -203,6 +210,13 @@ impl World {
                     worker.trials.answered(self.now, call, &report)
                 }
                 Output::Pushed(call, report) => self.record_push(worker, call, &report),
+                Output::Lost(shard) => {
+                    assert!(
+                        self.recovered.contains(&shard),
+                        "a worker is warned for no reason: shard {shard}"
+                    );
+                    worker.warned.insert(shard);
+                }
                 Output::Tables(call, result) => {
                     worker.trials.opened(call, &result);
                     if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {

@@ -231,6 +231,7 @@ impl World {
                             let was_limited = self.coverage.contains_key("fault: new memory limit");
                             ("worker: push refused for memory", was_limited)
                         }
+                        Refusal::Halted => ("worker: push to a halted shard", self.has_rolled_back),
                         Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
                             ("worker: push given up", worker.closed)
                         }
@@ -238,8 +239,9 @@ impl World {
                     (name, is_excused, embedps_checker::Outcome::Refused)
                 }
                 Outcome::InDoubt => {
-                    let may_end =
-                        self.plan.limits.sessions < AMPLE_SESSIONS || self.recovered.contains(shard);
+                    let may_end = self.plan.limits.sessions < AMPLE_SESSIONS
+                        || self.recovered.contains(shard)
+                        || self.has_rolled_back;
                     ("worker: push in doubt", may_end || worker.closed, embedps_checker::Outcome::InDoubt)
                 }
             };

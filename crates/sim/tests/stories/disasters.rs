@@ -1,7 +1,7 @@
 //! More is lost than the cluster promises to survive. It must say so, and make nothing up.
 
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{Answer, Durability, MAX_STALENESS, ReplicaId, ShardId};
+use embedps_protocol::{Answer, Durability, MAX_STALENESS, ShardId};
 use embedps_sim::{Moment, Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
@@ -143,7 +143,7 @@ fn order_blindly(world: &mut World, unseen: [usize; 3]) -> String {
     let plan = RecoveryPlan::draw(&map, &[reports]);
     let restart = plan.restarts.iter().find(|it| it.shard == SHARD).expect("the shard seems lost");
     let node = (0..6).find(|node| world.report(*node).is_some_and(|it| it.address == restart.node)).unwrap();
-    let order = restart.op(ReplicaId(77), map, ms(1_800_000_000_000));
+    let order = restart.op(77, map);
     for _ in 0..200 {
         match world.ask(node, order.clone()) {
             Some(Ok(Answer::Refused(why))) => return why.to_string(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Op, PushTag, Refusal, SessionId};
+use embedps_protocol::{Answer, Claims, Op, PushTag, Refusal, SessionId};
 use embedps_sim::{DiskHealth, World};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
@@ -20,7 +20,7 @@ struct Pusher {
     session: SessionId,
     sequence: u64,
     saved: u32,
-    min_index: u64,
+    claims: Claims,
 }
 
 impl Pusher {
@@ -31,7 +31,8 @@ impl Pusher {
         let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 1 });
         let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
         let id = (0..).find(|id| world.map().unwrap().shard_of(*id) == SHARD).unwrap();
-        let mut pusher = Self { table: table.id, id, session, sequence: 0, saved: 0, min_index: 0 };
+        let mut pusher =
+            Self { table: table.id, id, session, sequence: 0, saved: 0, claims: Claims::default() };
         pusher.push_for(world, Duration::from_secs(2));
         assert!(pusher.saved > 0);
         pusher
@@ -49,10 +50,11 @@ impl Pusher {
             let tag =
                 PushTag { session: self.session, sequence: self.sequence, answered_below: self.sequence };
             let (tables_version, batch) = (self.table.0, self.batch(&[-1.0]).into());
-            let push = Op::Push { shard: SHARD, tag, tables_version, batch };
+            let push = Op::Push { shard: SHARD, tag, claims: Default::default(), tables_version, batch };
             match world.leader(SHARD).and_then(|leader| world.ask(leader, push)) {
-                Some(Ok(Answer::Saved { index, .. })) => {
-                    (self.sequence, self.saved, self.min_index) = (self.sequence + 1, self.saved + 1, index);
+                Some(Ok(Answer::Saved { claim, .. })) => {
+                    (self.sequence, self.saved, self.claims) =
+                        (self.sequence + 1, self.saved + 1, [claim].into());
                 }
                 Some(Ok(answer)) => {
                     assert_eq!(answer, Answer::Refused(Refusal::OutOfMemory));
@@ -65,10 +67,10 @@ impl Pusher {
     }
 
     fn assert_no_push_is_lost(&self, world: &mut World) {
-        let Self { min_index, table: TableId(tables_version), .. } = *self;
+        let (claims, tables_version) = (self.claims.clone(), self.table.0);
         let keys = self.batch(&[]).into();
-        let row = world
-            .ask(cast(world)[0], Op::Pull { shard: SHARD, min_index, tables_version, hedge: false, keys });
+        let row =
+            world.ask(cast(world)[0], Op::Pull { shard: SHARD, claims, tables_version, hedge: false, keys });
         let expected = Answer::Rows((self.saved as f32).to_le_bytes().to_vec().into());
         assert_eq!(row, Some(Ok(expected)), "a row has expired while it was pushed");
     }

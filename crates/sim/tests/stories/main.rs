@@ -14,6 +14,7 @@ mod old_disks;
 mod placement;
 mod regrowth;
 mod restarts;
+mod rollbacks;
 mod seeds;
 mod slow_leaders;
 mod stops;

@@ -1,11 +1,11 @@
 //! `recover` is run twice, and the second does not know of the first.
 
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{ReplicaId, ShardId};
+use embedps_protocol::ShardId;
 use embedps_sim::{Plan, World, ms};
 
 use crate::regrowth::five_replicas;
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// Two of five forget a `recover`, so that no node that is there knows its index. Then their disks from between come back.
 #[test]
@@ -31,20 +31,27 @@ fn rebooted_disks_from_a_forgotten_recover_do_no_harm() {
         }
         (0..5).for_each(|node| world.start(node));
         [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+        // The workers still hold claims from the first, of which the second knows nothing. So that halts, once.
+        world.allow_halts();
         world.recover();
+        world.run_for(ms(3000));
+        [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+        world.recover_without_loss();
         assert!(world.run_until(ms(30_000), |world| world.voters(SHARD).len() == 5));
         world.settle();
+        world.forbid_halts();
 
         world.roll_back(0, between);
         world.power_off(0);
         world.start(0);
         world.run_for(ms(5000));
         world.await_service(&[SHARD]);
+        assert_no_errors(world, |world| world.run_for(ms(20_000)));
     });
 }
 
 /// Two operators draw the same plan. The order of one is held up, and is repeated until it arrives.
-fn two_operators(world: &mut World, second_is_later: bool) {
+fn two_operators(world: &mut World) {
     let [first, followers @ ..] = cast(world);
     followers.into_iter().for_each(|node| world.wipe(node));
     world.expect_refusal();
@@ -54,10 +61,8 @@ fn two_operators(world: &mut World, second_is_later: bool) {
     let reports = (0..3).filter_map(|node| world.report(node)).map(|it| (it.address.clone(), it)).collect();
     let plan = RecoveryPlan::draw(&map, &[reports]);
     let restart = plan.restarts.iter().find(|it| it.shard == SHARD).unwrap();
-    let earlier = world.now();
     world.recover();
-    let clock = ms(1_800_000_000_000) + if second_is_later { world.now() } else { earlier };
-    let order = restart.op(ReplicaId(77), map, clock);
+    let order = restart.op(77, map);
 
     assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 3));
     world.run_for(ms(1000));
@@ -75,7 +80,5 @@ fn two_operators(world: &mut World, second_is_later: bool) {
 
 #[test]
 fn a_second_operators_order_is_not_carried_out_on_a_group_that_has_been_recovered() {
-    for second_is_later in [false, true] {
-        tell(|plan| plan.settings.shards = 1, |world| two_operators(world, second_is_later));
-    }
+    tell(|plan| plan.settings.shards = 1, two_operators);
 }

@@ -10,7 +10,11 @@ use super::*;
 const PIECE_BYTES: [usize; 4] = [10_000, 0, 4_050, 700];
 
 fn head(index: u64) -> CheckpointHead {
-    CheckpointHead { replica: ReplicaId(7), position: Position { term: 1, index }, state: noise(index, 300) }
+    CheckpointHead {
+        replica: ReplicaId(7),
+        position: Position { term: 1, index, ..Position::default() },
+        state: noise(index, 300),
+    }
 }
 
 fn piece(index: u64, number: u64) -> Piece {

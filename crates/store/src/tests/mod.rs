@@ -206,6 +206,7 @@ fn meta(shard: ShardId, term: u64) -> Record {
             members,
             lives: Default::default(),
             origin: embedps_replica::disk::Origin::Copy(floor),
+            halted: None,
         },
     )
 }
@@ -216,13 +217,17 @@ fn noise(seed: u64, bytes: usize) -> bytes::Bytes {
 
 fn entry(shard: ShardId, term: u64, index: u64, bytes: usize) -> Record {
     let payload = noise(term << 16 | index, bytes);
-    Record::Entry(shard, Entry { position: Position { term, index }, command: Command::Noop, payload })
+    Record::Entry(
+        shard,
+        Entry { position: Position { term, index, ..Position::default() }, command: Command::Noop, payload },
+    )
 }
 
 fn map(version: u64) -> Record {
     Record::Map(Arc::new(ClusterMap {
         cluster: ClusterId(1),
         version,
+        lineage: Default::default(),
         seed: 2,
         settings: Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
         nodes: BTreeMap::new(),

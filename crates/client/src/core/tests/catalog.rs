@@ -17,7 +17,12 @@ impl Story {
     }
 
     fn change(&mut self, change: Change) -> Answer {
-        let delta = MapDelta { from: self.map.version, to: self.map.version + 1, changes: vec![change] };
+        let from = self.map.lineage.last();
+        let delta = MapDelta {
+            from,
+            to: embedps_protocol::Position { index: self.map.version + 1, ..from },
+            changes: vec![change],
+        };
         self.map.apply(&delta);
         Answer::Map(MapUpdate::Deltas(vec![delta]))
     }

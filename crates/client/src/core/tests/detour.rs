@@ -4,7 +4,7 @@ use embedps_protocol::SessionId;
 
 use super::*;
 
-const SAVED: Answer = Answer::Saved { index: 1, credit_bytes: u64::MAX };
+const SAVED: Answer = Answer::Saved { claim: super::claim(1), credit_bytes: u64::MAX };
 
 /// One shard, whose session is open, and whose nodes answer probes as the test says.
 struct Net {

@@ -38,7 +38,7 @@ impl Story {
         for sent in &sent {
             let answer = match sent.1.op {
                 Op::Pull { .. } => Answer::Rows(vec![0; 4].into()),
-                _ => Answer::Saved { index: 1, credit_bytes: u64::MAX },
+                _ => Answer::Saved { claim: super::claim(1), credit_bytes: u64::MAX },
             };
             self.reply(sent, Ok(answer));
         }

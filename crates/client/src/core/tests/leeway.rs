@@ -103,7 +103,7 @@ fn a_leader_that_hangs_just_after_the_overload_is_found_out_as_soon_as_ever() {
     let mut overload = Overload::new();
     overload.run(12_000, false);
     for sent in std::mem::take(&mut overload.pushes) {
-        overload.story.reply(&sent, Ok(Answer::Saved { index: 1, credit_bytes: u64::MAX }));
+        overload.story.reply(&sent, Ok(Answer::Saved { claim: super::claim(1), credit_bytes: u64::MAX }));
     }
     overload.has_backlog = false;
     overload.story.push(&[0], Skip::Nothing).unwrap();

@@ -5,7 +5,7 @@ use embedps_protocol::SessionId;
 use super::swamp::large_cluster;
 use super::*;
 
-const SAVED: Answer = Answer::Saved { index: 1, credit_bytes: u64::MAX };
+const SAVED: Answer = Answer::Saved { claim: super::claim(1), credit_bytes: u64::MAX };
 
 /// A client that only pushes. Replica `i` of each shard is in zone `i`.
 struct World {

@@ -12,7 +12,8 @@ mod swamp;
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    ClusterId, Durability, LeaderHint, MapUpdate, Member, Membership, Op, Placement, ReplicaId, Settings,
+    Claim, ClusterId, Durability, HistoryId, LeaderHint, MapUpdate, Member, Membership, Op, Placement,
+    Position, Reign, ReplicaId, Settings, SignedClaim,
 };
 use embedps_table::{Init, Optimizer, TableId, TableSet, TableSpec};
 
@@ -30,11 +31,12 @@ pub(crate) fn table(id: u64, dim: u32) -> Table {
 /// Every group is on all three nodes, and `a` should lead it.
 pub(crate) fn map(shards: u32) -> ClusterMap {
     let voters = (1..).zip(NODES).map(|(id, node)| Member { id: ReplicaId(id), node: node.into() }).collect();
-    let members = Membership { index: 1, term: 1, voters, learners: Vec::new() };
+    let members = Membership { index: 1, term: 1, voters, ..Membership::default() };
     let placement = Placement { members, target: NODES.map(Address::from).to_vec() };
     ClusterMap {
         cluster: ClusterId(1),
         version: 1,
+        lineage: Default::default(),
         seed: 5,
         settings: Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
         nodes: BTreeMap::new(),
@@ -109,7 +111,11 @@ impl Story {
 
     fn reply(&mut self, (node, request): &Sent, result: Result<Answer, Decline>) {
         let (leader, map_version) = (Some(self.leader.clone()), self.map.version);
-        self.core.handle_response(self.now, node, Response { id: request.id, leader, map_version, result });
+        self.core.handle_response(
+            self.now,
+            node,
+            Response { id: request.id, leader, map_version, map_claim: None, result },
+        );
         self.settle();
     }
 
@@ -161,4 +167,9 @@ impl Story {
         self.settle();
         Ok(result?.1.iter().map(|outage| outage.shard.0).collect())
     }
+}
+
+const fn claim(index: u64) -> SignedClaim {
+    let position = Position { term: 2, index, reign: Reign(7) };
+    SignedClaim { claim: Claim { history: HistoryId(0), position }, signature: [0; 16] }
 }

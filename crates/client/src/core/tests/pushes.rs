@@ -6,7 +6,7 @@ use crate::Outcome;
 const SAVED: Outcome = Outcome::Saved { index: 9 };
 
 fn saved() -> Result<Answer, Decline> {
-    Ok(Answer::Saved { index: 9, credit_bytes: u64::MAX })
+    Ok(Answer::Saved { claim: super::claim(9), credit_bytes: u64::MAX })
 }
 
 #[track_caller]
@@ -44,10 +44,12 @@ impl Story {
 fn a_pull_waits_for_the_last_saved_push() {
     let (mut story, _) = Story::pushing(2, Limits::default());
     let [first, second] = story.expect();
-    story.reply(&second, Ok(Answer::Saved { index: 12, credit_bytes: u64::MAX }));
+    story.reply(&second, Ok(Answer::Saved { claim: super::claim(12), credit_bytes: u64::MAX }));
     story.reply(&first, saved());
     story.pull(&[0], Skip::Nothing, FOREVER);
-    assert!(matches!(story.expect::<1>()[0].1.op, Op::Pull { min_index: 12, .. }));
+    assert!(
+        matches!(&story.expect::<1>()[0].1.op, Op::Pull { claims, .. } if **claims == [super::claim(12)])
+    );
 }
 
 #[test]
@@ -175,7 +177,8 @@ fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     story.reply(&first, Err(Decline::Busy));
     story.wait_ms(10);
     let [again] = story.expect();
-    story.reply(&again, Ok(Answer::SessionEnded));
+    let ended = Answer::SessionEnded { session: tag(&again).session, recovered: None };
+    story.reply(&again, Ok(ended.clone()));
     assert_eq!(story.outcomes(), [Outcome::InDoubt, Outcome::InDoubt]);
 
     let [open] = story.expect();
@@ -184,9 +187,22 @@ fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     story.reply(&open, session(&open, 20));
     let [third] = story.expect();
     assert_eq!((tag(&third).session.index, tag(&third).sequence), (20, 0));
-    story.reply(&second, Ok(Answer::SessionEnded));
+    story.reply(&second, Ok(ended));
     story.reply(&third, saved());
     assert_eq!(story.outcomes(), [SAVED]);
+}
+
+#[test]
+fn only_a_push_first_sent_after_recover_is_sent_again_in_a_new_session() {
+    for (recovered_ms, outcomes) in [(5, vec![Outcome::InDoubt]), (50, Vec::new())] {
+        let (mut story, _) = Story::pushing(1, Limits::default());
+        let [first] = story.expect();
+        story.wait_ms(10);
+        let recovered = Some(std::time::Duration::from_millis(recovered_ms));
+        story.reply(&first, Ok(Answer::SessionEnded { session: tag(&first).session, recovered }));
+        assert_eq!(story.outcomes(), outcomes);
+        assert_eq!(story.take().len(), 1 - outcomes.len());
+    }
 }
 
 #[test]
@@ -244,7 +260,7 @@ fn outrun(story: &mut Story, sent: &mut Vec<Sent>, pushes: usize, answers: usize
         admitted.push(tries.flatten().count());
         most_bytes = most_bytes.max(story.core.stats().window_bytes);
         sent.extend(story.take());
-        story.reply(&sent.remove(0), Ok(Answer::Saved { index: 9, credit_bytes: 1 }));
+        story.reply(&sent.remove(0), Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 1 }));
     }
     (admitted, most_bytes)
 }

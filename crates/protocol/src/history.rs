@@ -1,0 +1,310 @@
+//! How anybody can tell that a group has lost committed entries.
+//!
+//! No replica can prove its own disk current, and a group whose majority was restored from old disks uses the same
+//! terms and indexes again, for other entries. So each leader draws a random [`Reign`], which is part of every
+//! position that it gives out. A [`Claim`] names a committed position, and whoever holds one can ask any later
+//! state of the group whether it still contains that entry: its [`Lineage`] knows.
+//!
+//! `embedps recover` accepts a loss. It begins a new [`History`], which lists those that it replaces, so that
+//! their claims count against it no more. Nothing here depends on a clock.
+
+use std::fmt;
+
+use hmac::{Hmac, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+use crate::{Address, ClusterId, Position, ShardId};
+
+/// Drawn at random by each leader, to tell it from another that had the same term before a rollback.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reign(#[serde(with = "postcard::fixint::le")] pub u32);
+
+/// Drawn at random by `embedps recover`. The history that `embedps init` begins has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HistoryId(pub u64);
+
+/// A group's life from `init` or one `recover` to the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Which one it is.
+    pub id: HistoryId,
+    /// Where `recover` started its log: far beyond every index of the histories that it replaces.
+    pub first_index: u64,
+    /// The histories whose losses the operator has accepted, oldest first.
+    pub replaced: Vec<HistoryId>,
+}
+
+impl History {
+    /// A claim from further back than so many runs of `recover` halts the group once more.
+    pub const MAX_REPLACED: usize = 256;
+    /// A replica that `recover` does not see has not gone this far beyond the others.
+    const LEAD: u64 = 1 << 40;
+
+    /// The history that follows all of `earlier`, of which nothing beyond the index `above` is known.
+    pub fn after(id: HistoryId, above: u64, earlier: impl IntoIterator<Item = HistoryId>) -> Self {
+        let mut history = Self { id, first_index: above.saturating_add(Self::LEAD), replaced: Vec::new() };
+        history.replace(earlier);
+        history
+    }
+
+    /// Adds to those that it replaces.
+    pub fn replace(&mut self, earlier: impl IntoIterator<Item = HistoryId>) {
+        for id in earlier {
+            if !self.includes(id) {
+                self.replaced.push(id);
+            }
+        }
+        self.replaced.drain(..self.replaced.len().saturating_sub(Self::MAX_REPLACED));
+    }
+
+    /// Those that it replaces, and then itself.
+    pub fn ids(&self) -> impl Iterator<Item = HistoryId> + '_ {
+        self.replaced.iter().copied().chain([self.id])
+    }
+
+    /// Whether it is that history, or replaces it.
+    pub fn includes(&self, other: HistoryId) -> bool {
+        self.id == other || self.replaces(other)
+    }
+
+    /// Whether it came after that history, and knows of it.
+    pub fn replaces(&self, other: HistoryId) -> bool {
+        self.replaced.contains(&other)
+    }
+
+    /// The position with which `recover` starts the log.
+    pub fn first_position(&self) -> Position {
+        Position { term: self.first_index, index: self.first_index, reign: Reign(self.id.0 as u32) }
+    }
+}
+
+/// Says that a group has committed the entry at this position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Claim {
+    pub history: HistoryId,
+    pub position: Position,
+}
+
+impl Claim {
+    /// Whether every state that holds this claim also holds the other.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.position.covers(other.position)
+    }
+}
+
+/// A claim for a client to keep. Nodes trust each other's claims, but a client's must be one that a node made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct SignedClaim {
+    pub claim: Claim,
+    pub signature: [u8; 16],
+}
+
+/// Signs and checks claims, with a key for each of the cluster's secrets. No token reveals one.
+#[derive(Clone)]
+pub struct ClaimKeys(Vec<Hmac<Sha256>>);
+
+impl ClaimKeys {
+    /// The first key signs, and each is accepted.
+    pub fn new(keys: &[[u8; 32]]) -> Self {
+        Self(keys.iter().map(|key| Hmac::new_from_slice(key).expect("HMAC takes any key")).collect())
+    }
+
+    /// Vouches for a claim about this group.
+    pub fn sign(&self, cluster: ClusterId, shard: ShardId, claim: Claim) -> SignedClaim {
+        let mac = self.macs(cluster, shard, claim).next().map(|mac| mac.finalize().into_bytes());
+        SignedClaim { claim, signature: mac.and_then(|mac| mac.first_chunk().copied()).unwrap_or_default() }
+    }
+
+    /// Whether a node has made the claim, about this very group.
+    pub fn accept(&self, cluster: ClusterId, shard: ShardId, signed: &SignedClaim) -> bool {
+        self.macs(cluster, shard, signed.claim)
+            .any(|mac| mac.verify_truncated_left(&signed.signature).is_ok())
+    }
+
+    fn macs(&self, cluster: ClusterId, shard: ShardId, claim: Claim) -> impl Iterator<Item = Hmac<Sha256>> {
+        let Position { term, index, reign } = claim.position;
+        let words =
+            [cluster.0, shard.0.into(), claim.history.0, term, index, reign.0.into()].map(u64::to_le_bytes);
+        self.0.iter().map(move |key| key.clone().chain_update(words.as_flattened()))
+    }
+}
+
+impl Default for ClaimKeys {
+    fn default() -> Self {
+        Self::new(&[[0; 32]])
+    }
+}
+
+/// The entries that have led to a state: the last one of each reign.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Oldest first.
+    ends: Vec<Position>,
+    /// Reigns up to this index have been dropped from the list.
+    forgotten_through: u64,
+}
+
+/// What a [`Lineage`] says of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The entry is part of the state.
+    Held,
+    /// The state has not got that far.
+    Ahead,
+    /// The state has gone another way, or belongs to a history that does not know the claim's.
+    Contradicted,
+    /// The entry is lost, and `embedps recover` has accepted that.
+    Replaced,
+    /// The claim is older than the list.
+    Forgotten,
+}
+
+impl Lineage {
+    /// Of a state that begins here.
+    pub fn starting_at(position: Position) -> Self {
+        Self { ends: vec![position], forgotten_through: 0 }
+    }
+
+    /// Takes in the next entry, and keeps at most so many reigns.
+    pub fn extend(&mut self, position: Position, max_reigns: usize) {
+        self.ends.pop_if(|end| position.covers(*end));
+        self.ends.push(position);
+        if let Some(dropped) = self.ends.drain(..self.ends.len().saturating_sub(max_reigns)).next_back() {
+            self.forgotten_through = dropped.index;
+        }
+    }
+
+    /// The newest entry.
+    pub fn last(&self) -> Position {
+        self.ends.last().copied().unwrap_or_default()
+    }
+
+    /// How many reigns have begun since this entry, if it is part of the state.
+    pub fn reigns_since(&self, position: Position) -> Option<usize> {
+        self.ends.iter().rev().position(|end| end.covers(position))
+    }
+
+    /// `history` is that of the state.
+    pub fn judge(&self, history: &History, claim: &Claim) -> Verdict {
+        let index = claim.position.index;
+        if self.reigns_since(claim.position).is_some() && history.includes(claim.history) {
+            Verdict::Held
+        } else if history.replaces(claim.history) {
+            Verdict::Replaced
+        } else if claim.history != history.id {
+            Verdict::Contradicted
+        } else if index <= self.forgotten_through {
+            Verdict::Forgotten
+        } else if index > self.last().index {
+            Verdict::Ahead
+        } else {
+            Verdict::Contradicted
+        }
+    }
+}
+
+/// Why a group refuses everybody: it lacks an entry that it once committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// For that entry.
+    pub claim: Claim,
+    /// Who showed it.
+    pub holder: Holder,
+}
+
+/// Who keeps claims.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Holder {
+    Client,
+    Catalog,
+    Node(Address),
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Client => f.write_str("a client"),
+            Self::Catalog => f.write_str("the catalog"),
+            Self::Node(node) => node.fmt(f),
+        }
+    }
+}
+
+/// What a shard's leader tells the catalog, which keeps one claim for each shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The catalog's claim as the leader last heard it, and found it in order.
+    pub checked: Claim,
+    /// Its own newest.
+    pub committed: Claim,
+}
+
+impl Progress {
+    /// Whether it may take the place of the catalog's claim. Otherwise the evidence of a loss could be overwritten.
+    pub fn supersedes(&self, recorded: &Claim) -> bool {
+        self.committed != *recorded && (self.committed.covers(recorded) || self.checked == *recorded)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(history: u64, reign: u32, index: u64) -> Claim {
+        Claim { history: HistoryId(history), position: Position { term: 2, index, reign: Reign(reign) } }
+    }
+
+    fn lineage(ends: &[(u32, u64)], max_reigns: usize) -> Lineage {
+        let mut lineage = Lineage::default();
+        ends.iter().for_each(|&(reign, index)| lineage.extend(claim(0, reign, index).position, max_reigns));
+        lineage
+    }
+
+    #[test]
+    fn a_restored_group_that_uses_a_term_and_an_index_again_does_not_hold_their_claim() {
+        let restored = lineage(&[(7, 4), (7, 5), (9, 6), (9, 8)], 8);
+        let judge = |claim| restored.judge(&History::default(), &claim);
+        assert_eq!(judge(claim(0, 7, 3)), Verdict::Held);
+        assert_eq!(judge(claim(0, 7, 6)), Verdict::Contradicted);
+        assert_eq!(judge(claim(0, 8, 8)), Verdict::Contradicted);
+        assert_eq!(judge(claim(0, 9, 9)), Verdict::Ahead);
+    }
+
+    #[test]
+    fn only_the_claims_of_a_listed_history_are_excused() {
+        let history = History::after(HistoryId(2), 5, [HistoryId(0)]);
+        let mut recovered = lineage(&[(7, 5)], 8);
+        recovered.extend(history.first_position(), 8);
+        assert_eq!(recovered.judge(&history, &claim(0, 7, 5)), Verdict::Held);
+        assert_eq!(recovered.judge(&history, &claim(0, 7, 6)), Verdict::Replaced);
+        assert_eq!(recovered.judge(&history, &claim(1, 8, 6)), Verdict::Contradicted);
+    }
+
+    #[test]
+    fn a_claim_from_before_the_list_neither_passes_nor_proves() {
+        let short = lineage(&[(7, 5), (8, 6), (9, 7)], 2);
+        assert_eq!(short.judge(&History::default(), &claim(0, 7, 5)), Verdict::Forgotten);
+    }
+
+    #[test]
+    fn a_signature_fits_one_claim_of_one_group_under_a_key_that_is_still_held() {
+        let (cluster, shard, keys) = (ClusterId(1), ShardId(2), ClaimKeys::new(&[[1; 32]]));
+        let signed = keys.sign(cluster, shard, claim(0, 7, 5));
+        assert!(ClaimKeys::new(&[[2; 32], [1; 32]]).accept(cluster, shard, &signed));
+        assert!(!ClaimKeys::new(&[[2; 32]]).accept(cluster, shard, &signed));
+        assert!(!keys.accept(cluster, ShardId(3), &signed) && !keys.accept(ClusterId(4), shard, &signed));
+        assert!(!keys.accept(cluster, shard, &SignedClaim { claim: claim(0, 7, 6), ..signed }));
+    }
+
+    #[test]
+    fn a_report_from_another_reign_replaces_only_the_claim_that_it_has_checked() {
+        let recorded = claim(0, 7, 5);
+        let report = |checked, committed| Progress { checked, committed }.supersedes(&recorded);
+        assert!(report(Claim::default(), claim(0, 7, 6)) && report(recorded, claim(0, 8, 6)));
+        assert!(!report(claim(0, 7, 4), claim(0, 8, 9)) && !report(Claim::default(), claim(0, 7, 4)));
+    }
+}

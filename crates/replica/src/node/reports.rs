@@ -1,0 +1,90 @@
+//! Carries claims between a node's replicas and the catalog. See [`crate::trust`].
+//!
+//! A map is a claim too, and the catalog is held to it like any group: a node that has a newer map than the catalog
+//! shows that the catalog was rolled back.
+
+use embedps_protocol::peer::Note;
+use embedps_protocol::{
+    Address, Claim, ClusterMap, Holder, Loss, Progress, ShardId, SignedClaim, Time, Verdict,
+};
+
+use super::Node;
+
+/// While a replica waits for the answer, a node reports this many times as often as it announces itself.
+const URGENT_REPORTS_PER_PERIOD: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    last_sent: Option<Time>,
+    /// From a client, for a map that this node's own has not come from.
+    shown_map: Option<Claim>,
+}
+
+impl Node {
+    /// Goes in the frame of an announcement, unless it is urgent.
+    pub(super) fn report_to_catalog(&mut self, has_announced: bool) {
+        let Some(map) = self.cx.map.clone() else { return };
+        let shards = || self.replicas.iter().filter(|(shard, _)| **shard != ShardId::CATALOG);
+        let pause = self.cx.announce_period(map.nodes.len()) / URGENT_REPORTS_PER_PERIOD;
+        let is_rested = self.reports.last_sent.is_none_or(|last| self.cx.now - last >= pause);
+        if !(has_announced || is_rested && shards().any(|(_, replica)| replica.awaits_record())) {
+            return;
+        }
+        let concerned = shards().filter(|(_, replica)| replica.is_leader() || replica.awaits_record());
+        let shards = concerned.map(|(shard, replica)| (*shard, replica.progress())).collect();
+        self.reports
+            .shown_map
+            .take_if(|claim| !matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted));
+        let own = Loss { claim: map.claim(), holder: Holder::Node(self.cx.address.clone()) };
+        let shown = self.reports.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
+        let maps = [own].into_iter().chain(shown).collect();
+        let note = Note::Report { process: self.discovery.process, shards, maps };
+        self.discovery.catalog_nodes(&map).for_each(|node| self.cx.send(node, note.clone()));
+        self.reports.last_sent = Some(self.cx.now);
+    }
+
+    pub(super) fn handle_map_claims(&mut self, map: &ClusterMap, claims: &[SignedClaim]) {
+        let open =
+            claims.iter().find(|it| matches!(map.judge(&it.claim), Verdict::Ahead | Verdict::Contradicted));
+        if let Some(signed) = open.filter(|signed| self.cx.is_genuine(ShardId::CATALOG, signed)) {
+            self.reports.shown_map = Some(signed.claim);
+        }
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        from: &Address,
+        process: u64,
+        shards: Vec<(ShardId, Option<Progress>)>,
+        maps: Vec<Loss>,
+    ) {
+        self.with(ShardId::CATALOG, |catalog, cx| {
+            maps.into_iter().for_each(|map| catalog.challenge(cx, map))
+        });
+        let catalog = self.replicas.get(&ShardId::CATALOG);
+        let Some(records) = catalog.and_then(|catalog| catalog.records(&self.cx)) else { return };
+        let count = self.cx.map.as_ref().map_or(0, |map| map.shards.len());
+        let shards = shards.into_iter().filter(|(shard, _)| (shard.0 as usize) < count);
+        let mut recorded = Vec::new();
+        for (shard, progress) in shards {
+            recorded.push((shard, records.of(shard)));
+            if let Some((steward, progress)) = self.steward.as_mut().zip(progress)
+                && records.is_news(shard, &progress)
+            {
+                steward.progress.insert(shard, progress);
+            }
+        }
+        if !recorded.is_empty() {
+            self.cx.send(from, Note::Recorded { process, shards: recorded });
+        }
+    }
+
+    /// An answer to an earlier run of the node may be older than what it lost.
+    pub(super) fn handle_recorded(&mut self, process: u64, shards: Vec<(ShardId, Claim)>) {
+        if process == self.discovery.process {
+            for (shard, recorded) in shards.into_iter().filter(|(shard, _)| *shard != ShardId::CATALOG) {
+                self.with(shard, |replica, cx| replica.handle_recorded(cx, recorded));
+            }
+        }
+    }
+}

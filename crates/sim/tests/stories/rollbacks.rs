@@ -1,0 +1,215 @@
+//! A majority goes back to old disks, and somebody knows. Or somebody only says so.
+
+use embedps_protocol::{Claim, Decline, HistoryId, Op, Position, Reign, ShardId, SignedClaim};
+use embedps_sim::{Host, Image, Plan, World, ms};
+
+use crate::{SHARD, assert_no_errors, cast, tell};
+
+/// One shard, and a catalog on other nodes.
+fn apart(world: &mut World) -> (ShardId, Vec<usize>, Vec<usize>) {
+    let catalog = world.voters(ShardId::CATALOG);
+    let is_apart = |shard: &ShardId| world.voters(*shard).iter().all(|node| !catalog.contains(node));
+    let shard = world
+        .shards()
+        .into_iter()
+        .find(is_apart)
+        .expect("the catalog is in at most three of the four replica sets");
+    (shard, world.voters(shard), catalog)
+}
+
+fn twelve_nodes(plan: &mut Plan) {
+    (plan.nodes, plan.settings.shards) = (12, 4);
+}
+
+fn save(world: &World, nodes: &[usize]) -> Vec<(usize, Image)> {
+    nodes.iter().map(|node| (*node, world.snapshot(*node))).collect()
+}
+
+fn reboot_onto(world: &mut World, disks: Vec<(usize, Image)>) {
+    let nodes: Vec<_> = disks.iter().map(|(node, _)| *node).collect();
+    for (node, image) in disks {
+        world.roll_back(node, image);
+        world.power_off(node);
+    }
+    nodes.into_iter().for_each(|node| world.start(node));
+}
+
+fn has_halted(world: &World, shard: ShardId) -> bool {
+    world.status().unwrap().groups().any(|group| group.id == shard && group.halted)
+}
+
+/// Keeps the workers and their claims away from these nodes.
+fn hide_from_workers(world: &mut World, nodes: &[usize]) -> embedps_sim::Cut {
+    let (workers, nodes): (Vec<_>, Vec<_>) =
+        ((0..10).map(Host::Worker).collect(), nodes.iter().copied().map(Host::Node).collect());
+    world.cut(&workers, &nodes, true, None)
+}
+
+#[test]
+fn the_workers_halt_a_cluster_that_has_gone_back_whole() {
+    tell(
+        |_| (),
+        |world| {
+            let disks = save(world, &[0, 1, 2]);
+            world.await_service(&world.shards());
+            world.expect_rollback(false);
+            reboot_onto(world, disks);
+            assert!(world.run_until(ms(5000), |world| has_halted(world, SHARD)));
+            assert_eq!(world.see_rollback_through(), 1);
+        },
+    );
+}
+
+/// The third has never restarted, and lacks the pushes too.
+#[test]
+fn a_shard_serves_nothing_older_than_the_catalog_has_recorded() {
+    tell(twelve_nodes, |world| {
+        let (shard, nodes, _) = apart(world);
+        let (third, disks) = (nodes[2], save(world, &nodes[..2]));
+        let cut = world.isolate(&[third]);
+        world.run_for(ms(4000));
+        hide_from_workers(world, &nodes);
+        world.expect_rollback(true);
+        // Its answer comes after the shard has elected a leader.
+        for node in &nodes {
+            (0..12)
+                .filter(|other| !nodes.contains(other))
+                .for_each(|other| world.delay(*node, other, ms(1000)));
+        }
+        reboot_onto(world, disks);
+        world.mend(cut);
+        for _ in 0..100 {
+            world.run_for(ms(50));
+            assert!(nodes.iter().all(|node| !world.read_from(*node, shard)), "an old state is served");
+        }
+        assert!(has_halted(world, shard));
+        world.see_rollback_through();
+    });
+}
+
+#[test]
+fn a_shard_that_started_without_the_catalog_is_checked_when_that_returns() {
+    tell(twelve_nodes, |world| {
+        let (shard, nodes, catalog) = apart(world);
+        let disks = save(world, &nodes);
+        world.run_for(ms(3000));
+        hide_from_workers(world, &nodes);
+        catalog.iter().for_each(|node| world.power_off(*node));
+        world.expect_rollback(false);
+        reboot_onto(world, disks);
+        world.run_for(ms(8000));
+        assert!(world.read_from(nodes[0], shard), "the shard waits for the catalog without end");
+        catalog.iter().for_each(|node| world.start(*node));
+        assert!(world.run_until(ms(5000), |world| has_halted(world, shard)), "the loss goes unnoticed");
+        world.see_rollback_through();
+    });
+}
+
+#[test]
+fn the_nodes_halt_a_catalog_that_has_gone_back() {
+    tell(twelve_nodes, |world| {
+        let (_, _, catalog) = apart(world);
+        let disks = save(world, &catalog);
+        world.add_node();
+        world.settle();
+        world.expect_rollback(false);
+        reboot_onto(world, disks);
+        assert!(world.run_until(ms(5000), |world| has_halted(world, ShardId::CATALOG)));
+        world.see_rollback_through();
+    });
+}
+
+/// Two return to marks on former machines, after one of them was drained, while the rest are down.
+#[test]
+fn marks_left_behind_by_a_former_majority_cost_no_push_in_silence() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards) = (4, 1),
+        |world| {
+            let [a, b, _] = cast(world);
+            let left = [a, b].map(|node| {
+                let left = world.move_away(node);
+                world.start(node);
+                world.settle();
+                left
+            });
+            world.drain(a);
+            world.settle();
+            world.await_service(&[SHARD]);
+            world.expect_rollback(false);
+            (0..4).for_each(|node| world.crash(node));
+            [a, b].into_iter().zip(&left).for_each(|(node, left)| world.move_back(node, left));
+            world.run_for(ms(10_000));
+            world.see_rollback_through();
+        },
+    );
+}
+
+/// All three are restored twice, and then one gets its disk from the first time, when the same term had another leader.
+#[test]
+fn logs_of_one_term_and_two_reigns_are_not_spliced() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let first = [0, 1, 2].map(|node| world.save_with_mark(node));
+            hide_from_workers(world, &[0, 1, 2]);
+            world.expect_rollback(false);
+            let [between, _] = [1, 3].map(|entries| {
+                (0..3).for_each(|node| world.crash(node));
+                (0..3).for_each(|node| world.move_back(node, &first[node]));
+                assert!(world.run_until(ms(5000), |world| world.leader(SHARD).is_some()));
+                let leader = world.leader(SHARD).unwrap();
+                world.run_for(ms(entries));
+                let between = (leader, world.save_with_mark(leader));
+                world.run_for(ms(500));
+                between
+            });
+            world.move_back(between.0, &between.1);
+            world.run_for(ms(3000));
+            world.see_rollback_through();
+        },
+    );
+}
+
+#[test]
+fn a_forged_claim_halts_nothing() {
+    tell(
+        |_| (),
+        |world| {
+            let [leader, ..] = cast(world);
+            let position = Position { term: 9, index: 1 << 30, reign: Reign(9) };
+            let forged = SignedClaim { claim: Claim { history: HistoryId(0), position }, signature: [9; 16] };
+            assert_no_errors(world, |world| {
+                let (claims, keys) = ([forged].into(), Default::default());
+                let pull = Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: false, keys };
+                assert_eq!(world.ask(leader, pull), Some(Err(Decline::LacksPush)));
+                (0..3).for_each(|node| _ = world.ask(node, Op::Map { have: 0, claims: [forged].into() }));
+            });
+        },
+    );
+}
+
+/// `recover` gives up two nodes that are only cut off, and that go on acknowledging pushes.
+#[test]
+fn what_given_up_nodes_acknowledge_halts_nothing_and_its_worker_is_told() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [a, b, c] = cast(world);
+            world.expect_rollback(false);
+            let hidden = hide_from_workers(world, &[c]);
+            let apart = world.isolate(&[c]);
+            world.run_for(ms(2000));
+            world.recover_blindly(c);
+            world.await_service(&[SHARD]);
+            // The operator has accepted the loss of all that the two acknowledge, until they hear of it.
+            world.begin_epoch(SHARD);
+            let given_up = hide_from_workers(world, &[a, b]);
+            world.mend(apart);
+            world.run_for(ms(2000));
+            [hidden, given_up].into_iter().for_each(|cut| world.mend(cut));
+            world.forbid_halts();
+            assert!(world.run_until(ms(10_000), |world| world.are_all_warned(SHARD)), "a worker is not told");
+            assert_eq!(world.see_rollback_through(), 0);
+        },
+    );
+}

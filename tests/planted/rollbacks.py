@@ -1,0 +1,87 @@
+"""Bugs in how a rollback is noticed, and in what may pass for one."""
+
+from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
+
+ROLLBACKS = f"{REPLICA}/rollbacks.rs"
+HISTORY = "crates/protocol/src/history.rs"
+OWN_PUSHES = "a worker misses its own pushes after a rollback"
+OLD_STATE = "an old state is served|takes itself for fresh"
+
+BUGS = [
+    Bug(
+        "claim-is-an-index",
+        "A claim counts as held by any state that has reached its index.",
+        [Edit(HISTORY, "end.covers(position)", "end.index >= position.index")],
+        Seeds(OWN_PUSHES, mode="--rollbacks"),
+    ),
+    Bug(
+        "never-halts",
+        "A leader that lacks a claim only declines its holder, and serves everybody else.",
+        [Edit(ROLLBACKS, "let is_lacking = self.lacks_entry(&loss.claim)", "@ && false")],
+        Seeds("a shard neither serves every worker nor refuses", mode="--rollbacks"),
+    ),
+    Bug(
+        "halts-without-commit",
+        "A leader that lacks a claim halts at once, though it may only be deposed.",
+        [Edit(ROLLBACKS, "self.propose(cx, Command::Halt(loss), Bytes::new());", "self.halt(cx, loss);")],
+        Seeds("a false alarm"),
+    ),
+    Bug(
+        "forged-claim-halts",
+        "A client's claim is believed without its signature.",
+        [Edit(ROLLBACKS, "cx.is_genuine(self.shard, signed)", "(@ || true)")],
+        story("rollbacks", "a_forged_claim_halts_nothing", "a false alarm"),
+    ),
+    Bug(
+        "serves-before-catalog",
+        "A replica that has restarted serves before the catalog has answered.",
+        [Edit(f"{REPLICA}/load.rs", "replica.probation = Probation::START;", "")],
+        story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
+    ),
+    Bug(
+        "unchecked-helps-a-proof",
+        "A replica that waits for the catalog serves nothing, but vouches for another.",
+        [Edit(f"{REPLICA}/freshness.rs", "if checked {", "if checked || true {")],
+        story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
+    ),
+    Bug(
+        "report-overwrites",
+        "The catalog takes any report in place of the claim that it has.",
+        [Edit(HISTORY, "self.checked == *recorded", "(@ || true)")],
+        RustTest(
+            HISTORY, "a_report_from_another_reign_replaces_only_the_claim_that_it_has_checked", "assertion"
+        ),
+    ),
+    Bug(
+        "replaced-claim-halts",
+        "A claim from a history that `recover` has replaced halts its successor.",
+        [Edit(HISTORY, "} else if history.replaces(claim.history) {", "} else if false {")],
+        story(
+            "rollbacks",
+            "what_given_up_nodes_acknowledge_halts_nothing_and_its_worker_is_told",
+            "a false alarm",
+        ),
+    ),
+    Bug(
+        "loss-without-warning",
+        "After `recover`, a client drops the claim of a lost push without a word.",
+        [
+            Edit(
+                "crates/client/src/core/routes.rs",
+                "self.outputs.push(Output::Lost(shard))",
+                "drop(Output::Lost(shard))",
+            )
+        ],
+        Seeds("a worker is not warned of its loss", mode="--rollbacks"),
+    ),
+    Bug(
+        "resends-across-recover",
+        "A push that was sent before `recover` is sent again in a new session.",
+        [Edit("crates/client/src/core/window.rs", "cx.now - sent.at < ended", "@ || !ended.is_zero()")],
+        RustTest(
+            "crates/client/src/core/tests/pushes.rs",
+            "only_a_push_first_sent_after_recover_is_sent_again_in_a_new_session",
+            "assertion",
+        ),
+    ),
+]

@@ -1,0 +1,188 @@
+"""A majority goes back to old disks. Whoever knows of what is lost halts the shard, and `recover` accepts it."""
+
+import urllib.request
+import warnings
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually, reserve_port
+
+ONE = np.ones((1, 1), np.float32)
+
+
+def counter(client: embedps.Client, shard: int = 0) -> tuple[embedps.Table, np.ndarray]:
+    """A table, and one ID of the shard."""
+    table = client.table("counts", dim=1, timeout=PATIENCE_S)
+    ids = np.arange(1000, dtype=np.uint64)
+    return table, ids[table.shard_of(ids) == shard][:1]
+
+
+def add(table: embedps.Table, ids: np.ndarray, pushes: int) -> None:
+    for _ in range(pushes):
+        table.push(ids, -ONE).result(PATIENCE_S)
+
+
+def save(nodes: Sequence[Node]) -> dict[Node, Path]:
+    disks = {node: node.save_disk() for node in nodes}
+    for node in nodes:
+        node.start()
+    nodes[0].cluster.wait_healthy()
+    return disks
+
+
+def reboot_onto(disks: dict[Node, Path]) -> None:
+    for node, disk in disks.items():
+        node.power_off()
+        node.restore_disk(disk)
+    for node in disks:
+        node.start()
+
+
+def assert_halted(cluster: Cluster, shard: int, holder: str) -> None:
+    status = eventually(lambda: s if (s := cluster.status())["shards"][shard]["halted"] else {}, "a halt")
+    assert not status["healthy"]
+    assert any(f"HALTED: {holder}" in it and "embedps recover" in it for it in status["problems"]), status
+    with cluster.connect() as newcomer:
+        table, ids = counter(newcomer, shard)
+        with pytest.raises(embedps.ShardUnavailable, match="lost acknowledged pushes"):
+            table.pull(ids, timeout=PATIENCE_S)
+
+
+def all_three(cluster: Cluster, push: Callable[[], None]) -> None:
+    disks = save(cluster.nodes)
+    push()
+    reboot_onto(disks)
+
+
+def two_while_the_third_missed_the_pushes(cluster: Cluster, push: Callable[[], None]) -> None:
+    *two, third = cluster.nodes
+    disks = save(two)
+    third.kill()
+    push()
+    reboot_onto(disks)
+    third.start()
+
+
+def the_tail_of_the_log(cluster: Cluster, push: Callable[[], None]) -> None:
+    (node,) = cluster.nodes
+    cluster.verify()
+    file = max((node.data / "log").iterdir())
+    before = file.read_bytes()
+    push()
+    node.power_off()
+    file.write_bytes(before)
+    node.start()
+
+
+@pytest.mark.parametrize(
+    ("nodes", "roll_back"),
+    [(3, all_three), (3, two_while_the_third_missed_the_pushes), (1, all_three), (1, the_tail_of_the_log)],
+)
+def test_a_client_whose_pushes_are_gone_halts_the_shard(
+    start_cluster: StartCluster, nodes: int, roll_back: Callable[[Cluster, Callable[[], None]], None]
+) -> None:
+    cluster = start_cluster(nodes, shards=1, replicas=nodes)
+    with cluster.connect() as client:
+        table, ids = counter(client)
+        add(table, ids, 5)
+        roll_back(cluster, lambda: add(table, ids, 10))
+
+        # Neither has a timeout of its own.
+        with pytest.raises(embedps.ShardUnavailable, match="lost acknowledged pushes"):
+            table.prefetch(ids).result(PATIENCE_S)
+        with pytest.raises(embedps.PushError, match="lost acknowledged pushes"):
+            table.push(ids, -ONE).result(PATIENCE_S)
+        with pytest.raises(embedps.PushError):
+            client.flush()
+        assert_halted(cluster, 0, "")
+        assert cluster.run("verify", "--timeout", "1", check=False).returncode != 0
+
+        assert "LOSES" in cluster.run("recover", "--yes").stdout
+        with pytest.warns(embedps.PushesLost, match=r"shards \[0\]"):
+            add(table, ids, 1)
+        with warnings.catch_warnings():
+            warnings.simplefilter("error")
+            assert table.pull(ids, timeout=PATIENCE_S).item() == 6
+    cluster.wait_healthy()
+    cluster.verify()
+
+
+def test_the_catalog_halts_a_shard_though_its_clients_are_gone(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(12, shards=4)
+    status = cluster.wait_settled()
+    shard = next(
+        it["id"] for it in status["shards"] if not set(it["replicas"]) & set(status["catalog"]["replicas"])
+    )
+    nodes = cluster.replicas(shard)
+    with reserve_port() as port:
+        http = f"127.0.0.1:{port.getsockname()[1]}"
+    nodes[0].arguments += ["--http", http]
+    with cluster.connect() as client:
+        table, ids = counter(client, shard)
+        disks = save(nodes)
+        add(table, ids, 200)
+
+        def recorded() -> int:
+            members = cluster.status()["catalog"]["members"]
+            return int(max(member["applied"] for member in members))
+
+        # Only the shards' reports move the catalog's log here.
+        before = recorded()
+        eventually(lambda: add(table, ids, 1) or recorded() >= before + 4, "the catalog to hear")  # type: ignore[func-returns-value]
+    reboot_onto(disks)
+
+    with cluster.connect() as newcomer:
+        table, ids = counter(newcomer, shard)
+        with pytest.raises(embedps.ShardUnavailable):
+            table.pull(ids, timeout=PATIENCE_S)
+    assert_halted(cluster, shard, "the catalog")
+    metrics = f"http://{http}/metrics"
+    eventually(
+        lambda: b'embedps_replicas{phase="halted"} 0' not in urllib.request.urlopen(metrics).read(),
+        "a metric",
+    )
+    cluster.run("recover", "--yes")
+    cluster.wait_healthy()
+
+
+def test_going_back_to_snapshots_on_purpose(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=2)
+    with cluster.connect() as client:
+        table, ids = counter(client)
+        add(table, ids, 5)
+        disks = save(cluster.nodes)
+        add(table, ids, 10)
+        later = client.table("later", dim=1, timeout=PATIENCE_S)
+        table.set_lr(2.0, timeout=PATIENCE_S)
+        reboot_onto(disks)
+        cluster.run("recover", "--force", "all", "--yes")
+
+        # The session is the old one, and the client has heard nothing since.
+        with pytest.warns(embedps.PushesLost):
+            add(table, ids, 1)
+        assert table.pull(ids, timeout=PATIENCE_S).item() == 6
+        other = client.table("other", dim=1, init=embedps.Uniform(1.0, 2.0), timeout=PATIENCE_S)
+        with pytest.raises(embedps.TableNotFound):
+            later.pull(ids, timeout=PATIENCE_S)
+        assert other.pull(ids, timeout=PATIENCE_S).item() >= 1
+    cluster.wait_healthy()
+
+
+def test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(shards=1)
+    ids = np.arange(1)
+    disks = save(cluster.nodes)
+    with cluster.connect() as reader:
+        forgotten = reader.table("forgotten", dim=1, timeout=PATIENCE_S)
+        assert forgotten.pull(ids, timeout=PATIENCE_S).item() == 0
+        reboot_onto(disks)
+        with cluster.connect() as other:
+            add(other.table("new", dim=1, timeout=PATIENCE_S), ids, 3)
+        with pytest.raises((embedps.ShardUnavailable, embedps.TableNotFound)):
+            forgotten.pull(ids, timeout=3)

@@ -63,3 +63,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [049: One run of an export publishes](049-publishing-an-export.md)
 - [050: A node says who it is](050-identity.md)
 - [052: Everything counts at its true size](052-true-sizes.md)
+- [065: Whole replica sets](065-whole-replica-sets.md)

@@ -96,6 +96,16 @@ impl<'a> Layout<'a> {
         (0..self.nodes.len()).filter(|node| self.nodes[*node].is_usable()).collect()
     }
 
+    /// The replicas that a node of the busiest zone has on average, rounded up. None unless there are several zones.
+    pub(super) fn busiest_zone_mean(&self) -> Option<usize> {
+        let mut zones: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+        for (info, node) in self.map.nodes.values().zip(&self.nodes).filter(|(_, node)| node.is_usable()) {
+            let (replicas, nodes) = zones.entry(&info.zone).or_default();
+            (*replicas, *nodes) = (*replicas + node.replicas, *nodes + 1);
+        }
+        zones.values().map(|(replicas, nodes)| replicas.div_ceil(*nodes)).max().filter(|_| zones.len() > 1)
+    }
+
     /// Whether the group has yet to reach its target.
     pub(super) fn is_moving(&self, group: usize) -> bool {
         let (Group { voters, learners, .. }, target) = (&self.groups[group], &self.targets[group]);

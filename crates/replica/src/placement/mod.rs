@@ -43,6 +43,13 @@ impl Zones {
         Self(zones.collect())
     }
 
+    /// The zones of these nodes alone, which are numbered anew in the order given.
+    fn among(&self, nodes: &[usize]) -> Self {
+        let first_of_zone =
+            |node: &usize| nodes.iter().take_while(|it| self.0[**it] != self.0[*node]).count();
+        Self(nodes.iter().map(first_of_zone).collect())
+    }
+
     /// How many of `others` are in the zone of `node`.
     fn neighbours(&self, node: usize, others: impl IntoIterator<Item = usize>) -> usize {
         others.into_iter().filter(|other| self.0[*other] == self.0[node]).count()

@@ -14,6 +14,10 @@ use super::{Weights, catalog_replicas, leaders};
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
+/// Of the mean in the busiest zone. Up to this, keeping replica sets whole is worth more than evening them out.
+const TOLERATED_LOAD_PERCENT: usize = 115;
+/// With about one replica for each node, a new cluster itself has nodes with none beside nodes with two.
+const TOLERATED_BESIDE_EMPTY_NODE: usize = 2;
 
 /// The targets to change next, given the nodes that are `up`, and those of them whose memory is `full`.
 /// Apply them before calling again.
@@ -155,7 +159,12 @@ fn spread_over_zones(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
 }
 
 /// Lets the emptiest nodes take replicas from the fullest, where that crowds no zone.
+///
+/// Zones can keep a set's spares below the others. Filling them up would join many sets into one, and leave the
+/// busiest node as busy. So with zones, nodes get new partners only to relieve a busy node or to use an empty one.
 fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
+    let tolerated =
+        layout.busiest_zone_mean().map_or(0, |mean| (mean * TOLERATED_LOAD_PERCENT).div_ceil(100));
     for _ in 0..MAX_INBOUND_COPIES {
         let at_rest = (0..layout.catalog()).filter(|shard| layout.is_at_rest(*shard));
         let mut offers: Vec<(usize, usize, usize)> = Vec::new();
@@ -170,6 +179,8 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
         let (mut offers_by_zone, mut moved) = (BTreeMap::new(), false);
         for &taker in &takers {
             let enough = layout.nodes[taker].replicas + 2;
+            let is_empty = layout.nodes[taker].replicas == 0;
+            let tolerated = if is_empty { tolerated.min(TOLERATED_BESIDE_EMPTY_NODE) } else { tolerated };
             // Takers come emptiest first, so the first of a zone finds all that the others could take.
             let for_zone: &Vec<_> = offers_by_zone.entry(layout.zones.0[taker]).or_insert_with(|| {
                 let crowds_no_zone = |&&(_, shard, giver): &&(usize, usize, usize)| {
@@ -186,6 +197,8 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
                 layout.nodes[giver].replicas > layout.nodes[taker].replicas + layout.weight(shard)
                     && !layout.targets[shard].contains(&taker)
                     && !layout.is_moving(shard)
+                    && (layout.nodes[giver].replicas > tolerated
+                        || layout.new_partners(shard, Some(giver), taker) == 0)
             });
             let best = offers.min_by_key(|&&(_, shard, giver)| {
                 let gives_up_lead = layout.targets[shard][0] == giver;

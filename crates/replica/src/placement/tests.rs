@@ -182,7 +182,7 @@ impl Cluster {
 
 #[test]
 fn large_clusters_start_even_and_with_few_partners() {
-    for (nodes, shards, zones) in [(4, 8, 1), (128, 512, 1), (600, 600, 1), (600, 600, 3), (128, 512, 4)] {
+    for (nodes, shards, zones) in [(4, 8, 1), (128, 512, 1), (600, 600, 1), (600, 600, 3), (124, 496, 4)] {
         let names = if zones == 1 { &[""][..] } else { &["a", "b", "c", "d"][..zones] };
         let mut cluster = Cluster::new(&names.repeat(nodes / zones), shards as u32, 3);
         assert_eq!(cluster.replicas(), vec![shards * 3 / nodes; nodes]);
@@ -190,6 +190,72 @@ fn large_clusters_start_even_and_with_few_partners() {
         assert!(cluster.most_partners() <= 4);
         assert!(!cluster.plan());
     }
+}
+
+/// For every size up to 1,000 nodes, which are dealt to the zones in turn.
+fn assert_whole_sets(zones: &[&str], shards_for: fn(usize) -> usize) {
+    for nodes in 3..=1000 {
+        let (shards, names) = (shards_for(nodes), Vec::from_iter(zones.iter().copied().cycle().take(nodes)));
+        let mut cluster = Cluster::new(&names, shards as u32, 3);
+        // For each node: its replicas, the shards that it leads, and the nodes that it shares a group with.
+        let mut held: BTreeMap<&Address, (usize, usize, BTreeSet<&Address>)> = BTreeMap::new();
+        for (shard, Placement { target, .. }) in cluster.map.placements() {
+            for node in target {
+                let (replicas, leads, set) = held.entry(node).or_default();
+                *replicas += usize::from(shard != ShardId::CATALOG);
+                *leads += usize::from(shard != ShardId::CATALOG && *node == target[0]);
+                set.extend(target);
+            }
+            let used: BTreeSet<_> = target.iter().map(|node| &cluster.map.nodes[node].zone).collect();
+            assert_eq!(used.len(), zones.len().min(3), "{nodes} nodes");
+        }
+        let is_whole = |set: &BTreeSet<&Address>| set.len() == 3 && set.iter().all(|it| held[it].2 == *set);
+        assert!(held.values().filter(|(.., set)| !is_whole(set)).count() <= 5, "{nodes} nodes");
+        for (replicas, leads, _) in held.values().filter(|(.., set)| is_whole(set)) {
+            assert!((replicas / 3..=replicas.div_ceil(3)).contains(leads), "{nodes} nodes");
+        }
+        // No placement can split a replica, or spare the smallest of three zones its copy of every shard.
+        // In four zones, a set of five has two nodes that share one place.
+        let least = match zones.len() {
+            3 => shards.div_ceil(nodes / 3),
+            4 if nodes % 3 == 2 && nodes > 5 => (3 * shards).div_ceil(nodes - 1),
+            _ => (3 * shards).div_ceil(nodes),
+        };
+        let busiest = held.values().map(|(replicas, ..)| *replicas).max().unwrap();
+        let limit = least.max(3 * shards * 115 / (100 * nodes));
+        assert!(busiest <= limit, "{nodes} nodes: one has {busiest} replicas, and {limit} would do");
+        assert!((nodes > 200 && nodes % 50 > 2) || !cluster.plan(), "{nodes} nodes are not at rest");
+    }
+}
+
+#[test]
+fn any_number_of_nodes_starts_in_whole_replica_sets() {
+    assert_whole_sets(&[""], |nodes| 2 * nodes);
+    assert_whole_sets(&[""], |_| 512);
+}
+
+#[test]
+fn any_number_of_nodes_in_three_zones_starts_in_whole_replica_sets() {
+    assert_whole_sets(&["a", "b", "c"], |nodes| 2 * nodes);
+    assert_whole_sets(&["a", "b", "c"], |_| 512);
+}
+
+#[test]
+fn any_number_of_nodes_in_two_or_four_zones_starts_in_whole_replica_sets() {
+    assert_whole_sets(&["a", "b"], |_| 512);
+    assert_whole_sets(&["a", "b", "c", "d"], |_| 512);
+}
+
+#[test]
+fn new_nodes_in_zones_relieve_every_busy_node() {
+    let mut cluster = Cluster::new(&["a", "b", "c"].repeat(3), 120, 3);
+    ["a", "b", "c"].into_iter().for_each(|zone| cluster.add(zone));
+    cluster.settle();
+    assert!(
+        cluster.replicas().iter().all(|replicas| (20..=35).contains(replicas)),
+        "{:?}",
+        cluster.replicas()
+    );
 }
 
 #[test]

@@ -12,40 +12,30 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [006: Copies run outside Raft](006-copies-outside-raft.md)
 - [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
 - [008: Every bug found, and what found it](008-bugs-found.md)
-- [025: A stale mark is found out by the lives that every note carries](025-lives.md)
-- [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
-- [037: Old disks from a group that is growing](037-bare-majorities.md)
-- [038: A congested node waits for stragglers](038-congestion.md)
-- [044: A rollback is shown by claims, and halts the shard](044-rollbacks.md)
-- [039: A leader that is slow, but not silent](039-slow-leaders.md)
-
-## Speed
-
 - [009: The baseline](009-baseline.md)
 - [010: Most of a row's cost is finding its page](010-where-the-time-goes.md)
 - [011: A backlog of pushes must wait where it costs nothing](011-pulls-before-pushes.md)
 - [012: Sixteen bits, and eight](012-sixteen-bits.md)
 - [013: No cache in the worker](013-worker-cache.md)
 - [014: Pulls go to any replica, not to the leader alone](014-pulls-from-any-replica.md)
+
+## Speed
+
 - [015: Different workers' gradients are not merged](015-merging-gradients.md)
 - [016: A hot shard counts as several](016-hot-shards.md)
 - [017: Checkpoints are paced, and give way to a busy disk](017-checkpoint-pace.md)
 - [018: The log says when a checkpoint is due](018-checkpoint-deadlines.md)
 - [019: Each shard's rows have a task, and sockets use epoll](019-threads.md)
-- [026: A slow disk must not be given more](026-overload.md)
-- [027: Slack around a missing leader](027-missing-leader.md)
-
-## Training and operating
-
 - [020: Row lifetimes](020-row-lifetimes.md)
 - [021: Export and import](021-export.md)
 - [022: PyTorch: when to push, and how much](022-pytorch.md)
 - [023: Finding the slow server and the hot shard](023-seeing.md)
 - [024: Security](024-security.md)
-- [054: Docs for users, and a site that checks its links](054-docs.md)
-- [055: A portable wheel, and containers](055-wheel-and-containers.md)
+- [025: A stale mark is found out by the lives that every note carries](025-lives.md)
+- [026: A slow disk must not be given more](026-overload.md)
+- [027: Slack around a missing leader](027-missing-leader.md)
 
-## Scale
+## Training and operating
 
 - [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
 - [031: One message for each replica set](031-fan-out.md)
@@ -53,14 +43,25 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [033: A copy gives way where its pieces are slow](033-copy-pace.md)
 - [034: Separate machines, up to 34](034-thirty-four-machines.md)
 - [035: No copy of a push until the last one has arrived](035-slow-links.md)
+- [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
+
+## Scale
+
+- [037: Old disks from a group that is growing](037-bare-majorities.md)
+- [038: A congested node waits for stragglers](038-congestion.md)
+- [039: A leader that is slow, but not silent](039-slow-leaders.md)
 - [040: A client that nobody answers asks less](040-swamped-clients.md)
 - [041: When every answer is late](041-late-answers.md)
 - [042: A leader says how long its queue is](042-leeway.md)
 - [043: A worker that cannot reach a leader goes through a follower](043-detours.md)
+- [044: A rollback is shown by claims, and halts the shard](044-rollbacks.md)
 - [046: An orderly stop in memory mode](046-orderly-stops.md)
 - [047: `recover` asks the group, and a mark must be in memory](047-recover-asks-the-group.md)
 - [048: A row that is being pushed does not expire](048-expiry-and-refusals.md)
 - [049: One run of an export publishes](049-publishing-an-export.md)
 - [050: A node says who it is](050-identity.md)
 - [052: Everything counts at its true size](052-true-sizes.md)
+- [054: Docs for users, and a site that checks its links](054-docs.md)
+- [055: A portable wheel, and containers](055-wheel-and-containers.md)
+- [059: A worker's lag is counted in pushes](059-bounded-lag.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)

@@ -91,6 +91,27 @@ def test_a_push_that_finds_a_window_full_has_sent_nothing(outage: Outage) -> Non
     assert (outage.table.pull(IDS + 200) == pushes).all()
 
 
+@pytest.mark.parametrize("bound", [1, 5])
+def test_a_worker_runs_only_so_many_pushes_ahead(outage: Outage, bound: int) -> None:
+    outage.node.resume()
+    with embedps.connect(outage.node.address, max_unacknowledged=bound) as client:
+        table = client.table(outage.table.name)
+        table.push(IDS + 300, 0 * MINUS_ONES).result(PATIENCE_S)
+        outage.node.pause()
+        for _ in range(bound):
+            table.push(IDS + 300, MINUS_ONES, timeout=0)
+        with pytest.raises(embedps.ShardUnavailable, match="full"):
+            table.push(IDS + 300, MINUS_ONES, timeout=0.2)
+        assert client.stats()["unacknowledged_pushes"] == bound
+
+        table.assign(IDS + 600, MINUS_ONES, timeout=0)
+        _, ok = table.push_available(IDS + 900, MINUS_ONES, timeout=math.inf)
+        assert not ok.all()
+        outage.node.resume()
+        client.flush(PATIENCE_S)
+        assert client.stats()["unacknowledged_pushes"] == 0 and (table.pull(IDS + 300) == bound).all()
+
+
 def test_training_goes_on_through_an_outage(outage: Outage) -> None:
     table, serving = outage.table, outage.serving
     for step in range(1, 6):

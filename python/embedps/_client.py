@@ -24,7 +24,9 @@ MAX_DIM = 1024
 INTERRUPTED_CLOSE_S = 1.0
 
 
-def connect(address: str | Sequence[str] | None = None, timeout: float = 10.0) -> "Client":
+def connect(
+    address: str | Sequence[str] | None = None, timeout: float = 10.0, *, max_unacknowledged: int = 16
+) -> "Client":
     """Connects to a cluster.
 
     Its secret or a token is read from `$EMBEDPS_TOKEN`, or from the file that `$EMBEDPS_TOKEN_FILE` names.
@@ -33,14 +35,19 @@ def connect(address: str | Sequence[str] | None = None, timeout: float = 10.0) -
     Args:
         address: Any of its nodes, as "host:port,host:port" or a list. The default is `$EMBEDPS_ADDRESS`.
         timeout: How many seconds to keep trying nodes that cannot be reached.
+        max_unacknowledged: `push` waits while a shard that it touches has not acknowledged so many of this
+            client's pushes to that table. So a pull lacks at most that many of the worker's own steps.
+            Assignments, deletions and `Table.load` are not counted.
 
     Raises:
         ConnectError: With what went wrong at each address.
     """
+    if not 1 <= operator.index(max_unacknowledged) < 2**32:
+        raise ValueError(f"max_unacknowledged must be from 1 to 2**32 - 1, not {max_unacknowledged}")
     if address is None:
         address = os.environ.get("EMBEDPS_ADDRESS", "")
     addresses = as_addresses(address if isinstance(address, str) else ",".join(address))
-    return Client(Connection(addresses, as_seconds(timeout)))
+    return Client(Connection(addresses, as_seconds(timeout), max_unacknowledged))
 
 
 class Client:
@@ -169,6 +176,7 @@ class Client:
         - `pull_wait_s`, `push_wait_s`: how long callers were blocked. Time in the background does not count.
         - `pulls`, `hedges`, `pull_retries`, `pushes`, `push_resends`: one for each shard that a call touched.
         - `bytes_sent`, `bytes_received`, and `window_bytes`, the size of the pushes that are unanswered now.
+        - `unacknowledged_pushes`: the calls that some shard has yet to answer.
         - `slowest_nodes`: up to five, the slowest first. Each has its `address`, `pull_s`, a running mean,
           and `hedged`, the pulls that went to another node too because this one was late.
         """

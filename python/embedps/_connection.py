@@ -16,10 +16,10 @@ from embedps._errors import Error
 
 
 class Connection:
-    def __init__(self, addresses: list[str], timeout: float) -> None:
+    def __init__(self, addresses: list[str], timeout: float, max_unacknowledged: int) -> None:
         self._timeout = timeout
         self._closed = False
-        self._first = _native.Client(addresses, timeout)
+        self._first = _native.Client(addresses, timeout, max_unacknowledged)
         self._by_process: dict[int, _native.Client] = {}
         self._adopt(self._first)
 

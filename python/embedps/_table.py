@@ -106,8 +106,8 @@ class Table:
         """Sends `gradients`, float32 `[len(ids), dim]`, to the table's optimizer, and returns at once.
 
         The gradients of a repeated ID are summed. Each shard applies this client's pushes in order and
-        exactly once. The call waits only while some shard is about two seconds behind. If it raises an error,
-        it has sent nothing.
+        exactly once. The call waits only while some shard is `max_unacknowledged` pushes behind (see
+        `connect`), or 256 MiB. If it raises an error, it has sent nothing.
 
         Raises:
             ValueError: The shape is wrong, or a gradient is NaN or infinite.
@@ -145,6 +145,7 @@ class Table:
         """Sets rows, float32 `[len(ids), dim]`, without admission. Of a repeated ID's rows the last holds.
 
         It is a push in all else: in order with this client's others, applied exactly once, and flushed.
+        But it does not count towards `max_unacknowledged`.
 
         Args:
             state: The optimizer's, as in the `state` column of an export. Without it the state starts anew.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Admin;
-use embedps_client::{Client, Config};
+use embedps_client::{Client, Config, Limits};
 use embedps_local::{Launch, LocalCluster};
 use embedps_net::Credentials;
 use embedps_protocol::{Address, Durability, Settings};
@@ -111,7 +111,17 @@ impl Cluster {
 
     /// New clients, each with connections of its own.
     pub(crate) fn connect(&self, count: usize, timeout: Duration) -> Result<Vec<Client>> {
-        let connect = |_| self.runtime.spawn(Client::connect(Config::new(self.addresses.clone()), timeout));
+        self.connect_with(count, &Limits::default(), timeout)
+    }
+
+    pub(crate) fn connect_with(
+        &self,
+        count: usize,
+        limits: &Limits,
+        timeout: Duration,
+    ) -> Result<Vec<Client>> {
+        let config = Config { limits: limits.clone(), ..Config::new(self.addresses.clone()) };
+        let connect = |_| self.runtime.spawn(Client::connect(config.clone(), timeout));
         let connecting: Vec<_> = (0..count).map(connect).collect();
         connecting.into_iter().map(|client| Ok(self.runtime.block_on(client)??)).collect()
     }

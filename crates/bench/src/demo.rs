@@ -27,6 +27,7 @@ pub(crate) fn job() -> Job {
         ids_per_step: 4096,
         hot_factor: 10,
         period_ms: 100.0,
+        max_unacknowledged: None,
         warmup_s: 1.0,
         seconds: 16,
         drop_overdue: false,

@@ -38,6 +38,8 @@ pub(crate) struct Job {
     pub(crate) hot_factor: u32,
     /// Zero when steps follow each other with no pause.
     pub(crate) period_ms: f64,
+    /// In place of the client's default.
+    pub(crate) max_unacknowledged: Option<u32>,
     pub(crate) warmup_s: f64,
     pub(crate) seconds: u32,
     pub(crate) drop_overdue: bool,
@@ -72,6 +74,7 @@ impl Job {
             ids_per_step: options.ids_per_step.unwrap_or(if full_step { 600_000 } else { 16_384 }),
             hot_factor: options.hot_factor,
             period_ms: if options.no_pause { 0.0 } else { options.period.as_secs_f64() * 1e3 },
+            max_unacknowledged: options.max_unacknowledged,
             warmup_s: options.warmup.as_secs_f64(),
             seconds: options.seconds,
             drop_overdue: options.drop_overdue || surge.is_some(),
@@ -82,6 +85,12 @@ impl Job {
             new_ids_percent: options.new_ids,
             surge,
         })
+    }
+
+    pub(crate) fn client_limits(&self) -> embedps_client::Limits {
+        let usual = embedps_client::Limits::default();
+        let max_unacknowledged = self.max_unacknowledged.map_or(usual.max_unacknowledged, |it| it as usize);
+        embedps_client::Limits { max_unacknowledged, ..usual }
     }
 
     pub(crate) fn period(&self) -> Duration {

@@ -95,6 +95,9 @@ pub(crate) struct RunOptions {
     /// Start each step as soon as the last has pushed, and compute nothing
     #[arg(long, conflicts_with_all = ["period", "capacity", "drop_overdue"], help_heading = "The job")]
     pub(crate) no_pause: bool,
+    /// With --no-pause, let a worker run so many pushes ahead, in place of the client's 16; the report says so
+    #[arg(long, value_name = "PUSHES", requires = "no_pause", value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
+    pub(crate) max_unacknowledged: Option<u32>,
     /// Skip and count a step once the next one is due too
     #[arg(long, help_heading = "The job")]
     pub(crate) drop_overdue: bool,

@@ -56,7 +56,7 @@ impl Rig {
         // Part 0 comes last, as it also meters the servers, which delays its steps on a large cluster.
         let first = part.count - 1 - part.index;
         let numbers: Vec<u32> = (first..job.workers).step_by(part.count as usize).collect();
-        let clients = cluster.connect(numbers.len(), patience)?;
+        let clients = cluster.connect_with(numbers.len(), &job.client_limits(), patience)?;
         runtime.block_on(try_join_all(clients.iter().map(|it| it.open_table(&oracle_name, patience))))?;
         let clock = job.start_at.map(|at| Clock::starting_at(at as f64 + *clock_ahead_ms / 1e3));
         let clock = clock.transpose()?.unwrap_or_default();

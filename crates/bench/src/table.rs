@@ -114,7 +114,9 @@ impl Report {
             job.wire,
             job.seed
         )?;
-        let pace = if job.period_ms == 0.0 {
+        let pace = if let Some(pushes) = job.max_unacknowledged {
+            format!("no pause, up to {pushes} pushes unacknowledged")
+        } else if job.period_ms == 0.0 {
             "no pause".into()
         } else {
             format!("a step every {} ms", job.period_ms)

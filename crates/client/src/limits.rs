@@ -31,10 +31,8 @@ pub struct Limits {
     pub relay_nodes: usize,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
-    /// A shard's window is full once its oldest push is this old, and admits less from half that age...
-    pub window_span: Duration,
-    /// ...unless it holds less than this.
-    pub min_window_bytes: usize,
+    /// A shard's window is full for a table's gradients once it holds so many pushes of them.
+    pub max_unacknowledged: usize,
     /// A shard's window is also full at this size.
     pub window_bytes: usize,
     /// When all windows together hold this, only empty ones admit a push.
@@ -57,8 +55,7 @@ impl Default for Limits {
             push_late: Duration::from_millis(150),
             relay_nodes: 12,
             in_flight_bytes: 16 << 20,
-            window_span: Duration::from_secs(2),
-            min_window_bytes: 256 << 10,
+            max_unacknowledged: 16,
             window_bytes: 256 << 20,
             total_window_bytes: 2 << 30,
         }

@@ -44,8 +44,10 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn new(py: Python, addresses: Vec<String>, timeout: f64) -> PyResult<Self> {
-        Self::connect(py, Config::new(addresses.iter().map(|text| text.as_str().into()).collect()), timeout)
+    fn new(py: Python, addresses: Vec<String>, timeout: f64, max_unacknowledged: usize) -> PyResult<Self> {
+        let mut config = Config::new(addresses.iter().map(|text| text.as_str().into()).collect());
+        config.limits.max_unacknowledged = max_unacknowledged;
+        Self::connect(py, config, timeout)
     }
 
     /// A new client of the same cluster. It is the one method that a forked child may call.
@@ -189,6 +191,7 @@ impl Client {
             ("bytes_sent", stats.bytes_sent),
             ("bytes_received", stats.bytes_received),
             ("window_bytes", stats.window_bytes),
+            ("unacknowledged_pushes", stats.unacknowledged_pushes),
         ]))
     }
 }

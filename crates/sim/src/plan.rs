@@ -77,7 +77,8 @@ impl Plan {
             zones: 0,
             settings: Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: ms(60_000) },
             limits: Limits { piece_bytes: 256, ..Limits::default() },
-            client_limits: embedps_client::Limits::default(),
+            // These workers never wait. They drop a push that finds its window full, and the load would fall.
+            client_limits: embedps_client::Limits { max_unacknowledged: 300, ..Default::default() },
             workload: Workload {
                 workers: 2,
                 step: ms(40),
@@ -197,9 +198,7 @@ fn draw_client_limits(dice: &mut Dice) -> embedps_client::Limits {
         push_late: ms(tiny(30, 150, 150)),
         relay_nodes: tiny(1, 2, usual.relay_nodes as u64) as usize,
         in_flight_bytes: tiny(100, 10_000, usual.in_flight_bytes as u64) as usize,
-        window_span: ms(tiny(200, 2000, 2000)),
-        // The usual floor would hold all the pushes of a run.
-        min_window_bytes: tiny(1, 10_000, 20_000) as usize,
+        max_unacknowledged: tiny(1, 16, 64) as usize,
         window_bytes: tiny(1000, 30_000, usual.window_bytes as u64) as usize,
         total_window_bytes: tiny(1000, 60_000, usual.total_window_bytes as u64) as usize,
         ..usual

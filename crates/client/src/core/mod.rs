@@ -8,6 +8,7 @@ mod claims;
 mod context;
 mod detour;
 mod fan_out;
+mod lag;
 mod latency;
 mod leeway;
 mod map;
@@ -86,6 +87,8 @@ pub struct Stats {
     pub bytes_received: u64,
     /// Of the pushes that are unanswered now.
     pub window_bytes: u64,
+    /// Calls that some shard has yet to answer. Each counts once, however many shards it touches.
+    pub unacknowledged_pushes: u64,
 }
 
 /// The logic of one client. Call [`Core::poll`] after every other call, and at [`Core::next_tick`].

@@ -18,8 +18,6 @@ pub(super) struct Pushes {
     shards: BTreeMap<u64, ShardId>,
     /// How many parts each push has, and the outcomes so far.
     calls: BTreeMap<CallId, (usize, PushReport)>,
-    /// When a push last had to wait for room.
-    held_at: Option<Time>,
 }
 
 impl Pushes {
@@ -32,12 +30,11 @@ impl Pushes {
         skip: Skip,
     ) -> Result<Vec<Outage>, Error> {
         let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());
-        let is_held = self.held_at.is_some_and(|at| cx.now - at < cx.limits.window_span / 2);
         for (shard, batch) in &plan.parts {
             let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
             if skip != Skip::Nothing && (window.is_stuck(cx) || cx.is_unavailable(*shard)) {
                 skipped.push(cx.outage(*shard));
-            } else if window.is_full(cx, is_held) {
+            } else if window.is_full(cx, batch) {
                 let reason = format!("its window of unanswered pushes is full; {}", cx.outage(*shard).reason);
                 if skip == Skip::Full { &mut skipped } else { &mut full }
                     .push(Outage { shard: *shard, reason });
@@ -46,7 +43,6 @@ impl Pushes {
             }
         }
         if !full.is_empty() {
-            self.held_at = Some(cx.now);
             return Err(Error::Unavailable(full));
         }
         if admitted.is_empty() {
@@ -54,6 +50,7 @@ impl Pushes {
             return Ok(skipped);
         }
         self.calls.insert(call, (admitted.len(), PushReport::default()));
+        cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
         let place = cx.place_of_push(plan);
         for (shard, batch) in admitted {
@@ -138,6 +135,7 @@ impl Pushes {
                 report.shards.sort_by_key(|(shard, _)| *shard);
                 cx.outputs.push(Output::Pushed(call, std::mem::take(report)));
                 self.calls.remove(&call);
+                cx.stats.unacknowledged_pushes -= 1;
             }
         }
     }

@@ -17,6 +17,7 @@ use rand::Rng;
 use super::CallId;
 use super::context::{Attempt, Context, Task, Topic};
 use super::detour::Way;
+use super::lag::Lag;
 use super::nodes::Mark;
 use crate::Outcome;
 
@@ -26,12 +27,6 @@ const PART_OVERHEAD_BYTES: usize = 256;
 const FIRST_CREDIT_BYTES: usize = 256 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
-/// However little its shard has answered, a window takes this many parts...
-const TRUSTED_PARTS: usize = 10;
-/// ...and more, until all windows together hold this many times the least size of one.
-const TRUSTED_MIN_WINDOWS: usize = 128;
-/// A worker that is being held back may run ahead by only one of so many parts of a span.
-const HELD_SPAN_DIVISOR: usize = 8;
 /// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
 const CLOCK_AGREEMENT: f64 = 0.96;
 
@@ -90,11 +85,7 @@ pub(super) struct Window {
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
-    /// Half the bytes answered, less those added, and never far from 0.
-    earned_bytes: isize,
-    /// In this span, and in the one before. Only an answer ends a span, so a silence does not lower them.
-    answered_bytes: (usize, usize),
-    span_began: Time,
+    lag: Lag,
     /// Since when the oldest part has been the oldest.
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
@@ -159,9 +150,7 @@ impl Window {
             session: Session::None,
             parts: VecDeque::new(),
             bytes: 0,
-            earned_bytes: 0,
-            answered_bytes: (0, 0),
-            span_began: Time::default(),
+            lag: Lag::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
             busy_since: None,
@@ -176,41 +165,17 @@ impl Window {
     }
 
     /// The size of the next part does not count, so a large one cannot starve.
-    ///
-    /// A window that is too old or too far ahead still takes one push for every two that are answered. Stopping
-    /// altogether until the backlog is gone would stall the worker for seconds.
-    pub(super) fn is_full(&self, cx: &Context, is_held: bool) -> bool {
+    pub(super) fn is_full(&self, cx: &Context, batch: &[u8]) -> bool {
         let limits = &cx.limits;
-        self.parts.front().is_some_and(|oldest| {
-            self.bytes >= limits.window_bytes
-                || cx.stats.window_bytes >= limits.total_window_bytes as u64
-                || (self.bytes >= limits.min_window_bytes
-                    && self.earned_bytes <= 0
-                    && (self.is_too_old(cx, cx.now - oldest.admitted) || self.is_far_ahead(cx, is_held)))
-        })
-    }
-
-    /// A shard that gives no answers gets the whole span, to outlast an election. One that answers and still
-    /// falls behind is overloaded.
-    fn is_too_old(&self, cx: &Context, age: Duration) -> bool {
-        let is_answering = cx.now - self.waiting_since < cx.limits.window_span / 4;
-        age >= cx.limits.window_span / if is_answering { 2 } else { 1 }
-    }
-
-    /// Age tells too late: in one second a fast worker can queue a minute's work for a slow disk. So the backlog
-    /// is also held to what the shard answers in a span. That room is for riding out a fault. A worker that is
-    /// being held back anyway would only fill it and keep it full, so it gets much less.
-    fn is_far_ahead(&self, cx: &Context, is_held: bool) -> bool {
-        let span_bytes = self.answered_bytes.0.max(self.answered_bytes.1);
-        let trusted_bytes = cx.limits.min_window_bytes.saturating_mul(TRUSTED_MIN_WINDOWS);
-        let is_ahead = if is_held {
-            self.bytes >= span_bytes / HELD_SPAN_DIVISOR
-        } else {
-            self.parts.len() >= TRUSTED_PARTS
-                && self.bytes >= span_bytes
-                && cx.stats.window_bytes >= trusted_bytes as u64
+        let is_ahead = match self.lag.of(batch) {
+            Some(pushes) => pushes >= limits.max_unacknowledged,
+            // A bulk load gains nothing from queueing more than may be under way.
+            None => self.bytes >= limits.in_flight_bytes,
         };
-        is_ahead && self.in_flight < self.parts.len()
+        !self.parts.is_empty()
+            && (is_ahead
+                || self.bytes >= limits.window_bytes
+                || cx.stats.window_bytes >= limits.total_window_bytes as u64)
     }
 
     pub(super) fn is_stuck(&self, cx: &Context) -> bool {
@@ -225,8 +190,7 @@ impl Window {
         if self.parts.is_empty() {
             self.waiting_since = cx.now;
         }
-        let cost_bytes = part.cost_bytes() as isize;
-        self.earned_bytes = (self.earned_bytes - cost_bytes).max(-cost_bytes);
+        self.lag.add(&part.batch);
         self.bytes += part.cost_bytes();
         cx.stats.window_bytes += part.cost_bytes() as u64;
         self.parts.push_back(part);
@@ -481,13 +445,7 @@ impl Window {
 
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
-        let cost_bytes = part.cost_bytes() as isize;
-        self.earned_bytes = (self.earned_bytes + cost_bytes / 2).min(2 * cost_bytes);
-        if cx.now - self.span_began >= cx.limits.window_span {
-            let (latest, before) = self.answered_bytes;
-            (self.answered_bytes, self.span_began) = ((0, latest.max(before / 2)), cx.now);
-        }
-        self.answered_bytes.0 += part.cost_bytes();
+        self.lag.remove(&part.batch);
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

@@ -219,8 +219,8 @@ fn a_refusal_uses_up_its_sequence_number() {
 fn a_full_window_stops_the_whole_push_but_not_other_shards() {
     let by_size = Limits { window_bytes: 1, ..Limits::default() };
     let by_total = Limits { total_window_bytes: 1, ..Limits::default() };
-    let by_age = Limits { min_window_bytes: 1, window_span: Duration::from_millis(50), ..Limits::default() };
-    for limits in [by_size, by_total, by_age] {
+    let by_count = Limits { max_unacknowledged: 1, ..Limits::default() };
+    for limits in [by_size, by_total, by_count] {
         let mut story = Story::new(2, limits);
         assert_eq!(story.push(&[0], Skip::Nothing), Ok(vec![]));
         story.wait_ms(50);
@@ -248,44 +248,59 @@ fn closing_tells_the_sent_from_the_unsent() {
     assert_eq!(story.push(&[0], Skip::Nothing), Err(Error::Closed));
 }
 
-/// The shard takes one push at a time, and answers one for every `pushes` that the worker tries, 10 ms apart.
-/// Returns how many were admitted before each answer, and the longest backlog.
-fn outrun(story: &mut Story, sent: &mut Vec<Sent>, pushes: usize, answers: usize) -> (Vec<usize>, u64) {
-    let (mut admitted, mut most_bytes) = (Vec::new(), 0);
+/// The shard answers one push for every `pushes` that the worker tries, `step_ms` apart.
+/// Returns how many were admitted before each answer, and the most that were unacknowledged.
+fn outrun(story: &mut Story, step_ms: u64, pushes: usize, answers: usize) -> (Vec<usize>, u64) {
+    let (mut admitted, mut most, mut sent) = (Vec::new(), 0, Vec::new());
     for _ in 0..answers {
         let tries = (0..pushes).map(|_| {
-            story.wait_ms(10);
+            story.wait_ms(step_ms);
             story.push(&[0], Skip::Nothing)
         });
         admitted.push(tries.flatten().count());
-        most_bytes = most_bytes.max(story.core.stats().window_bytes);
+        most = most.max(story.core.stats().unacknowledged_pushes);
         sent.extend(story.take());
-        story.reply(&sent.remove(0), Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 1 }));
+        story.reply(&sent.remove(0), saved());
     }
-    (admitted, most_bytes)
+    (admitted, most)
 }
 
 #[test]
 fn a_worker_that_outruns_its_shard_is_slowed_at_once_and_evenly() {
-    let (mut story, _) = Story::pushing(1, Limits { min_window_bytes: 1, ..Limits::default() });
-    let (part_bytes, sent) = (story.core.stats().window_bytes, &mut Vec::new());
-    outrun(&mut story, sent, 1, 1);
-    let (admitted, most_bytes) = outrun(&mut story, sent, 20, 30);
-    assert!(most_bytes <= 10 * part_bytes, "{most_bytes}");
-    assert!(admitted.windows(3).all(|three| three != [0; 3]), "{admitted:?}");
-
-    let (admitted, most_bytes) = outrun(&mut story, sent, 20, 30);
-    assert!(most_bytes <= 2 * part_bytes, "{most_bytes}");
-    assert_eq!(admitted, [1; 30]);
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let (admitted, most) = outrun(&mut story, 10, 20, 31);
+    assert_eq!((admitted[0], &admitted[1..], most), (15, &[1; 30][..], 16));
 }
 
 #[test]
-fn a_worker_that_its_shard_kept_up_with_is_not_slowed_by_an_election() {
-    let (mut story, _) = Story::pushing(1, Limits { min_window_bytes: 1, ..Limits::default() });
-    let sent = &mut Vec::new();
-    outrun(&mut story, sent, 0, 1);
-    outrun(&mut story, sent, 1, 300);
-    assert_eq!(outrun(&mut story, sent, 80, 1).0, [80]);
+fn the_standard_job_is_not_slowed_by_an_election_and_a_worker_with_short_steps_is() {
+    let admitted_in_1500_ms = |step_ms| {
+        let (mut story, _) = Story::pushing(1, Limits::default());
+        outrun(&mut story, step_ms, 0, 1);
+        outrun(&mut story, step_ms, 1500 / step_ms as usize, 1).0[0]
+    };
+    assert_eq!([100, 10].map(admitted_in_1500_ms), [15, 16]);
+}
+
+#[test]
+fn each_table_has_its_own_count_and_bulk_loads_have_none() {
+    let (mut story, _) = Story::pushing(2, Limits { max_unacknowledged: 2, ..Limits::default() });
+    let (first, second, map) = (table(1, 1), table(2, 1), story.map.clone());
+    let gradients = |table| Gradients { table, ids: &[7], values: &[1.0] };
+    let mut is_taken = |plan: Result<_, _>| story.core.push(story.now, &plan.unwrap(), Skip::Nothing).is_ok();
+    assert!(!is_taken(PushPlan::new(&map, &[gradients(&second), gradients(&first)])));
+    assert!((0..50).all(|_| is_taken(PushPlan::edit(&map, &second, &[7], crate::Edit::Weights(&[1.0])))));
+    assert!(is_taken(PushPlan::edit(&map, &first, &[7], crate::Edit::Delete)));
+    assert_eq!([(); 3].map(|()| is_taken(PushPlan::new(&map, &[gradients(&second)]))), [true, true, false]);
+}
+
+#[test]
+fn a_push_that_may_skip_waits_at_the_bound_until_the_shard_is_unavailable() {
+    let (mut story, _) = Story::pushing(16, Limits::default());
+    story.wait_ms(1990);
+    assert!(matches!(story.push(&[0], Skip::Unavailable), Err(Error::Unavailable(_))));
+    story.wait_ms(10);
+    assert_eq!(story.push(&[0], Skip::Unavailable), Ok(vec![0]));
 }
 
 #[test]

@@ -111,8 +111,7 @@ mod tests {
 
     #[test]
     fn the_hot_shard_gets_ten_times_its_share_of_the_distinct_ids() {
-        let job =
-            Job { workload: Workload::HotShard, rows: 1_000_000, ids_per_step: 8192, ..crate::demo::job() };
+        let job = Job { workload: Workload::HotShard, rows: 1_000_000, ids_per_step: 8192, ..Job::small() };
         let shard_of = |id: u64| (id % 96) as u32;
         let batches = Batches::new(&job, 96, shard_of).unwrap();
         let (mut random, mut ids, mut counts) = (Random::seed_from_u64(1), vec![], [0.0; 96]);

@@ -3,44 +3,17 @@
 //! Short trials double the workers and then halve the gap. They may miss a checkpoint and so flatter the
 //! cluster; only a run of full length confirms a capacity, and each one that fails lowers the load.
 
-use std::fmt;
-
 use anyhow::Result;
-use serde::Serialize;
 
 use crate::job::Job;
-use crate::report::Report;
+use crate::report::{Report, Trial};
 use crate::run::Rig;
-use crate::table::Ms;
 
 /// The search ends when the gap is one worker, or this share of them.
 const RESOLUTION: f64 = 0.04;
 
 /// What is kept of the workers after a confirming run fails.
 const RETREAT: f64 = 0.9;
-
-/// One run of the search.
-#[derive(Clone, Debug, Serialize)]
-pub(crate) struct Trial {
-    workers: u32,
-    seconds: u32,
-    rows_per_s: f64,
-    p99_step_wait_ms: f64,
-    p99_ack_ms: f64,
-    meets_targets: bool,
-}
-
-impl fmt::Display for Trial {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Trial { workers, seconds, rows_per_s, .. } = self;
-        let (wait, ack) = (Ms(self.p99_step_wait_ms), Ms(self.p99_ack_ms));
-        let outcome = if self.meets_targets { "met" } else { "missed" };
-        write!(
-            f,
-            "{workers} workers, {seconds} s: {rows_per_s:.0} rows a second, p99 wait {wait}, ack {ack}: {outcome}"
-        )
-    }
-}
 
 /// Reports the last run: the confirming one, one that gave a wrong answer, or one worker missing the targets.
 pub(crate) fn find(rig: &mut Rig, job: &Job, probe_seconds: u32) -> Result<Report> {

@@ -17,7 +17,6 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::options::{self, ClusterOptions, FaultKind, Workload};
-use crate::record::Comparison;
 
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
 const HEALTH_POLL: Duration = Duration::from_millis(50);
@@ -35,6 +34,13 @@ pub(crate) struct Layout {
     pub(crate) durability: Durability,
     /// Only where the benchmark pinned the nodes.
     pub(crate) cores_per_node: Option<usize>,
+}
+
+/// What comparing the replicas found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    pub(crate) identical: bool,
+    pub(crate) detail: String,
 }
 
 /// The way to the cluster, for any thread.

@@ -9,39 +9,18 @@ use anyhow::Result;
 use crate::cluster::Cluster;
 use crate::fault::Fault;
 use crate::job::Job;
-use crate::options::{ClusterOptions, FaultKind, Part, Workload};
+use crate::options::{ClusterOptions, FaultKind, Part};
 use crate::preload::preload;
 use crate::report::Report;
 use crate::run::Rig;
-use crate::table::row;
+use crate::text::row;
 
 const FAULT: Fault =
     Fault { kind: FaultKind::Kill, after: Duration::from_secs(5), lasts: Duration::from_secs(4) };
 
-pub(crate) fn job() -> Job {
-    Job {
-        wire: embedps_table::Wire::Float32,
-        workload: Workload::Standard,
-        workers: 4,
-        rows: 200_000,
-        ids_per_step: 4096,
-        hot_factor: 10,
-        period_ms: 100.0,
-        max_unacknowledged: None,
-        warmup_s: 1.0,
-        seconds: 16,
-        drop_overdue: false,
-        soak: false,
-        seed: embedps_net::random(),
-        start_at: None,
-        new_ids_percent: 0,
-        surge: None,
-    }
-}
-
 /// Runs the demo, with nodes started by the command `this`. Says whether the promises held and no step failed.
 pub fn demo(this: &[OsString]) -> Result<bool> {
-    let job = job();
+    let job = Job::small();
     eprintln!(
         "{} workers will each pull and push {} embeddings ten times a second, while a server is killed.\n",
         job.workers, job.ids_per_step

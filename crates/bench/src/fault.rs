@@ -9,15 +9,12 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 use crate::cluster::Cluster;
 use crate::cut::Cut;
-use crate::job::Job;
+use crate::job::{Job, USUAL_LENGTH};
 use crate::options::{FaultKind, RunOptions};
 
 /// A slowed node runs for the first and is frozen for the second, in turn.
 const SLOW_RUNS: Duration = Duration::from_millis(1);
 const SLOW_RESTS: Duration = Duration::from_millis(9);
-
-/// Of every fault but a pause, and of a surge.
-pub(crate) const USUAL_LENGTH: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Fault {

@@ -10,6 +10,10 @@ use crate::job::Job;
 use crate::options::FaultKind;
 use crate::record::Step;
 
+/// The targets, for the 99th percentile.
+pub(crate) const MAX_STEP_WAIT_MS: f64 = 50.0;
+pub(crate) const MAX_ACK_MS: f64 = 200.0;
+
 /// How long after a fault, and after its end, steps are reported apart from the rest.
 const AFTERMATH: Duration = Duration::from_secs(10);
 
@@ -153,7 +157,7 @@ mod tests {
     use super::*;
 
     fn job() -> Job {
-        Job { warmup_s: 0.0, seconds: 10, ..crate::demo::job() }
+        Job { warmup_s: 0.0, seconds: 10, ..Job::small() }
     }
 
     /// 100 steps of 1,000 rows. Step n waits as long as `wait_ms` says, and is done 60 ms after that.

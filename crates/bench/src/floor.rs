@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use crate::clock::thread_cpu;
 use crate::job::DIM;
-use crate::table::row;
+use crate::text::row;
 
 /// Of each measurement.
 const SPAN: Duration = Duration::from_secs(2);

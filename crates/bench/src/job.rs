@@ -7,9 +7,10 @@ use anyhow::{Result, ensure};
 use embedps_table::{Init, Optimizer, TableSpec, Wire};
 use serde::{Deserialize, Serialize};
 
-use crate::fault::USUAL_LENGTH;
 use crate::options::{RunOptions, Workload};
-use crate::surge::Surge;
+
+/// Of every fault but a pause, and of a surge.
+pub(crate) const USUAL_LENGTH: Duration = Duration::from_secs(10);
 
 /// Floats in a row of the table under load.
 pub(crate) const DIM: usize = 64;
@@ -49,6 +50,24 @@ pub(crate) struct Job {
     pub(crate) start_at: Option<u64>,
     pub(crate) new_ids_percent: u32,
     pub(crate) surge: Option<Surge>,
+}
+
+/// More workers for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Surge {
+    /// The workers that step all the time. The others step only in the surge.
+    pub(crate) steady_workers: u32,
+    /// From the opening of the timed window.
+    pub(crate) after_s: f64,
+    pub(crate) lasts_s: f64,
+}
+
+impl Surge {
+    /// By the run's clock.
+    pub(crate) fn span(&self, job: &Job) -> Range<Duration> {
+        let begins = job.opens() + Duration::from_secs_f64(self.after_s);
+        begins..begins + Duration::from_secs_f64(self.lasts_s)
+    }
 }
 
 impl Job {
@@ -91,6 +110,28 @@ impl Job {
         let usual = embedps_client::Limits::default();
         let max_unacknowledged = self.max_unacknowledged.map_or(usual.max_unacknowledged, |it| it as usize);
         embedps_client::Limits { max_unacknowledged, ..usual }
+    }
+
+    /// Small enough for a laptop.
+    pub(crate) fn small() -> Job {
+        Job {
+            wire: Wire::Float32,
+            workload: Workload::Standard,
+            workers: 4,
+            rows: 200_000,
+            ids_per_step: 4096,
+            hot_factor: 10,
+            period_ms: 100.0,
+            max_unacknowledged: None,
+            warmup_s: 1.0,
+            seconds: 16,
+            drop_overdue: false,
+            soak: false,
+            seed: embedps_net::random(),
+            start_at: None,
+            new_ids_percent: 0,
+            surge: None,
+        }
     }
 
     pub(crate) fn period(&self) -> Duration {

@@ -24,6 +24,7 @@ mod report;
 mod run;
 mod surge;
 mod table;
+mod text;
 mod worker;
 mod zipf;
 

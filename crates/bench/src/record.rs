@@ -16,7 +16,7 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Layout;
+use crate::cluster::{Comparison, Layout};
 use crate::fault::FaultTimes;
 use crate::job::Job;
 use crate::meter::ServerUse;
@@ -41,13 +41,6 @@ pub(crate) struct Record {
     pub(crate) servers: Option<ServerUse>,
     pub(crate) replicas: Option<Comparison>,
     pub(crate) fault: Option<FaultTimes>,
-}
-
-/// What comparing the replicas found.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Comparison {
-    pub(crate) identical: bool,
-    pub(crate) detail: String,
 }
 
 /// What one or more workers observed.

@@ -5,18 +5,13 @@
 use embedps_checker::Verdict;
 use serde::Serialize;
 
-use crate::capacity::Trial;
-use crate::cluster::Layout;
-use crate::figures::{self, FaultFigures, Latency, Spread};
+use crate::cluster::{Comparison, Layout};
+use crate::figures::{self, FaultFigures, Latency, MAX_ACK_MS, MAX_STEP_WAIT_MS, Spread};
 use crate::floor::{Floor, Limit};
 use crate::job::Job;
 use crate::meter::ServerUse;
-use crate::record::{Comparison, Record, Trace};
+use crate::record::{Record, Trace};
 use crate::surge::SurgeFigures;
-
-/// The targets, for the 99th percentile.
-pub(crate) const MAX_STEP_WAIT_MS: f64 = 50.0;
-pub(crate) const MAX_ACK_MS: f64 = 200.0;
 
 #[derive(Serialize)]
 pub(crate) struct Report {
@@ -83,6 +78,17 @@ pub(crate) struct PerRow {
     pub(crate) table_memory_bytes: f64,
     pub(crate) resident_memory_bytes: f64,
     pub(crate) peak_memory_bytes: f64,
+}
+
+/// One run of the search for a capacity.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Trial {
+    pub(crate) workers: u32,
+    pub(crate) seconds: u32,
+    pub(crate) rows_per_s: f64,
+    pub(crate) p99_step_wait_ms: f64,
+    pub(crate) p99_ack_ms: f64,
+    pub(crate) meets_targets: bool,
 }
 
 impl Report {
@@ -214,7 +220,7 @@ mod tests {
             outcome,
         });
         Report::new(vec![Record {
-            job: crate::demo::job(),
+            job: Job::small(),
             part: Part::WHOLE,
             layout: Layout {
                 nodes: 3,

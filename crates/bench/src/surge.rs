@@ -1,28 +1,17 @@
 //! More workers for a while: what an overloaded cluster gets done, and how soon it is itself again.
 
 use std::fmt::{self, Display, Formatter};
-use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-use crate::figures::{self, Latency};
-use crate::job::Job;
+use crate::figures::{self, Latency, MAX_ACK_MS, MAX_STEP_WAIT_MS};
+use crate::job::{Job, Surge};
 use crate::record::Step;
-use crate::report::{MAX_ACK_MS, MAX_STEP_WAIT_MS};
-use crate::table::{Ms, row};
+use crate::text::{Ms, row};
 
 /// Waits are normal again once all steps of so long a time have met the targets.
 const CALM: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Surge {
-    /// The workers that step all the time. The others step only in the surge.
-    pub(crate) steady_workers: u32,
-    /// From the opening of the timed window.
-    pub(crate) after_s: f64,
-    pub(crate) lasts_s: f64,
-}
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct SurgeFigures {
@@ -31,14 +20,6 @@ pub(crate) struct SurgeFigures {
     pub(crate) normal_after_s: f64,
     /// Of the steps from then on.
     pub(crate) afterwards: Latency,
-}
-
-impl Surge {
-    /// By the run's clock.
-    pub(crate) fn span(&self, job: &Job) -> Range<Duration> {
-        let begins = job.opens() + Duration::from_secs_f64(self.after_s);
-        begins..begins + Duration::from_secs_f64(self.lasts_s)
-    }
 }
 
 impl SurgeFigures {
@@ -81,7 +62,7 @@ mod tests {
     #[test]
     fn waits_are_normal_after_the_last_late_step_that_a_calm_second_follows() {
         let surge = Surge { steady_workers: 1, after_s: 1.0, lasts_s: 2.0 };
-        let job = Job { warmup_s: 0.0, seconds: 10, ..crate::demo::job() };
+        let job = Job { warmup_s: 0.0, seconds: 10, ..Job::small() };
         let step = |n: u32| Step {
             wait_us: Some(if n < 35 || n == 41 || n == 80 { 60_000 } else { 5_000 }),
             ack_us: Some(10_000),

@@ -6,31 +6,11 @@ use embedps_protocol::Durability;
 
 use crate::figures::{FaultFigures, Latency, Spread};
 use crate::options::name;
-use crate::report::{Report, Speed};
+use crate::report::{Report, Speed, Trial};
+use crate::text::{Ms, row};
 
 /// Of an error. The JSON has all of it.
 const MAX_MESSAGE_CHARS: usize = 200;
-
-/// Writes a label and its text as one line of the table.
-macro_rules! row {
-    ($f:expr, $label:expr, $($text:tt)*) => {
-        writeln!($f, "{:<17} {}", $label, format_args!($($text)*))
-    };
-}
-pub(crate) use row;
-
-/// Milliseconds that may be endless, or of no step at all.
-pub(crate) struct Ms(pub(crate) f64);
-
-impl Display for Ms {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            ms if ms.is_nan() => write!(f, "unknown"),
-            ms if ms.is_infinite() => write!(f, "endless"),
-            ms => write!(f, "{ms:.1} ms"),
-        }
-    }
-}
 
 impl Display for Spread {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -62,6 +42,18 @@ impl Display for FaultFigures {
             row!(f, "", "longest in pull {pull}, in push {push}")?;
         }
         row!(f, "  all replicas", "back {:.1} s after its end", self.replicated_after_s)
+    }
+}
+
+impl Display for Trial {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Trial { workers, seconds, rows_per_s, .. } = self;
+        let (wait, ack) = (Ms(self.p99_step_wait_ms), Ms(self.p99_ack_ms));
+        let outcome = if self.meets_targets { "met" } else { "missed" };
+        write!(
+            f,
+            "{workers} workers, {seconds} s: {rows_per_s:.0} rows a second, p99 wait {wait}, ack {ack}: {outcome}"
+        )
     }
 }
 

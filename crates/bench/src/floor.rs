@@ -6,6 +6,7 @@ use std::fs::File;
 use std::hint::black_box;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -21,7 +22,7 @@ use crate::clock::thread_cpu;
 use crate::job::DIM;
 use crate::text::row;
 
-/// Of each measurement.
+/// Of each measurement but the disk's, which is cut into slices of this length.
 const SPAN: Duration = Duration::from_secs(2);
 /// A gigabyte, so that the caches hold little of it.
 const ROWS: usize = 1 << 22;
@@ -29,7 +30,8 @@ const BATCH_ROWS: usize = 4096;
 const PREFETCH_AHEAD: usize = 16;
 const MESSAGE_BYTES: usize = 256 << 10;
 const APPEND_BYTES: usize = 1 << 20;
-const MAX_FILE_BYTES: usize = 4_000_000_000;
+/// The file is then written again from its start, as the log reuses its files.
+const MAX_FILE_BYTES: u64 = 4_000_000_000;
 
 const ID_BYTES: f64 = 8.0;
 
@@ -41,7 +43,10 @@ pub(crate) struct Floor {
     send_ns_per_byte: f64,
     receive_ns_per_byte: f64,
     append_ns_per_byte: f64,
+    /// Over all the time that the disk was measured, and in its first slice and its slowest.
     append_bytes_per_s: f64,
+    first_append_bytes_per_s: f64,
+    slowest_append_bytes_per_s: f64,
 }
 
 /// For a row that is pulled once and pushed once.
@@ -53,22 +58,27 @@ pub(crate) struct Limit {
 }
 
 impl Floor {
-    /// Takes about ten seconds. The disk is the one that holds `folder`.
-    pub(crate) fn measure(folder: Option<&Path>) -> Result<Floor> {
+    /// The disk is the one that holds `folder`. It is written to for `disk_seconds`, because many disks allow a first
+    /// burst that they cannot sustain. The rest takes about eight seconds.
+    pub(crate) fn measure(folder: Option<&Path>, disk_seconds: u32) -> Result<Floor> {
         eprintln!("measuring the floor");
         let folder = folder.map_or_else(std::env::temp_dir, Path::to_owned);
         let (gather_ns_per_row, update_ns_per_row) = measure_rows()?;
         let (send_ns_per_byte, receive_ns_per_byte) =
             measure_loopback().context("cannot measure loopback TCP")?;
-        let (append_ns_per_byte, append_bytes_per_s) = measure_disk(&folder)
+        let slices = measure_disk(&folder, Duration::from_secs(disk_seconds.into()))
             .with_context(|| format!("cannot measure direct writes in {}", folder.display()))?;
+        let all =
+            slices.iter().copied().reduce(Written::and).expect("the disk is measured for a second or more");
         Ok(Floor {
             gather_ns_per_row,
             update_ns_per_row,
             send_ns_per_byte,
             receive_ns_per_byte,
-            append_ns_per_byte,
-            append_bytes_per_s,
+            append_ns_per_byte: all.ns_per_byte(),
+            append_bytes_per_s: all.bytes_per_s(),
+            first_append_bytes_per_s: slices[0].bytes_per_s(),
+            slowest_append_bytes_per_s: slices.iter().map(Written::bytes_per_s).fold(f64::INFINITY, f64::min),
         })
     }
 
@@ -98,9 +108,11 @@ impl fmt::Display for Floor {
         row!(
             f,
             "durable append",
-            "{:.3} ns a byte, {:.0} MB/s",
+            "{:.3} ns a byte, {:.0} MB/s; {:.0} in the first {SPAN:?}, {:.0} in the slowest",
             self.append_ns_per_byte,
-            self.append_bytes_per_s / 1e6
+            self.append_bytes_per_s / 1e6,
+            self.first_append_bytes_per_s / 1e6,
+            self.slowest_append_bytes_per_s / 1e6
         )?;
         row!(
             f,
@@ -200,23 +212,48 @@ fn adagrad(row: &mut [f32; DIM], squares_bits: &mut u32, gradient: &[f32; DIM]) 
     row.iter_mut().zip(gradient).for_each(|(weight, value)| *weight -= rate * value);
 }
 
-/// Writes blocks for the span, or up to the limit. Returns CPU nanoseconds a byte, and bytes a second.
-fn stream(mut sink: impl Write, block_bytes: usize, limit_bytes: usize) -> io::Result<(f64, f64)> {
-    let block = memory(block_bytes)?;
-    let (began, cpu_before, mut bytes) = (Instant::now(), thread_cpu(), 0);
-    while began.elapsed() < SPAN && bytes < limit_bytes {
-        sink.write_all(&block)?;
-        bytes += block_bytes;
+#[derive(Clone, Copy)]
+struct Written {
+    bytes: u64,
+    cpu: Duration,
+    elapsed: Duration,
+}
+
+impl Written {
+    fn and(self, other: Written) -> Written {
+        Written {
+            bytes: self.bytes + other.bytes,
+            cpu: self.cpu + other.cpu,
+            elapsed: self.elapsed + other.elapsed,
+        }
     }
-    Ok((
-        (thread_cpu() - cpu_before).as_nanos() as f64 / bytes as f64,
-        bytes as f64 / began.elapsed().as_secs_f64(),
-    ))
+
+    fn ns_per_byte(&self) -> f64 {
+        self.cpu.as_nanos() as f64 / self.bytes as f64
+    }
+
+    fn bytes_per_s(&self) -> f64 {
+        self.bytes as f64 / self.elapsed.as_secs_f64()
+    }
+}
+
+/// Writes the block again and again, for so long.
+fn stream(
+    block: &[u8],
+    span: Duration,
+    mut write: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<Written> {
+    let (began, cpu_before, mut bytes) = (Instant::now(), thread_cpu(), 0);
+    while bytes == 0 || began.elapsed() < span {
+        write(block)?;
+        bytes += block.len() as u64;
+    }
+    Ok(Written { bytes, cpu: thread_cpu() - cpu_before, elapsed: began.elapsed() })
 }
 
 fn measure_loopback() -> io::Result<(f64, f64)> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
-    let sender = TcpStream::connect(listener.local_addr()?)?;
+    let mut sender = TcpStream::connect(listener.local_addr()?)?;
     let (mut receiver, _) = listener.accept()?;
     let receiving = std::thread::spawn(move || {
         let mut buffer = memory(MESSAGE_BYTES)?;
@@ -226,18 +263,23 @@ fn measure_loopback() -> io::Result<(f64, f64)> {
         }
         io::Result::Ok((thread_cpu() - cpu_before).as_nanos() as f64 / bytes as f64)
     });
-    let (send_ns_per_byte, _) = stream(sender, MESSAGE_BYTES, usize::MAX)?;
-    Ok((send_ns_per_byte, receiving.join().expect("the receiver panicked")?))
+    let sent = stream(&memory(MESSAGE_BYTES)?, SPAN, move |block| sender.write_all(block))?;
+    Ok((sent.ns_per_byte(), receiving.join().expect("the receiver panicked")?))
 }
 
-fn measure_disk(folder: &Path) -> io::Result<(f64, f64)> {
+/// Returns what was written in each slice of the time.
+fn measure_disk(folder: &Path, length: Duration) -> io::Result<Vec<Written>> {
     std::fs::create_dir_all(folder)?;
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::DIRECT | OFlags::DSYNC;
-    stream(
-        File::from(rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR)?),
-        APPEND_BYTES,
-        MAX_FILE_BYTES,
-    )
+    let file = File::from(rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR)?);
+    let (block, mut offset) = (memory(APPEND_BYTES)?, 0);
+    let mut append = |block: &[u8]| {
+        file.write_all_at(block, offset)?;
+        offset = Some(offset + block.len() as u64).filter(|next| *next < MAX_FILE_BYTES).unwrap_or(0);
+        Ok(())
+    };
+    let slices = length.div_duration_f64(SPAN).ceil() as u32;
+    (0..slices).map(|_| stream(&block, length / slices, &mut append)).collect()
 }
 
 #[cfg(test)]
@@ -253,6 +295,8 @@ mod tests {
             receive_ns_per_byte: 0.25,
             append_ns_per_byte: 0.125,
             append_bytes_per_s: 792e6,
+            first_append_bytes_per_s: 2e9,
+            slowest_append_bytes_per_s: 4e8,
         };
         assert_eq!(
             floor.limit(Wire::Float32, 1, Durability::Memory).server_cpu_ns,

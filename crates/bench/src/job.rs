@@ -43,6 +43,8 @@ pub(crate) struct Job {
     pub(crate) max_unacknowledged: Option<u32>,
     pub(crate) warmup_s: f64,
     pub(crate) seconds: u32,
+    /// Whether a step's rows are pulled during the step before.
+    pub(crate) prefetch: bool,
     pub(crate) drop_overdue: bool,
     pub(crate) soak: bool,
     pub(crate) seed: u64,
@@ -96,6 +98,7 @@ impl Job {
             max_unacknowledged: options.max_unacknowledged,
             warmup_s: options.warmup.as_secs_f64(),
             seconds: options.seconds,
+            prefetch: options.prefetch || full_step,
             drop_overdue: options.drop_overdue || surge.is_some(),
             soak: options.soak,
             // 53 bits, so that every reader of the JSON gets it back exactly.
@@ -125,6 +128,7 @@ impl Job {
             max_unacknowledged: None,
             warmup_s: 1.0,
             seconds: 16,
+            prefetch: false,
             drop_overdue: false,
             soak: false,
             seed: embedps_net::random(),

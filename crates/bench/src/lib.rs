@@ -63,7 +63,9 @@ pub fn bench(options: &Options, this: &[OsString]) -> Result<bool> {
         Some(Action::Preload { address, rows, wire, part }) => {
             preload(&Cluster::given(address)?, *rows, *wire, *part).map(|()| true)
         }
-        Some(Action::Floor { data, json }) => print(&Floor::measure(data.as_deref())?, *json).map(|()| true),
+        Some(Action::Floor { data, seconds, json }) => {
+            print(&Floor::measure(data.as_deref(), *seconds)?, *json).map(|()| true)
+        }
     }
 }
 
@@ -85,7 +87,6 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
     let create =
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
     let out = options.out.as_ref().map(create).transpose()?;
-    let floor = options.floor.then(|| Floor::measure(options.cluster.data.as_deref())).transpose()?;
     let mut rig = prepare(options, &job, this)?;
 
     let mut report = if options.capacity {
@@ -114,9 +115,14 @@ fn measure(options: &RunOptions, this: &[OsString]) -> Result<bool> {
         let job = Job { workers, seed: report.job.seed.wrapping_add(1), ..job };
         report.fault_run = Some(Box::new(Report::new(vec![rig.run(&job, fault)?])));
     }
-    report.floor = floor;
-    report.limit = floor.map(|floor| floor.limit(options.wire, layout.replicas, layout.durability));
+    // Last, because many disks are slower for a while after so much writing.
+    drop(rig);
+    let floor =
+        options.floor.then(|| Floor::measure(options.cluster.data.as_deref(), job.seconds)).transpose();
+    report.floor = floor.as_ref().ok().copied().flatten();
+    report.limit = report.floor.map(|floor| floor.limit(options.wire, layout.replicas, layout.durability));
     print(&report, options.json)?;
+    floor?;
     Ok(report.all_correct())
 }
 

@@ -56,6 +56,9 @@ pub(crate) enum Action {
         /// A folder on the disk to measure [default: the temporary folder]
         #[arg(long, value_name = "DIR")]
         data: Option<PathBuf>,
+        /// How long the disk is written to
+        #[arg(long, default_value_t = 60, value_parser = value_parser!(u32).range(1..))]
+        seconds: u32,
         /// Print JSON instead of a table
         #[arg(long)]
         json: bool,
@@ -98,6 +101,9 @@ pub(crate) struct RunOptions {
     /// With --no-pause, let a worker run so many pushes ahead, in place of the client's 16; the report says so
     #[arg(long, value_name = "PUSHES", requires = "no_pause", value_parser = value_parser!(u32).range(1..), help_heading = "The job")]
     pub(crate) max_unacknowledged: Option<u32>,
+    /// Pull each step's rows while the step before it computes; full-step always does
+    #[arg(long, help_heading = "The job")]
+    pub(crate) prefetch: bool,
     /// Skip and count a step once the next one is due too
     #[arg(long, help_heading = "The job")]
     pub(crate) drop_overdue: bool,
@@ -132,7 +138,7 @@ pub(crate) struct RunOptions {
     /// Afterwards, kill a node and time its restart; --capacity does so anyway
     #[arg(long, conflicts_with = "address", help_heading = "What to measure")]
     pub(crate) restart: bool,
-    /// First measure this machine's floor, and compare with it
+    /// Afterwards, measure this machine's floor, with its disk for as long as the run, and compare with it
     #[arg(long, conflicts_with = "part", help_heading = "What to measure")]
     pub(crate) floor: bool,
     /// Train on through outages: leave out unavailable shards, and wait long for the cluster at the end

@@ -114,7 +114,8 @@ impl Report {
             format!("a step every {} ms", job.period_ms)
         };
         let parts = if *parts == 1 { String::new() } else { format!(" in {parts} parts") };
-        row!(f, "workers", "{}{parts}, {pace}, timed for {} s", job.workers, job.seconds)?;
+        let ahead = if job.prefetch { ", pulled one step ahead" } else { "" };
+        row!(f, "workers", "{}{parts}, {pace}{ahead}, timed for {} s", job.workers, job.seconds)?;
         let cores = cluster.cores_per_node.map_or(String::new(), |cores| format!(" (cores each: {cores})"));
         let place = if cluster.durability == Durability::Disk { "on disk" } else { "in memory" };
         row!(

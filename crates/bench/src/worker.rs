@@ -16,7 +16,6 @@ use tokio::runtime::Handle;
 use crate::batches::{Batches, Random};
 use crate::clock::{Clock, nanos};
 use crate::job::{DIM, Job};
-use crate::options::Workload;
 use crate::oracle::{self, OracleRows};
 use crate::record::{Step, Trace};
 
@@ -122,7 +121,7 @@ impl<'a> Worker<'a> {
         let in_hand = clock.now();
 
         let mut next = self.draw(step + 1);
-        if job.workload == Workload::FullStep {
+        if job.prefetch {
             next.pull = Some(self.begin_pull(&next));
         }
         clock.sleep_until(in_hand + job.period() / 2);

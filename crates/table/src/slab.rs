@@ -1,7 +1,8 @@
 //! An array of equal records that grows without a pause, and gives its memory back when it shrinks or is dropped.
 //!
-//! A small slab lives on the heap, so that a tiny table costs no system call. A large one lives in mapped
-//! chunks, which never move and are resident only as far as they are used.
+//! A small slab lies on the heap, in chunks of a few pages, where it shares mappings and huge pages with all others:
+//! Linux allows a process 65,530 mappings, and may back the first byte of each with 2 MiB. A large one lies in
+//! mapped chunks of huge pages, which never move and are resident only as far as they are used.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::marker::PhantomData;
@@ -11,54 +12,94 @@ use memmap2::MmapMut;
 
 use crate::cpu::{CACHE_LINE_BYTES, release};
 
-/// The most that is kept on the heap, and so the most that growth ever copies.
-const MAX_HEAP_BYTES: usize = 64 << 10;
-/// A chunk has a power of two of records, and from this to twice this many bytes.
-const MIN_CHUNK_BYTES: usize = 32 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A slab starts with this much in ordinary pages, so a half-used huge page is never most of it.
-const SMALL_PAGED_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// The most that is kept on the heap, and so the most that growth ever copies. Beyond it, a half-used huge page is
+/// never most of a slab.
+const MAX_HEAP_BYTES: usize = 2 * HUGE_PAGE_BYTES;
+/// A slab that shrinks to this goes back to the heap.
+const MIN_MAPPED_BYTES: usize = MAX_HEAP_BYTES / 4;
+/// A chunk has a power of two of records, and from this to twice this many bytes.
+const MIN_HEAP_CHUNK_BYTES: usize = 32 << 10;
+const MIN_MAPPED_CHUNK_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct CacheLine([u8; CACHE_LINE_BYTES]);
 
-struct Chunk {
-    map: MmapMut,
-    /// Of the first address in `map` that is aligned to a huge page.
-    start: usize,
+enum Chunk {
+    /// As long as its records need, or a little longer.
+    Heap(Vec<CacheLine>),
+    /// With the first address in the map that is aligned to a huge page.
+    Mapped(MmapMut, usize),
 }
 
 impl Chunk {
-    fn new(bytes: usize, small_paged_bytes: usize) -> Self {
+    fn mapped(bytes: usize) -> Self {
         let map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| {
             handle_alloc_error(Layout::array::<u8>(bytes).expect("a chunk is under 64 MB"))
         });
-        let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
-        // A kernel that has no huge pages refuses, which only costs speed.
+        // Advice for a part would split the mapping. A kernel that has no huge pages refuses, which only costs speed.
         #[cfg(target_os = "linux")]
-        let _ =
-            map.advise_range(memmap2::Advice::HugePage, start + small_paged_bytes, bytes - small_paged_bytes);
-        Self { map, start }
+        let _ = map.advise(memmap2::Advice::HugePage);
+        let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
+        Self::Mapped(map, start)
     }
+
+    #[inline(always)]
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Heap(lines) => cast_slice(lines),
+            Self::Mapped(map, start) => &map[*start..],
+        }
+    }
+
+    #[inline(always)]
+    fn bytes_mut(&mut self) -> &mut [u8] {
+        match self {
+            Self::Heap(lines) => cast_slice_mut(lines),
+            Self::Mapped(map, start) => &mut map[*start..],
+        }
+    }
+
+    /// What it takes when so many of its bytes are used.
+    fn memory_bytes(&self, used_bytes: usize) -> usize {
+        match self {
+            Self::Heap(lines) => size_of_val(&**lines),
+            Self::Mapped(..) => used_bytes.next_multiple_of(HUGE_PAGE_BYTES),
+        }
+    }
+}
+
+/// Rounds up to one of four sizes in each doubling, as allocators do. So what is counted is what is taken.
+fn allocated_lines(bytes: usize) -> usize {
+    let lines = bytes.div_ceil(CACHE_LINE_BYTES);
+    lines.next_multiple_of((lines.next_power_of_two() / 8).max(1))
+}
+
+fn chunk_bits(min_chunk_bytes: usize, record_bytes: usize) -> u32 {
+    min_chunk_bytes.div_ceil(record_bytes).next_power_of_two().ilog2()
 }
 
 /// Records of `width` values each, numbered from 0. The first starts on a cache line.
 pub(crate) struct Slab<T> {
     width: usize,
     len: usize,
+    is_mapped: bool,
     /// A chunk holds `1 << chunk_bits` records.
     chunk_bits: u32,
-    /// Holds the records while there is no chunk.
-    heap: Vec<CacheLine>,
     chunks: Vec<Chunk>,
     values: PhantomData<T>,
 }
 
 impl<T: Pod> Slab<T> {
     pub(crate) fn new(width: usize) -> Self {
-        let chunk_bits = MIN_CHUNK_BYTES.div_ceil(width * size_of::<T>()).next_power_of_two().ilog2();
-        Self { width, len: 0, chunk_bits, heap: Vec::new(), chunks: Vec::new(), values: PhantomData }
+        Self::empty(width, false)
+    }
+
+    fn empty(width: usize, is_mapped: bool) -> Self {
+        let min_chunk_bytes = if is_mapped { MIN_MAPPED_CHUNK_BYTES } else { MIN_HEAP_CHUNK_BYTES };
+        let chunk_bits = chunk_bits(min_chunk_bytes, width * size_of::<T>());
+        Self { width, len: 0, is_mapped, chunk_bits, chunks: Vec::new(), values: PhantomData }
     }
 
     pub(crate) fn width(&self) -> usize {
@@ -67,39 +108,61 @@ impl<T: Pod> Slab<T> {
 
     /// Adds a record of zeros, and returns its number.
     pub(crate) fn push(&mut self) -> usize {
-        let record = self.len;
+        if !self.is_mapped && self.len * self.record_bytes() >= MAX_HEAP_BYTES {
+            self.relocate(true);
+        }
+        let (record, chunk_bytes) = (self.len, self.record_bytes() << self.chunk_bits);
         self.len += 1;
-        let (bytes, chunk_bytes) = (self.len * self.record_bytes(), self.record_bytes() << self.chunk_bits);
-        if bytes <= MAX_HEAP_BYTES && self.chunks.is_empty() {
-            self.heap.resize(bytes.div_ceil(CACHE_LINE_BYTES), CacheLine::zeroed());
-        } else if self.chunks.is_empty() {
-            let (mut chunk, heap) =
-                (Chunk::new(chunk_bytes, SMALL_PAGED_BYTES), std::mem::take(&mut self.heap));
-            chunk.map[chunk.start..][..size_of_val(&*heap)].copy_from_slice(cast_slice(&heap));
-            self.chunks.push(chunk);
-        } else if record >> self.chunk_bits == self.chunks.len() {
-            self.chunks.push(Chunk::new(chunk_bytes, 0));
+        if record >> self.chunk_bits == self.chunks.len() {
+            self.chunks.reserve_exact(self.chunks.is_empty().into());
+            self.chunks.push(if self.is_mapped {
+                Chunk::mapped(chunk_bytes)
+            } else {
+                Chunk::Heap(Vec::new())
+            });
+        }
+        // Only the first chunk grows by steps.
+        let bytes = if self.chunks.len() == 1 { self.len * self.record_bytes() } else { chunk_bytes };
+        if let Some(Chunk::Heap(lines)) = self.chunks.last_mut()
+            && size_of_val(&**lines) < bytes
+        {
+            lines.reserve_exact(allocated_lines(bytes) - lines.len());
+            lines.resize(allocated_lines(bytes), CacheLine::zeroed());
         }
         record
     }
 
     /// Drops the records from `len` on.
     pub(crate) fn truncate(&mut self, len: usize) {
-        let (record_bytes, chunk_bits) = (self.record_bytes(), self.chunk_bits);
-        let last = len.saturating_sub(1) >> chunk_bits;
-        let bytes = |len: usize| (len - (last << chunk_bits)).min(1 << chunk_bits) * record_bytes;
-        let (kept, used) = (bytes(len), bytes(self.len));
+        self.chunks.truncate(len.div_ceil(1 << self.chunk_bits));
+        let last = self.chunks.len().saturating_sub(1);
+        let used = self.used_bytes(last);
         self.len = len;
-        self.chunks.truncate(last + 1);
-        let Some(Chunk { map, start }) = self.chunks.last_mut() else {
-            return cast_slice_mut::<_, u8>(&mut self.heap)[kept..used].fill(0);
-        };
-        let page_bytes = if last == 0 && kept < SMALL_PAGED_BYTES { MAX_HEAP_BYTES } else { HUGE_PAGE_BYTES };
-        let boundary = *start + kept.next_multiple_of(page_bytes);
-        map[*start + kept..boundary.min(*start + used)].fill(0);
-        if boundary < *start + used {
-            release(map, boundary);
+        let kept = self.used_bytes(last);
+        match self.chunks.last_mut() {
+            Some(Chunk::Mapped(map, start)) => {
+                let boundary = kept.next_multiple_of(HUGE_PAGE_BYTES);
+                map[*start..][kept..boundary.min(used)].fill(0);
+                if boundary < used {
+                    release(map, *start + boundary);
+                }
+            }
+            Some(heap) => heap.bytes_mut()[kept..used].fill(0),
+            None => {}
         }
+        if self.is_mapped && len * self.record_bytes() <= MIN_MAPPED_BYTES {
+            self.relocate(false);
+        }
+    }
+
+    /// Moves the records into a mapping, or out of it.
+    fn relocate(&mut self, is_mapped: bool) {
+        let mut moved = Self::empty(self.width, is_mapped);
+        for record in 0..self.len {
+            moved.push();
+            moved.get_mut(record).copy_from_slice(self.get(record));
+        }
+        *self = moved;
     }
 
     pub(crate) fn copy(&mut self, from: usize, to: usize) {
@@ -110,28 +173,26 @@ impl<T: Pod> Slab<T> {
     #[inline(always)]
     pub(crate) fn get(&self, record: usize) -> &[T] {
         let (offset, bytes) = (self.offset(record), self.record_bytes());
-        cast_slice(match self.chunks.get(record >> self.chunk_bits) {
-            Some(chunk) => &chunk.map[chunk.start + offset..][..bytes],
-            None => &cast_slice::<_, u8>(&self.heap)[offset..][..bytes],
-        })
+        cast_slice(&self.chunks[record >> self.chunk_bits].bytes()[offset..][..bytes])
     }
 
     #[inline(always)]
     pub(crate) fn get_mut(&mut self, record: usize) -> &mut [T] {
         let (offset, bytes) = (self.offset(record), self.record_bytes());
-        cast_slice_mut(match self.chunks.get_mut(record >> self.chunk_bits) {
-            Some(chunk) => &mut chunk.map[chunk.start + offset..][..bytes],
-            None => &mut cast_slice_mut::<_, u8>(&mut self.heap)[offset..][..bytes],
-        })
+        cast_slice_mut(&mut self.chunks[record >> self.chunk_bits].bytes_mut()[offset..][..bytes])
     }
 
-    /// What is resident, to within a page.
+    /// What it takes if the kernel hands out huge pages wherever it can.
     pub(crate) fn memory_bytes(&self) -> usize {
-        match self.len * self.record_bytes() {
-            _ if self.chunks.is_empty() => self.heap.capacity() * CACHE_LINE_BYTES,
-            bytes @ ..=SMALL_PAGED_BYTES => bytes,
-            bytes => bytes.next_multiple_of(HUGE_PAGE_BYTES),
-        }
+        let of_chunk = |at: usize| self.chunks[at].memory_bytes(self.used_bytes(at));
+        // All but the last are full, and alike.
+        let of_chunks =
+            self.chunks.len().checked_sub(1).map_or(0, |last| last * of_chunk(0) + of_chunk(last));
+        self.chunks.capacity() * size_of::<Chunk>() + of_chunks
+    }
+
+    fn used_bytes(&self, chunk: usize) -> usize {
+        (self.len - (chunk << self.chunk_bits)).min(1 << self.chunk_bits) * self.record_bytes()
     }
 
     #[inline(always)]
@@ -153,7 +214,7 @@ mod tests {
     #[test]
     fn records_start_as_zeros_and_keep_their_values_from_the_heap_into_a_second_chunk_and_back() {
         let mut slab = Slab::<u32>::new(1025);
-        for record in 0..(1 << slab.chunk_bits) + 3 {
+        for record in 0..(1 << chunk_bits(MIN_MAPPED_CHUNK_BYTES, 4100)) + 3 {
             assert_eq!(slab.push(), record);
             assert!(slab.get(record).iter().all(|value| *value == 0));
             slab.get_mut(record).fill(record as u32 + 1);
@@ -164,7 +225,7 @@ mod tests {
             assert!(slab.get(record).iter().all(|value| *value == record as u32 + 1));
         }
 
-        for len in [slab.len - 1, 5000, 700, 3, 0] {
+        for len in [slab.len - 1, 5000, 700, 100, 3, 0] {
             slab.truncate(len);
             assert!((0..len).all(|record| slab.get(record)[1024] == record as u32 + 1));
             for record in len..len + 1000 {

@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike
 
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
 from embedps._connection import Connection, warn
-from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Wire
+from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
 from embedps._table import Pull, Table, push
@@ -69,6 +69,7 @@ class Client:
         seed: int | None = None,
         lifetime: Lifetime | None = None,
         wire: Wire | None = None,
+        storage: Storage | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> Table:
         """Opens a table or, given `dim`, creates it if there is none. Many workers may do so at once.
@@ -83,7 +84,9 @@ class Client:
             seed: With a row's ID, decides its initial value. The default is a hash of `name`.
             lifetime: Admission and expiry of rows. A new table has neither by default.
             wire: "float32" (the default), "bfloat16" or "int8": what pulled rows and pushed gradients are
-                rounded to on the way. Rows are stored, updated and returned as float32 in any case.
+                rounded to on the way. Rows are updated and returned as float32 in any case.
+            storage: "float32" (the default) or "float16": what the servers keep the weights in. Updates of
+                float16 weights are rounded at random, so small ones still add up. They saturate at 65,504.
 
         Raises:
             TableNotFound: There is no such table, and `dim` is not given.
@@ -98,6 +101,7 @@ class Client:
             "seed": seed,
             "lifetime": lifetime,
             "wire": wire,
+            "storage": storage,
         }
         given: dict[str, Any] = {key: value for key, value in arguments.items() if value is not None}
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 Wire = Literal["float32", "bfloat16", "int8"]
+Storage = Literal["float32", "float16"]
 
 
 @dataclass(frozen=True)
@@ -126,6 +127,7 @@ class Definition:
     init: Initializer = field(default=Zeros())
     lifetime: Lifetime = field(default=Lifetime())
     wire: Wire = "float32"
+    storage: Storage = "float32"
 
 
 OPTIMIZERS: dict[str, Callable[..., Optimizer]] = {

@@ -3,7 +3,7 @@ from typing import TypeAlias, final
 import numpy as np
 from numpy.typing import NDArray
 
-from embedps._definitions import Definition, Wire
+from embedps._definitions import Definition, Storage, Wire
 
 _Ids: TypeAlias = NDArray[np.uint64]
 _Rows: TypeAlias = NDArray[np.float32]
@@ -29,6 +29,8 @@ class Table:
     def lifetime(self) -> tuple[int, int, int | None]: ...
     @property
     def wire(self) -> Wire: ...
+    @property
+    def storage(self) -> Storage: ...
     @property
     def optimizer(self) -> _Choice: ...
     @property

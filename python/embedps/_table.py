@@ -10,7 +10,16 @@ from numpy.typing import ArrayLike, NDArray
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
 from embedps._connection import Connection
-from embedps._definitions import INITIALIZERS, OPTIMIZERS, Definition, Initializer, Lifetime, Optimizer, Wire
+from embedps._definitions import (
+    INITIALIZERS,
+    OPTIMIZERS,
+    Definition,
+    Initializer,
+    Lifetime,
+    Optimizer,
+    Storage,
+    Wire,
+)
 from embedps._handles import Handle
 
 # What `load` sends in one call.
@@ -67,8 +76,14 @@ class Table:
     def wire(self) -> Wire:
         return self._native.wire
 
+    @property
+    def storage(self) -> Storage:
+        return self._native.storage
+
     def _definition(self) -> Definition:
-        return Definition(self.dim, self.seed, self.optimizer, self.init, self.lifetime, self.wire)
+        return Definition(
+            self.dim, self.seed, self.optimizer, self.init, self.lifetime, self.wire, self.storage
+        )
 
     def __repr__(self) -> str:
         return f"Table({self.name!r}, dim={self.dim}, optimizer={self.optimizer}, init={self.init})"

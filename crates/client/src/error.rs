@@ -131,6 +131,7 @@ fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
             ("candidates", or_unset(spec.admission.map(|rule| rule.candidates.to_string()))),
             ("expire_after", or_unset(spec.expire_after_s.map(|seconds| seconds.to_string()))),
             ("wire", spec.wire.to_string()),
+            ("storage", spec.storage.to_string()),
         ]
     };
     let unlike = std::iter::zip(settings(existing), settings(asked)).filter(|(is, wanted)| is != wanted);

@@ -86,8 +86,13 @@ impl Manifest {
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {
-        let sealed = Self { sha256: sha256(&*serde_json::to_vec(self)?)?, ..self.clone() };
+        let sealed = Self { sha256: self.checksum()?, ..self.clone() };
         Ok(serde_json::to_vec_pretty(&sealed)?.into())
+    }
+
+    /// Float32 storage is left out, so that an export is intact whether or not it names that.
+    fn checksum(&self) -> Result<String> {
+        sha256(serde_json::to_string(self)?.replace(r#","storage":"float32""#, "").as_bytes())
     }
 
     /// One part's, from the file of that name.
@@ -130,9 +135,34 @@ impl Manifest {
             manifest.format
         );
         let checksum = std::mem::take(&mut manifest.sha256);
-        let is_intact = checksum == sha256(&*serde_json::to_vec(&manifest)?)?;
+        let is_intact = checksum == manifest.checksum()?;
         let is_in_place = name == manifest.part.manifest_name() || name == manifest.part.choice_name();
         ensure!(is_intact && is_in_place, "it has been changed");
         Ok(manifest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::Storage;
+
+    use super::*;
+
+    #[test]
+    fn a_manifest_that_names_no_storage_is_of_float32() {
+        let json = |checksum: &str| {
+            let definition = concat!(
+                r#"{"dim":2,"optimizer":{"Sgd":{"lr":1.0}},"init":"Zeros","seed":0,"max_gradient":null,"#,
+                r#""weight_decay":0.0,"admission":null,"expire_after_s":null,"wire":"float32"}"#
+            );
+            let rest = r#""lr":1.0,"part":{"index":0,"count":1},"files":[]"#;
+            format!(
+                r#"{{"format":1,"source":"s","table":"t","definition":{definition},{rest},"sha256":"{checksum}"}}"#
+            )
+        };
+        let sealed = json(&sha256(json("").as_bytes()).unwrap());
+        let parse = |json: &str| Manifest::parse("_manifest-0-of-1.json", json.as_bytes());
+        assert_eq!(parse(&sealed).unwrap().definition.storage, Storage::Float32);
+        assert!(parse(&sealed.replace(r#""wire""#, r#""storage":"float16","wire""#)).is_err());
     }
 }

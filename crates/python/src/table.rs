@@ -18,6 +18,7 @@ pub(crate) struct Definition<'py> {
     init: Bound<'py, PyAny>,
     lifetime: Lifetime,
     wire: String,
+    storage: String,
 }
 
 #[derive(FromPyObject)]
@@ -50,6 +51,11 @@ impl Table {
     #[getter]
     fn wire(&self) -> String {
         self.0.spec.wire.to_string()
+    }
+
+    #[getter]
+    fn storage(&self) -> String {
+        self.0.spec.storage.to_string()
     }
 
     #[getter]
@@ -114,6 +120,7 @@ impl Definition<'_> {
             admission: (admit_after != 1).then_some(Admission { pushes: admit_after, candidates }),
             expire_after_s: expire_after,
             wire: self.wire.parse().map_err(PyValueError::new_err)?,
+            storage: self.storage.parse().map_err(PyValueError::new_err)?,
         })
     }
 }

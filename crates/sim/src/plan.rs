@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Durability, Settings};
 use embedps_replica::Limits;
-use embedps_table::Wire;
+use embedps_table::{Storage, Wire};
 
 use crate::dice::{Dice, ms};
 use crate::{Fault, Weather};
@@ -60,6 +60,8 @@ pub struct Workload {
     pub model_rows: u64,
     /// How its rows and gradients travel.
     pub model_wire: Wire,
+    /// The form in which it is stored.
+    pub model_storage: Storage,
     /// Whether the steps also use a table that may be dropped at any time.
     pub scratch: bool,
     /// Whether they also try out the lifetimes of rows, and change a learning rate.
@@ -85,6 +87,7 @@ impl Plan {
                 oracle_rows: 2,
                 model_rows: 400,
                 model_wire: Wire::Float32,
+                model_storage: Storage::Float32,
                 scratch: false,
                 lifetimes: false,
                 hot_shard: false,
@@ -129,6 +132,7 @@ impl Plan {
                 oracle_rows: dice.pick(&[1, 2, 4]),
                 model_rows: dice.scale(10..=500),
                 model_wire: [Wire::Float32, Wire::Float32, Wire::Bfloat16, Wire::Int8][seed as usize % 4],
+                model_storage: [Storage::Float32, Storage::Float32, Storage::Float16][seed as usize % 3],
                 scratch: faults.contains(&Fault::DropTable),
                 lifetimes: seed.is_multiple_of(3),
                 hot_shard: seed.is_multiple_of(5),

@@ -66,7 +66,8 @@ impl Section<'_> {
     /// Whether it [fits](Self::fits), and assigns no state that the optimizer could not go on from.
     pub fn has_sound_state(&self, spec: &TableSpec) -> bool {
         let mut rows = self.values.chunks_exact(self.dim.max(1) as usize);
-        self.fits(spec) && (self.action != Action::Assign || rows.all(|row| spec.has_sound_state(row)))
+        let is_sound = |row: &[[u8; 4]]| spec.has_sound_state(&row[spec.dim as usize..]);
+        self.fits(spec) && (self.action != Action::Assign || rows.all(is_sound))
     }
 }
 

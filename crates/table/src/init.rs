@@ -20,6 +20,7 @@ pub fn initial_row(spec: &TableSpec, id: u64, out: &mut [f32]) {
         #[inline(always)]
         || fill(spec, id, out),
     );
+    spec.storage.round(out);
 }
 
 #[inline(always)]

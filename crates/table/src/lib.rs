@@ -20,6 +20,7 @@ mod piece;
 mod rows;
 mod slab;
 mod spec;
+mod storage;
 mod store;
 mod wire;
 
@@ -31,4 +32,5 @@ pub use rows::Rows;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
 };
+pub use storage::Storage;
 pub use wire::Wire;

@@ -21,10 +21,16 @@ impl Optimizer {
         matches!(self, Self::RowwiseAdagrad { .. } | Self::Adam { .. }).into()
     }
 
-    /// `record` starts with the weights, and goes on with a like run for each float of their state.
+    /// `columns` has a run like the weights for each float of their state.
     #[inline(always)]
-    pub(crate) fn update(&self, record: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
-        update(self, record, state, gradient);
+    pub(crate) fn update(
+        &self,
+        weights: &mut [f32],
+        columns: &mut [f32],
+        state: &mut f32,
+        gradient: &[[u8; 4]],
+    ) {
+        update(self, weights, columns, state, gradient);
     }
 }
 
@@ -49,8 +55,13 @@ pub(crate) fn regularize<'a>(
 }
 
 #[inline(always)]
-fn update(optimizer: &Optimizer, record: &mut [f32], state: &mut f32, gradient: &[[u8; 4]]) {
-    let (weights, columns) = record.split_at_mut(gradient.len());
+fn update(
+    optimizer: &Optimizer,
+    weights: &mut [f32],
+    columns: &mut [f32],
+    state: &mut f32,
+    gradient: &[[u8; 4]],
+) {
     let pairs = weights.iter_mut().zip(gradient.iter().map(|value| f32::from_le_bytes(*value)));
     let rate = match *optimizer {
         Optimizer::Sgd { lr } => lr,
@@ -177,8 +188,10 @@ mod tests {
             weights.extend(first.iter().take(if optimizer.state_per_weight() == 2 { row.len() } else { 0 }));
             weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
-            update(&optimizer, &mut plain.0, &mut plain.1, &gradient);
-            vectorized(#[inline(always)] || optimizer.update(&mut wide.0, &mut wide.1, &gradient));
+            let (weights, columns) = plain.0.split_at_mut(row.len());
+            update(&optimizer, weights, columns, &mut plain.1, &gradient);
+            let (weights, columns) = wide.0.split_at_mut(row.len());
+            vectorized(#[inline(always)] || optimizer.update(weights, columns, &mut wide.1, &gradient));
             prop_assert_eq!(bits(&plain.0, plain.1), bits(&wide.0, wide.1));
             prop_assert!(wide.0.iter().chain([&wide.1]).all(|value| value.is_finite()));
         }
@@ -188,12 +201,12 @@ mod tests {
     fn overflow_saturates() {
         let gradient = [f32::MAX, f32::MIN, 0.0].map(f32::to_le_bytes);
         let (mut weights, mut state) = ([1.0; 3], 0.0);
-        Optimizer::Sgd { lr: 2.0 }.update(&mut weights, &mut state, &gradient);
+        Optimizer::Sgd { lr: 2.0 }.update(&mut weights, &mut [], &mut state, &gradient);
         assert_eq!(weights, [f32::MIN, f32::MAX, 1.0]);
 
         let adagrad = Optimizer::RowwiseAdagrad { lr: 1e30, eps: 1e-30 };
-        adagrad.update(&mut weights, &mut state, &[[0; 4]; 3]);
-        adagrad.update(&mut weights, &mut state, &gradient);
+        adagrad.update(&mut weights, &mut [], &mut state, &[[0; 4]; 3]);
+        adagrad.update(&mut weights, &mut [], &mut state, &gradient);
         assert_eq!((weights, state), ([f32::MIN, f32::MAX, 1.0], f32::MAX));
     }
 
@@ -204,7 +217,12 @@ mod tests {
         for step in 0..20 {
             let gradient: Vec<_> =
                 (0..70).map(|at| (((step * 70 + at) % 97 - 48) as f32 / 7.0).to_le_bytes()).collect();
-            Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 }.update(&mut weights, &mut state, &gradient);
+            Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 }.update(
+                &mut weights,
+                &mut [],
+                &mut state,
+                &gradient,
+            );
         }
         assert_eq!(
             bits(&weights, state).into_iter().fold(0, |sum, bits| mix(sum ^ u64::from(bits))),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::batch::{Action, Section, sections};
 use crate::hash::Order;
-use crate::store::{Span, Store, check_encoded, encoded_row_bytes};
+use crate::store::{Moment, Span, Store, check_encoded, encoded_row_bytes};
 use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
@@ -104,13 +104,14 @@ impl Rows {
     /// A section that is malformed, of an unknown table or of the wrong width is skipped.
     pub fn apply(&mut self, index: u64, batch: &[u8]) {
         self.reach(index);
+        let at = Moment { index, age_s: self.age_s };
         for section in sections(batch).flatten() {
             let Some(store) = self.tables.get_mut(&section.table).filter(|store| section.fits(&store.spec))
             else {
                 continue;
             };
             if section.table < self.live_to.table {
-                act(store, &section, self.age_s);
+                act(store, &section, at);
             } else if section.table == self.live_to.table {
                 let (dim, mut ids, mut values) = (section.dim as usize, Vec::new(), Vec::new());
                 for (at, id) in section.ids.iter().enumerate() {
@@ -119,7 +120,7 @@ impl Rows {
                         values.extend_from_slice(&section.values[at * dim..][..dim]);
                     }
                 }
-                act(store, &Section { ids: &ids, values: &values, ..section }, self.age_s);
+                act(store, &Section { ids: &ids, values: &values, ..section }, at);
             }
         }
     }
@@ -247,16 +248,16 @@ impl Rows {
     }
 }
 
-fn act(store: &mut Store, section: &Section, age_s: u32) {
+fn act(store: &mut Store, section: &Section, at: Moment) {
     let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
     match section.action {
-        Action::Update => store.update(section.ids, section.values, age_s),
+        Action::Update => store.update(section.ids, section.values, at),
         Action::Assign => {
             let rows = section.values.chunks_exact(section.dim as usize);
-            ids.zip(rows).for_each(|(id, row)| store.assign(id, row, age_s));
+            ids.zip(rows).for_each(|(id, row)| store.assign(id, row, at.age_s));
         }
         Action::Delete => store.delete(ids),
-        Action::Keep => store.keep(section.ids, age_s),
+        Action::Keep => store.keep(section.ids, at.age_s),
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Wire;
+use crate::{Storage, Wire};
 
 /// The most floats a row may have.
 pub const MAX_DIM: u32 = 1024;
@@ -120,6 +120,9 @@ pub struct TableSpec {
     pub expire_after_s: Option<u32>,
     /// The form of pulled rows and of gradients. Assignments, scans and copies are always exact.
     pub wire: Wire,
+    /// The form of the weights on the servers. Exports that do not name it are of float32.
+    #[serde(default)]
+    pub storage: Storage,
 }
 
 /// Why a [`TableSpec`] cannot be used.
@@ -148,6 +151,7 @@ impl TableSpec {
             admission: None,
             expire_after_s: None,
             wire: Wire::Float32,
+            storage: Storage::Float32,
         }
     }
 
@@ -166,18 +170,23 @@ impl TableSpec {
     /// The floats of a *whole row*: its weights, a like run for each float of state that the optimizer keeps
     /// for a weight, and last the state that it keeps for the row.
     pub fn whole_row_floats(&self) -> u32 {
-        (self.column_floats() + self.optimizer.state_per_row()) as u32
+        self.dim + (self.column_state_floats() + self.optimizer.state_per_row()) as u32
     }
 
-    /// Of the weights and their state.
-    pub(crate) fn column_floats(&self) -> usize {
-        self.dim as usize * (1 + self.optimizer.state_per_weight())
+    /// Of the state that the optimizer keeps for the weights.
+    pub(crate) fn column_state_floats(&self) -> usize {
+        self.dim as usize * self.optimizer.state_per_weight()
     }
 
-    /// Whether no sum of squares or count is negative, in as much of a whole row as is given.
-    pub(crate) fn has_sound_state(&self, row: &[[u8; 4]]) -> bool {
-        let signed = self.dim as usize * self.optimizer.state_per_weight().max(1);
-        row.iter().skip(signed).fold(true, |all, value| all & (f32::from_le_bytes(*value) >= 0.0))
+    /// The 4-byte words of the stored weights.
+    pub(crate) fn weight_words(&self) -> usize {
+        self.storage.words(self.dim as usize)
+    }
+
+    /// Whether no sum of squares or count is negative, in as much as is given of what follows a whole row's weights.
+    pub(crate) fn has_sound_state(&self, state: &[[u8; 4]]) -> bool {
+        let signed = self.dim as usize * self.optimizer.state_per_weight().saturating_sub(1);
+        state.iter().skip(signed).fold(true, |all, value| all & (f32::from_le_bytes(*value) >= 0.0))
     }
 
     /// Checks that the definition can only ever yield finite rows.

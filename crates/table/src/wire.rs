@@ -1,6 +1,6 @@
 //! The forms in which a table's pulled rows and pushed gradients travel, and its gradients lie in the log.
 //!
-//! Rows are stored and updated as float32 in any case, so steps too small for the wire still add up. Unpacking
+//! Rows are stored and updated with a precision of their own, so steps too small for the wire still add up. Unpacking
 //! is exact or one multiplication, and so the same on every CPU. What is finite stays finite both ways. A packed
 //! row is a whole number of 4-byte *words*, padded with zeros, so a batch is laid out alike in every form.
 

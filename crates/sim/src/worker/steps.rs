@@ -59,8 +59,9 @@ impl World {
         let lacking = worker.tables[..wanted].iter().position(Option::is_none);
         if let (Some(which), None) = (lacking, worker.opening) {
             let (name, spec) = TABLES[which];
-            let wire = if which == MODEL { self.plan.workload.model_wire } else { spec.wire };
-            let call = TableCall::Create(name.into(), TableSpec { wire, ..spec });
+            let (wire, storage) = (self.plan.workload.model_wire, self.plan.workload.model_storage);
+            let spec = if which == MODEL { TableSpec { wire, storage, ..spec } } else { spec };
+            let call = TableCall::Create(name.into(), spec);
             worker.opening =
                 Some((worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT), which));
         }

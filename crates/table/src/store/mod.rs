@@ -1,6 +1,6 @@
 //! One table's rows in one shard: an index, and the records that it points to.
 //!
-//! A record is the weights, then the optimizer's state for each of them if it keeps any, and then, if rows
+//! A record is the weights in their stored form, then the optimizer's state for each of them if it keeps any, and then, if rows
 //! expire, the bits of the shard's age at the last push. So a table pays only for what it uses.
 //!
 //! The time goes to misses, one for the slot and then the record, and most of all to finding their pages. A
@@ -13,7 +13,7 @@ mod removal;
 
 use std::collections::BTreeSet;
 
-use bytemuck::cast_slice_mut;
+use bytemuck::{cast_slice, cast_slice_mut};
 
 pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
@@ -22,7 +22,8 @@ use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
 use crate::optimizer::regularize;
 use crate::slab::Slab;
-use crate::{TableSpec, Wire, initial_row};
+use crate::storage::{narrow_row, widen_row};
+use crate::{Storage, TableSpec, Wire, initial_row};
 
 /// How many rows ahead of their use records move on to the nearest cache, and gradients start on their way.
 const NEAR_ROWS: usize = 3;
@@ -40,14 +41,29 @@ pub(crate) struct Store {
     tidy_hash: u64,
     /// If the table has admission.
     counts: Option<Counts>,
+}
+
+/// Where the log stands at an entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub(crate) index: u64,
+    /// The shard's.
+    pub(crate) age_s: u32,
+}
+
+/// Room for the forms that one row passes through.
+#[derive(Default)]
+struct Scratch {
     /// A gradient as float32, if it does not come so.
     unpacked: Vec<[u8; 4]>,
     /// A gradient after clipping and weight decay.
     regularized: Vec<[u8; 4]>,
+    /// The weights as float32, if they are not stored so.
+    weights: Vec<f32>,
 }
 
 fn record_floats(spec: &TableSpec) -> usize {
-    spec.column_floats() + usize::from(spec.expire_after_s.is_some())
+    spec.weight_words() + spec.column_state_floats() + usize::from(spec.expire_after_s.is_some())
 }
 
 impl Store {
@@ -61,15 +77,19 @@ impl Store {
             holes: BTreeSet::new(),
             tidy_hash: 0,
             counts: spec.admission.map(|rule| Counts::new(rule.candidates)),
-            unpacked: Vec::new(),
-            regularized: Vec::new(),
         }
     }
 
     /// Whether rows of that definition are laid out as these are.
     pub(crate) fn fits(&self, spec: &TableSpec) -> bool {
         let layout = |spec: &TableSpec| {
-            (spec.dim, std::mem::discriminant(&spec.optimizer), spec.admission, spec.expire_after_s)
+            (
+                spec.dim,
+                spec.storage,
+                std::mem::discriminant(&spec.optimizer),
+                spec.admission,
+                spec.expire_after_s,
+            )
         };
         layout(&self.spec) == layout(spec)
     }
@@ -94,22 +114,22 @@ impl Store {
     pub(crate) fn gather(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
         let (dim, mut block) = (self.spec.dim as usize, Block::new());
         for ids in ids.chunks(BLOCK_IDS) {
-            self.find(ids, dim, &mut block);
+            self.find(ids, self.spec.weight_words(), &mut block);
             unrolled!(dim, |dim| self.gather_found(ids, &block, dim, out));
         }
     }
 
     #[inline(always)]
     fn gather_found(&self, ids: &[[u8; 8]], block: &Block, dim: usize, out: &mut Vec<u8>) {
-        let mut initial = Vec::new();
+        let mut buffer = Vec::new();
         for (id, found) in ids.iter().zip(&block.found) {
             prefetch_near(Spot::of(out, out.len() + NEAR_ROWS * 4 * dim), 4 * dim);
             let weights = match found {
-                Some((_, row)) => self.records.get(*row as usize),
+                Some((_, row)) => self.spec.storage.read(self.records.get(*row as usize), dim, &mut buffer),
                 None => {
-                    initial.resize(dim, 0.0);
-                    initial_row(&self.spec, u64::from_le_bytes(*id), &mut initial);
-                    &initial
+                    buffer.resize(dim, 0.0);
+                    initial_row(&self.spec, u64::from_le_bytes(*id), &mut buffer);
+                    &buffer
                 }
             };
             self.spec.wire.pack(&weights[..dim], out);
@@ -117,32 +137,43 @@ impl Store {
     }
 
     /// Applies one gradient for each ID, creating the rows that are missing and admitted. An ID may repeat.
-    pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], age_s: u32) {
-        let (dim, words, mut block) = (self.spec.dim as usize, self.spec.wire_words() as usize, Block::new());
+    pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], at: Moment) {
+        let (dim, words) = (self.spec.dim as usize, self.spec.wire_words() as usize);
+        let (mut block, mut scratch) = (Block::new(), Scratch::default());
         for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * words)) {
             self.find(ids, self.records.width(), &mut block);
-            unrolled!(dim, |dim| self.update_found(&block, gradients, dim, age_s));
+            unrolled!(dim, |dim| self.update_found(&block, gradients, dim, at, &mut scratch));
             // Insertions move slots, so they come last. The gradients of any one ID keep their order.
-            for at in (0..ids.len()).filter(|at| block.found[*at].is_none()) {
-                let id = u64::from_le_bytes(ids[at]);
+            for nth in (0..ids.len()).filter(|nth| block.found[*nth].is_none()) {
+                let id = u64::from_le_bytes(ids[nth]);
                 if self.admits(id) {
-                    let place =
-                        self.find_or_insert(id, |spec, record| initial_row(spec, id, &mut record[..dim]));
+                    let place = self.find_or_insert(id, |spec, record| {
+                        scratch.weights.resize(dim, 0.0);
+                        initial_row(spec, id, &mut scratch.weights);
+                        spec.storage.write(cast_slice(&scratch.weights), record);
+                    });
                     let found = (place, self.index.slot_mut(place).row() as u32);
-                    self.update_row(found, &gradients[at * words..][..words], dim, age_s);
+                    self.update_row(found, &gradients[nth * words..][..words], dim, at, &mut scratch);
                 }
             }
         }
     }
 
     #[inline(always)]
-    fn update_found(&mut self, block: &Block, gradients: &[[u8; 4]], dim: usize, age_s: u32) {
+    fn update_found(
+        &mut self,
+        block: &Block,
+        gradients: &[[u8; 4]],
+        dim: usize,
+        at: Moment,
+        scratch: &mut Scratch,
+    ) {
         let words = self.spec.wire_words() as usize;
-        for (at, (gradient, found)) in gradients.chunks_exact(words).zip(&block.found).enumerate() {
+        for (nth, (gradient, found)) in gradients.chunks_exact(words).zip(&block.found).enumerate() {
             prefetch(&[Spot::of(gradient, AHEAD_ROWS * words)], 4 * dim);
-            prefetch_near(block.records[(at + NEAR_ROWS) % BLOCK_IDS], 4 * dim);
+            prefetch_near(block.records[(nth + NEAR_ROWS) % BLOCK_IDS], 4 * self.spec.storage.words(dim));
             if let Some(found) = found {
-                self.update_row(*found, gradient, dim, age_s);
+                self.update_row(*found, gradient, dim, at, scratch);
             }
         }
     }
@@ -153,9 +184,12 @@ impl Store {
         let place = self.find_or_insert(id, |_, _| {});
         let slot = self.index.slot_mut(place);
         let record = self.records.get_mut(slot.row());
-        let (columns, row_state) = values.split_at(values.len().min(self.spec.column_floats()));
-        cast_slice_mut(&mut record[..columns.len()]).copy_from_slice(columns);
-        record[columns.len()..].fill(0.0);
+        let (weights, state) = values.split_at(self.spec.dim as usize);
+        let (columns, row_state) = state.split_at(state.len().min(self.spec.column_state_floats()));
+        self.spec.storage.write(weights, record);
+        let rest = &mut record[self.spec.weight_words()..];
+        cast_slice_mut(&mut rest[..columns.len()]).copy_from_slice(columns);
+        rest[columns.len()..].fill(0.0);
         slot.state = row_state.first().map_or(0.0, |state| f32::from_le_bytes(*state));
         note_age(&self.spec, record, age_s);
     }
@@ -205,18 +239,31 @@ impl Store {
     }
 
     #[inline(always)]
-    fn update_row(&mut self, (place, row): Found, gradient: &[[u8; 4]], dim: usize, age_s: u32) {
+    fn update_row(
+        &mut self,
+        (place, row): Found,
+        gradient: &[[u8; 4]],
+        dim: usize,
+        at: Moment,
+        scratch: &mut Scratch,
+    ) {
         let gradient = if self.spec.wire == Wire::Float32 {
             gradient
         } else {
-            self.unpacked.resize(dim, [0; 4]);
-            self.spec.wire.unpack(gradient, &mut self.unpacked[..dim], f32::to_le_bytes);
-            &self.unpacked
+            scratch.unpacked.resize(dim, [0; 4]);
+            self.spec.wire.unpack(gradient, &mut scratch.unpacked[..dim], f32::to_le_bytes);
+            &scratch.unpacked
         };
-        let (state, record) = (&mut self.index.slot_mut(place).state, self.records.get_mut(row as usize));
-        let gradient = regularize(&self.spec, record, gradient, &mut self.regularized);
-        self.spec.optimizer.update(record, state, &gradient[..dim]);
-        note_age(&self.spec, record, age_s);
+        let (slot, record) = (self.index.slot_mut(place), self.records.get_mut(row as usize));
+        let (stored, columns) = record.split_at_mut(self.spec.storage.words(dim));
+        let is_narrow = self.spec.storage == Storage::Float16;
+        let weights = if is_narrow { widen_row(stored, dim, &mut scratch.weights) } else { &mut *stored };
+        let gradient = regularize(&self.spec, weights, gradient, &mut scratch.regularized);
+        self.spec.optimizer.update(&mut weights[..dim], columns, &mut slot.state, &gradient[..dim]);
+        if is_narrow {
+            narrow_row(&scratch.weights[..dim], stored, at.index, slot.id);
+        }
+        note_age(&self.spec, record, at.age_s);
     }
 }
 
@@ -265,7 +312,7 @@ mod tests {
         let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
         let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
         let mut store = Store::new(spec, order);
-        store.update(&ids, &vec![(-1f32).to_le_bytes(); ids.len()], 0);
+        store.update(&ids, &vec![(-1f32).to_le_bytes(); ids.len()], Moment { index: 1, age_s: 0 });
 
         let mut weights = Vec::new();
         store.gather(&ids, &mut weights);

@@ -12,7 +12,7 @@ use crate::admission::{self, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
 use crate::hash::{Order, STEP};
 use crate::index::Slot;
-use crate::{BadPiece, TableSpec, mix};
+use crate::{BadPiece, Storage, TableSpec, mix};
 
 const ID_BYTES: usize = size_of::<u64>();
 
@@ -76,8 +76,10 @@ impl Store {
     /// Appends the IDs and then the whole rows, as an assignment would carry them.
     pub(crate) fn export(&self, slots: &[Slot], out: &mut Vec<u8>) {
         out.extend(slots.iter().flat_map(|slot| slot.id.to_le_bytes()));
+        let (spec, mut buffer) = (&self.spec, Vec::new());
         for (slot, record) in self.with_records(slots) {
-            out.extend_from_slice(cast_slice(&record[..self.spec.column_floats()]));
+            out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
+            out.extend_from_slice(cast_slice(&record[spec.weight_words()..][..spec.column_state_floats()]));
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
         }
     }
@@ -142,9 +144,10 @@ pub(crate) fn check_encoded(
         let hash = Some(order.hash(id));
         BadPiece::unless(last_hash < hash, "its rows are repeated or out of order")?;
         BadPiece::unless(in_range(order.cursor_hash(id)), "a row is outside its range")?;
-        let columns = &record.as_chunks().0[..spec.column_floats()];
+        let (weights, rest) = record.as_chunks().0.split_at(spec.weight_words());
+        let columns = &rest[..spec.column_state_floats()];
         let finite =
-            columns.iter().fold(state.is_finite(), |all, it| all & f32::from_le_bytes(*it).is_finite());
+            spec.storage.is_finite(weights) && Storage::Float32.is_finite(columns) && state.is_finite();
         let sound = finite && state >= 0.0 && spec.has_sound_state(columns);
         BadPiece::unless(sound, "a row has a value that no update can yield")?;
         last_hash = hash;

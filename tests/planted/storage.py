@@ -91,14 +91,15 @@ BUGS = [
             Edit(
                 f"{TABLE}/store/ranges.rs",
                 "pub(crate) fn span(&self, from_hash: u32, max_rows: usize) -> Span {",
-                """@ for slot in self.index.ordered(0).filter(|_| from_hash == 0) {
-                    STATES.with_borrow_mut(|states| states.insert((self, slot.id), slot.state));
+                """@ for slot in self.ordered(0).filter(|_| from_hash == 0) {
+                    STATES.with_borrow_mut(|states| states.insert((&*self.stores[0], slot.id), slot.state));
                 }""",
             ),
             Edit(
                 f"{TABLE}/store/ranges.rs",
                 "out.extend_from_slice(&slot.id.to_le_bytes());",
-                """@ let state = STATES.with_borrow(|states| states.get(&(self, slot.id)).copied());
+                """@ let key = (&raw const *self.stores[0], slot.id);
+                let state = STATES.with_borrow(|states| states.get(&key).copied());
                 let mut slot = slot.clone();
                 slot.state = state.unwrap_or(slot.state);""",
             ),

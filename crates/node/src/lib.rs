@@ -3,7 +3,7 @@
 //! ```text
 //! listener ── a task for each connection ──┐              ┌── clients: a task for each connection
 //! store's threads ─────────────────────────┼─ inbox ─ driver ─ peers: a task for each node and lane
-//! rows: a task for each shard ─────────────┘              └── store, rows
+//! rows: tasks for each shard ──────────────┘              └── store, rows
 //! ```
 //!
 //! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of

@@ -23,4 +23,4 @@ mod worker;
 pub use config::{Config, Limits};
 pub use io::{ConnectionId, Output, RowJob, RowResult};
 pub use node::Node;
-pub use worker::RowWorker;
+pub use worker::{BegunJob, RowWorker};

@@ -1,4 +1,5 @@
-use embedps_table::Rows;
+use bytes::Bytes;
+use embedps_table::{Pass, Rows, Striping};
 
 use crate::disk::Ticket;
 use crate::{RowJob, RowResult};
@@ -6,57 +7,115 @@ use crate::{RowJob, RowResult};
 /// Holds one shard's rows and runs its [`RowJob`]s.
 pub struct RowWorker {
     rows: Rows,
+    striping: Striping,
+}
+
+/// A job that has begun. Each stripe must be visited by the jobs in the order in which they began.
+pub struct BegunJob(Rest);
+
+enum Rest {
+    Apply(Ticket, Pass<Bytes>),
+    Gather(Ticket, Pass<Bytes>),
+    Nothing(Option<(Ticket, RowResult)>),
+}
+
+impl RowJob {
+    /// Whether it may begin while earlier jobs have stripes left to visit.
+    pub fn may_overlap(&self) -> bool {
+        matches!(self, Self::Apply { .. } | Self::Gather { .. })
+    }
+}
+
+impl BegunJob {
+    /// A bit for each stripe that it has yet to visit.
+    pub fn unvisited(&self) -> u32 {
+        match &self.0 {
+            Rest::Apply(_, pass) | Rest::Gather(_, pass) => pass.unvisited(),
+            Rest::Nothing(_) => 0,
+        }
+    }
+
+    /// Does its work in one of those.
+    pub fn visit(&mut self, stripe: usize) {
+        if let Rest::Apply(_, pass) | Rest::Gather(_, pass) = &mut self.0 {
+            pass.visit(stripe);
+        }
+    }
+
+    /// Does what is left. Its result, if it has one, goes to [`crate::Node::handle_rows`], after those of earlier jobs.
+    pub fn finish(self) -> Option<(Ticket, RowResult)> {
+        match self.0 {
+            Rest::Apply(ticket, pass) => {
+                pass.finish();
+                Some((ticket, RowResult::Applied))
+            }
+            Rest::Gather(ticket, pass) => Some((ticket, RowResult::Gathered(pass.finish()))),
+            Rest::Nothing(result) => result,
+        }
+    }
 }
 
 impl Default for RowWorker {
     fn default() -> Self {
-        Self { rows: Rows::hollow(0) }
+        Self::new(Striping::NONE)
     }
 }
 
 impl RowWorker {
-    /// Runs the next job. Its result, if it has one, goes to [`crate::Node::handle_rows`].
+    /// With no rows, until a job resets them.
+    pub fn new(striping: Striping) -> Self {
+        Self { rows: Rows::hollow(0), striping }
+    }
+
+    /// Runs the next job from its beginning to its end.
     pub fn run(&mut self, job: RowJob) -> Option<(Ticket, RowResult)> {
+        self.begin(job).finish()
+    }
+
+    /// Begins the next job. Unless it [may overlap](RowJob::may_overlap), no earlier one has a stripe left.
+    pub fn begin(&mut self, job: RowJob) -> BegunJob {
         let rows = &mut self.rows;
-        Some(match job {
+        let result = match job {
+            RowJob::Apply { ticket, index, batch } => {
+                return BegunJob(Rest::Apply(ticket, rows.begin_apply(index, batch)));
+            }
+            RowJob::Gather { ticket, keys } => {
+                return BegunJob(Rest::Gather(ticket, rows.begin_gather(keys)));
+            }
             RowJob::Reset { seed, whole } => {
-                *rows = if whole { Rows::new(seed) } else { Rows::hollow(seed) };
-                return None;
+                *rows = if whole { Rows::new(seed) } else { Rows::hollow(seed) }.striped(self.striping);
+                None
             }
             RowJob::Tables(tables) => {
                 rows.set_tables(&tables);
-                return None;
+                None
             }
             RowJob::ChangeTables { ticket, changes } => {
                 rows.change_tables(&changes);
-                (ticket, RowResult::Applied)
+                Some((ticket, RowResult::Applied))
             }
             RowJob::Age(age_s) => {
                 rows.set_age(age_s);
-                return None;
+                None
             }
             RowJob::Sweep { ticket, index, sweep } => {
                 rows.sweep(index, &sweep);
-                (ticket, RowResult::Applied)
+                Some((ticket, RowResult::Applied))
             }
             RowJob::Scan { ticket, from, max_bytes } => {
-                (ticket, RowResult::Gathered(rows.scan(from, max_bytes)))
+                Some((ticket, RowResult::Gathered(rows.scan(from, max_bytes))))
             }
-            RowJob::Apply { ticket, index, batch } => {
-                rows.apply(index, &batch);
-                (ticket, RowResult::Applied)
-            }
-            RowJob::Gather { ticket, keys } => (ticket, RowResult::Gathered(rows.gather(&keys))),
             RowJob::Cut { ticket, from, stamp, max_bytes } => {
-                (ticket, RowResult::Cut(rows.cut(from, stamp, max_bytes)))
+                Some((ticket, RowResult::Cut(rows.cut(from, stamp, max_bytes))))
             }
             RowJob::Install { ticket, piece } => {
-                (ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() })
+                Some((ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() }))
             }
-            RowJob::Digest { ticket, from } => (ticket, RowResult::Digest(rows.digest(from))),
+            RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
             RowJob::Measure { ticket } => {
-                (ticket, RowResult::Measured { bytes: rows.memory_bytes(), rows: rows.row_counts() })
+                Some((ticket, RowResult::Measured { bytes: rows.memory_bytes(), rows: rows.row_counts() }))
             }
-        })
+        };
+        BegunJob(Rest::Nothing(result))
     }
 }

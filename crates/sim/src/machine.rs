@@ -10,6 +10,7 @@ use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, ClusterMap, Identity, NodeReport, Request, Response, ShardId};
 use embedps_replica::disk::{DiskEvent, Ticket};
 use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
+use embedps_table::Striping;
 
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
@@ -293,7 +294,10 @@ impl World {
         if let RowJob::Apply { batch, .. } = &job {
             self.ledger.saw_applied(batch);
         }
-        let rows = self.process(pid.node).rows.entry(shard).or_default();
+        // The replicas of a shard divide their rows differently, and must be identical all the same.
+        let striping = Striping { stripes: [1, 2, 16][pid.node % 3], min_rows: 10 };
+        let rows = (self.process(pid.node).rows.entry(shard))
+            .or_insert_with(|| Rows { worker: RowWorker::new(striping), ..Rows::default() });
         rows.busy_until = rows.busy_until.max(now) + takes;
         if let Some((ticket, result)) = rows.worker.run(job) {
             rows.unanswered += 1;

@@ -22,8 +22,10 @@ const COUNT_BITS: u32 = 8;
 
 type Bucket = [u32; BUCKET_IDS];
 
+/// Those of one stripe. Buckets are numbered over the whole table.
 pub(crate) struct Counts {
-    /// A power of two of them.
+    shift: u32,
+    first_number: usize,
     buckets: Vec<Bucket>,
     used_buckets: usize,
 }
@@ -34,8 +36,10 @@ fn shift(candidates: u32) -> u32 {
 }
 
 impl Counts {
-    pub(crate) fn new(candidates: u32) -> Self {
-        Self { buckets: vec![[0; BUCKET_IDS]; candidates as usize / BUCKET_IDS], used_buckets: 0 }
+    pub(crate) fn new(candidates: u32, stripe_bits: u32, stripe: usize) -> Self {
+        let count = (candidates as usize / BUCKET_IDS) >> stripe_bits;
+        let buckets = vec![[0; BUCKET_IDS]; count];
+        Self { shift: shift(candidates), first_number: stripe * count, buckets, used_buckets: 0 }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -50,8 +54,8 @@ impl Counts {
     pub(crate) fn admits(&mut self, hash: u64, pushes: u8) -> bool {
         let count = self.forget(hash) + 1;
         if count < u32::from(pushes) {
-            let number = self.number((hash >> 32) as u32);
-            let bucket = &mut self.buckets[number];
+            let at = self.position(hash);
+            let bucket = &mut self.buckets[at];
             self.used_buckets += usize::from(bucket[0] == 0);
             bucket.rotate_right(1);
             bucket[0] = (hash as u32) << COUNT_BITS | count;
@@ -61,28 +65,14 @@ impl Counts {
 
     /// Returns the count that the ID had.
     pub(crate) fn forget(&mut self, hash: u64) -> u32 {
-        let (number, fingerprint) = (self.number((hash >> 32) as u32), (hash as u32) << COUNT_BITS);
-        let bucket = &mut self.buckets[number];
+        let (position, fingerprint) = (self.position(hash), (hash as u32) << COUNT_BITS);
+        let bucket = &mut self.buckets[position];
         let is_ours = |entry: &u32| *entry != 0 && (entry ^ fingerprint) >> COUNT_BITS == 0;
         let Some(at) = bucket.iter().position(is_ours) else { return 0 };
         let count = std::mem::take(&mut bucket[at]) ^ fingerprint;
         bucket[at..].rotate_left(1);
         self.used_buckets -= usize::from(bucket[0] == 0);
         count
-    }
-
-    /// The buckets of a piece that starts at `from_hash`, and would like to end at `to_hash` for its rows' sake.
-    /// There is at least one, and at most `max_used` of them are used.
-    pub(crate) fn span(&self, from_hash: u32, to_hash: Option<u32>, max_used: usize) -> Range<usize> {
-        let first = self.number(from_hash);
-        let end = to_hash.map_or(self.buckets.len(), |hash| self.number(hash));
-        let end = end.clamp(first + 1, first + MAX_SPAN_BUCKETS);
-        first..self.used(first..end).nth(max_used.max(1)).map_or(end, |(number, _)| number)
-    }
-
-    /// Where a bucket starts. `None` for the one after the last.
-    pub(crate) fn first_hash(&self, number: usize) -> Option<u32> {
-        (number < self.buckets.len()).then(|| (number as u32) << self.shift())
     }
 
     pub(crate) fn encode(&self, span: Range<usize>, out: &mut Vec<u8>) {
@@ -92,11 +82,13 @@ impl Counts {
         }
     }
 
-    /// Takes in buckets that [`check_encoded`] has passed.
+    /// Takes in its own among buckets that [`check_encoded`] has passed.
     pub(crate) fn insert_encoded(&mut self, buckets: &[u8]) {
         for (number, bucket) in decode(buckets) {
-            self.used_buckets += usize::from(self.buckets[number as usize][0] == 0);
-            self.buckets[number as usize] = bucket;
+            if let Some(own) = self.buckets.get_mut((number as usize).wrapping_sub(self.first_number)) {
+                self.used_buckets += usize::from(own[0] == 0);
+                *own = bucket;
+            }
         }
     }
 
@@ -108,16 +100,30 @@ impl Counts {
     }
 
     fn used(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &Bucket)> {
-        span.map(|number| (number, &self.buckets[number])).filter(|(_, bucket)| bucket[0] != 0)
+        let own = span.start.max(self.first_number)..span.end.min(self.first_number + self.buckets.len());
+        own.map(|number| (number, &self.buckets[number - self.first_number]))
+            .filter(|(_, bucket)| bucket[0] != 0)
     }
 
-    fn number(&self, cursor_hash: u32) -> usize {
-        (cursor_hash >> self.shift()) as usize
+    fn position(&self, hash: u64) -> usize {
+        (hash >> 32 >> self.shift) as usize - self.first_number
     }
+}
 
-    fn shift(&self) -> u32 {
-        shift((self.buckets.len() * BUCKET_IDS) as u32)
-    }
+/// The buckets of a piece that starts at `from_hash`, and would like to end at `to_hash` for its rows' sake, and
+/// where it then ends. There is at least one bucket, and at most `max_used` of them are used.
+pub(crate) fn span<'a>(
+    candidates: u32,
+    stripes: impl Iterator<Item = &'a Counts>,
+    (from_hash, to_hash): (u32, Option<u32>),
+    max_used: usize,
+) -> (Range<usize>, Option<u32>) {
+    let number = |hash: u64| (hash >> shift(candidates)) as usize;
+    let first = number(from_hash.into());
+    let end = number(to_hash.map_or(1 << 32, u64::from)).clamp(first + 1, first + MAX_SPAN_BUCKETS);
+    let mut used = stripes.flat_map(|counts| counts.used(first..end));
+    let end = used.nth(max_used.max(1)).map_or(end, |(number, _)| number);
+    (first..end, u32::try_from((end as u64) << shift(candidates)).ok())
 }
 
 /// Checks that the bytes could have come from [`Counts::encode`], and belong where `in_range` says.

@@ -47,7 +47,13 @@ pub struct Section<'a> {
     pub values: &'a [[u8; 4]],
 }
 
-impl Section<'_> {
+impl<'a> Section<'a> {
+    /// The values of the ID at this position.
+    #[inline(always)]
+    pub(crate) fn row(&self, position: u32) -> &'a [[u8; 4]] {
+        &self.values[position as usize * self.dim as usize..][..self.dim as usize]
+    }
+
     /// Whether no value is NaN or infinite, if it [fits](Self::fits) such a table.
     pub fn is_finite(&self, spec: &TableSpec) -> bool {
         let wire = if self.action == Action::Update { spec.wire } else { Wire::Float32 };

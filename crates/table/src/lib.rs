@@ -16,21 +16,25 @@ mod hash;
 mod index;
 mod init;
 mod optimizer;
+mod pass;
 mod piece;
 mod rows;
 mod slab;
 mod spec;
 mod storage;
 mod store;
+mod stripes;
 mod wire;
 
 pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;
+pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rows::Rows;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
 };
 pub use storage::Storage;
+pub use stripes::Striping;
 pub use wire::Wire;

@@ -9,9 +9,11 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
-use crate::batch::{Action, Section, sections};
+use crate::batch::Action;
 use crate::hash::Order;
-use crate::store::{Moment, Span, Store, check_encoded, encoded_row_bytes};
+use crate::pass::{Pass, Place, located_sections};
+use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
+use crate::stripes::{Stripes, Striping};
 use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};
 
 /// With [`MAX_DIGEST_BYTES`], keeps a digest to a few milliseconds.
@@ -19,9 +21,12 @@ const MAX_DIGEST_ROWS: usize = 16 << 10;
 const MAX_DIGEST_BYTES: usize = 5 << 20;
 
 /// The rows of one shard. No argument can make it panic.
+///
+/// While a [`Pass`] is unfinished, nothing may be done with them but to begin others.
 pub struct Rows {
     order: Order,
-    tables: BTreeMap<TableId, Store>,
+    striping: Striping,
+    tables: BTreeMap<TableId, Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
     /// Where the next piece must start.
@@ -39,7 +44,7 @@ pub struct Rows {
 /// Some rows of one table, and where the rest of the shard starts.
 struct Range<'a> {
     table: TableId,
-    store: &'a Store,
+    store: &'a Stripes,
     span: Span,
     to: Cursor,
 }
@@ -54,6 +59,7 @@ impl Rows {
     pub fn hollow(seed: u64) -> Self {
         Self {
             order: Order::new(seed),
+            striping: Striping::NONE,
             tables: BTreeMap::new(),
             tables_version: 0,
             installed_to: Cursor::START,
@@ -62,6 +68,11 @@ impl Rows {
             newest_index: 0,
             age_s: 0,
         }
+    }
+
+    /// Lets its tables be divided as they grow. That changes no result.
+    pub fn striped(self, striping: Striping) -> Self {
+        Self { striping, ..self }
     }
 
     /// Creates, redefines and drops tables. One that is newer than `set` came with a piece, and stays.
@@ -87,10 +98,7 @@ impl Rows {
     fn define(&mut self, tables: &[Table]) {
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
-            let store = self.tables.entry(id).or_insert_with(|| Store::new(spec, self.order));
-            if store.fits(&spec) {
-                store.spec = spec;
-            }
+            self.tables.entry(id).or_insert_with(|| Stripes::new(spec, self.order)).redefine(spec);
         }
     }
 
@@ -103,26 +111,23 @@ impl Rows {
     ///
     /// A section that is malformed, of an unknown table or of the wrong width is skipped.
     pub fn apply(&mut self, index: u64, batch: &[u8]) {
+        self.begin_apply(index, batch).finish();
+    }
+
+    /// As [`Rows::apply`], but leaves the work on divided tables to the caller's threads.
+    pub fn begin_apply<B: AsRef<[u8]> + Clone>(&mut self, index: u64, batch: B) -> Pass<B> {
         self.reach(index);
-        let at = Moment { index, age_s: self.age_s };
-        for section in sections(batch).flatten() {
-            let Some(store) = self.tables.get_mut(&section.table).filter(|store| section.fits(&store.spec))
-            else {
-                continue;
-            };
-            if section.table < self.live_to.table {
-                act(store, &section, at);
-            } else if section.table == self.live_to.table {
-                let (dim, mut ids, mut values) = (section.dim as usize, Vec::new(), Vec::new());
-                for (at, id) in section.ids.iter().enumerate() {
-                    if self.order.cursor_hash(u64::from_le_bytes(*id)) < self.live_to.hash {
-                        ids.push(*id);
-                        values.extend_from_slice(&section.values[at * dim..][..dim]);
-                    }
-                }
-                act(store, &Section { ids: &ids, values: &values, ..section }, at);
+        let mut pass = Pass::push(batch.clone(), Moment { index, age_s: self.age_s });
+        for (batch_bytes, section) in located_sections(batch.as_ref()) {
+            let table = self.tables.get_mut(&section.table).filter(|table| section.fits(table.spec()));
+            let Some(table) = table.filter(|_| section.table <= self.live_to.table) else { continue };
+            if matches!(section.action, Action::Update | Action::Assign) {
+                table.prepare_for(section.ids.len(), self.striping);
             }
+            let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
+            pass.add(table, self.order, Place { batch_bytes, row_bytes: 0 }, below_hash);
         }
+        pass
     }
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.
@@ -130,22 +135,23 @@ impl Rows {
         self.reach(index);
         self.age_s = sweep.age_s;
         for (table, store) in self.tables.range_mut(..=self.live_to.table) {
-            let Some(after_s) = store.spec.expire_after_s else { continue };
+            let Some(after_s) = store.spec().expire_after_s else { continue };
             let mut hashes = sweep.hashes(after_s);
             if *table == self.live_to.table {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
             }
-            store.expire(sweep, after_s, hashes);
+            store.whole().expire(sweep, after_s, hashes);
         }
     }
 
     /// A [`Page`](crate::batch::Page) of about `max_bytes` of one table's rows. Empty for an unknown table.
     pub fn scan(&self, from: Cursor, max_bytes: usize) -> Bytes {
         let Some(store) = self.tables.get(&from.table) else { return Bytes::new() };
-        let (slots, next_hash) = store.first_slots(from.hash, max_bytes / encoded_row_bytes(&store.spec));
+        let whole = store.whole();
+        let (slots, next_hash) = whole.first_slots(from.hash, max_bytes / encoded_row_bytes(store.spec()));
         let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
-        out.extend(Action::Assign.header(from.table, store.spec.whole_row_floats(), slots.len() as u32));
-        store.export(&slots, &mut out);
+        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), slots.len() as u32));
+        whole.export(&slots, &mut out);
         out.into()
     }
 
@@ -153,12 +159,27 @@ impl Rows {
     ///
     /// A section that is malformed or of an unknown table adds nothing.
     pub fn gather(&self, keys: &[u8]) -> Bytes {
-        let known =
-            || sections(keys).flatten().filter_map(|keys| Some((self.tables.get(&keys.table)?, keys.ids)));
-        let words: usize = known().map(|(store, ids)| ids.len() * store.spec.wire_words() as usize).sum();
-        let mut out = Vec::with_capacity(words * size_of::<f32>());
-        known().for_each(|(store, ids)| store.gather(ids, &mut out));
-        out.into()
+        self.begin_gather(keys).finish()
+    }
+
+    /// As [`Rows::gather`], but leaves the work on divided tables to the caller's threads.
+    pub fn begin_gather<B: AsRef<[u8]> + Clone>(&self, keys: B) -> Pass<B> {
+        let known = || {
+            located_sections(keys.as_ref()).filter_map(|(batch_bytes, section)| {
+                let table = self.tables.get(&section.table)?;
+                Some((
+                    table,
+                    batch_bytes,
+                    section.ids.len() * table.spec().wire_words() as usize * size_of::<f32>(),
+                ))
+            })
+        };
+        let (mut pass, mut row_bytes) = (Pass::pull(keys.clone(), known().map(|(.., bytes)| bytes).sum()), 0);
+        for (table, batch_bytes, bytes) in known() {
+            pass.add(table, self.order, Place { batch_bytes, row_bytes }, None);
+            row_bytes += bytes;
+        }
+        pass
     }
 
     /// The next piece of a copy. `stamp` is the index of the last entry that was applied.
@@ -167,9 +188,13 @@ impl Rows {
     /// of counts. The counts may take as much again.
     pub fn cut(&self, from: Cursor, stamp: u64, max_bytes: usize) -> Piece {
         match self.range(from, |spec| max_bytes / encoded_row_bytes(spec)) {
-            Some(Range { table, store, span, to }) => {
-                Piece { from, to, stamp, table: Some((table, store.spec)), rows: store.encode(&span).into() }
-            }
+            Some(Range { table, store, span, to }) => Piece {
+                from,
+                to,
+                stamp,
+                table: Some((table, *store.spec())),
+                rows: store.whole().encode(&span).into(),
+            },
             None => Piece { from, to: Cursor::END, stamp, table: None, rows: Bytes::new() },
         }
     }
@@ -193,9 +218,11 @@ impl Rows {
     /// A fingerprint of the next range of rows. Shards with equal rows choose equal ranges.
     pub fn digest(&self, from: Cursor) -> Digest {
         match self.range(from, |spec| MAX_DIGEST_ROWS.min(MAX_DIGEST_BYTES / encoded_row_bytes(spec))) {
-            Some(Range { table, store, span, to }) => {
-                Digest { to, rows: span.slots.len() as u64, hash: mix(table.0) ^ store.fingerprint(&span) }
-            }
+            Some(Range { table, store, span, to }) => Digest {
+                to,
+                rows: span.slots.len() as u64,
+                hash: mix(table.0) ^ store.whole().fingerprint(&span),
+            },
             None => Digest { to: Cursor::END, rows: 0, hash: 0 },
         }
     }
@@ -227,37 +254,25 @@ impl Rows {
         let dropped = table.0 <= self.tables_version && !self.tables.contains_key(&table);
         if !dropped {
             // A known table keeps its definition, which is the one for the entries that come next.
-            let store = self.tables.entry(table).or_insert_with(|| Store::new(*spec, self.order));
+            let store = self.tables.entry(table).or_insert_with(|| Stripes::new(*spec, self.order));
             BadPiece::unless(store.fits(spec), "its rows do not have their table's shape")?;
-            store.insert_encoded(&piece.rows);
+            store.prepare_for(piece.rows.len() / encoded_row_bytes(spec), self.striping);
+            store.whole().insert_encoded(&piece.rows);
         }
         Ok(())
     }
 
     /// Empty tables are passed over, so that ranges depend on the rows alone.
     fn range(&self, from: Cursor, max_rows: impl Fn(&TableSpec) -> usize) -> Option<Range<'_>> {
-        let has_rows = |(id, store): &(&TableId, &Store)| !store.is_empty() && **id < Cursor::END.table;
+        let has_rows = |(id, store): &(&TableId, &Stripes)| !store.is_empty() && **id < Cursor::END.table;
         let (&table, store) = self.tables.range(from.table..).find(has_rows)?;
         let from_hash = if table == from.table { from.hash } else { 0 };
-        let span = store.span(from_hash, max_rows(&store.spec));
+        let span = store.whole().span(from_hash, max_rows(store.spec()));
         let to = span.to_hash.map(|hash| Cursor { table, hash }).unwrap_or_else(|| {
             let next = self.tables.range((Excluded(table), Unbounded)).find(has_rows);
             next.map_or(Cursor::END, |(&table, _)| Cursor { table, hash: 0 })
         });
         Some(Range { table, store, span, to })
-    }
-}
-
-fn act(store: &mut Store, section: &Section, at: Moment) {
-    let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
-    match section.action {
-        Action::Update => store.update(section.ids, section.values, at),
-        Action::Assign => {
-            let rows = section.values.chunks_exact(section.dim as usize);
-            ids.zip(rows).for_each(|(id, row)| store.assign(id, row, at.age_s));
-        }
-        Action::Delete => store.delete(ids),
-        Action::Keep => store.keep(section.ids, at.age_s),
     }
 }
 

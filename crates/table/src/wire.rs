@@ -49,15 +49,24 @@ impl Wire {
         }
         let start = out.len();
         out.resize(start + 4 * self.words(row.len() as u32) as usize, 0);
-        if self == Self::Bfloat16 {
-            for (packed, value) in out[start..].as_chunks_mut().0.iter_mut().zip(row) {
+        self.pack_over_zeros(row, &mut out[start..]);
+    }
+
+    /// As [`Wire::pack`], into the start of `out`. It leaves the padding as it is.
+    #[inline(always)]
+    pub(crate) fn pack_over_zeros(self, row: &[f32], out: &mut [u8]) {
+        let out = &mut out[..4 * self.words(row.len() as u32) as usize];
+        if self == Self::Float32 {
+            out.copy_from_slice(cast_slice(row));
+        } else if self == Self::Bfloat16 {
+            for (packed, value) in out.as_chunks_mut().0.iter_mut().zip(row) {
                 let bits = within(*value, MAX_BFLOAT16).to_bits();
                 *packed = (((bits + 0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
             }
         } else {
             let largest = f32::from_bits(row.iter().fold(0, |most, value| value.abs().to_bits().max(most)));
             let step = at_most(largest / 127.0, MAX_STEP).max(f32::MIN_POSITIVE);
-            let (scale, (head, bytes)) = (1.0 / step, out[start..].split_at_mut(4));
+            let (scale, (head, bytes)) = (1.0 / step, out.split_at_mut(4));
             head.copy_from_slice(&step.to_le_bytes());
             for (byte, value) in bytes.iter_mut().zip(row) {
                 *byte = (within(value * scale, 127.0) + ROUNDER).to_bits() as u8;

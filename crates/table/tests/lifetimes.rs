@@ -145,7 +145,9 @@ fn copy_under_writes(spec: TableSpec, before: &[Step], during: Vec<Step>) -> Sou
     let (model, counts) = Default::default();
     let mut source = Source { spec, rows: shard(spec), log: Vec::new(), age_s: 0, model, counts };
     before.iter().for_each(|step| source.take(step));
-    let (mut copy, mut from, mut fed) = (Rows::hollow(SEED), Cursor::START, source.log.len());
+    let striping = Striping { stripes: 8, min_rows: 300 };
+    let (mut copy, mut from, mut fed) =
+        (Rows::hollow(SEED).striped(striping), Cursor::START, source.log.len());
     copy.set_tables(&tables(spec));
     copy.set_age(source.age_s);
     for step in during.into_iter().chain([Step::Cut(1 << 30), Step::Replay(usize::MAX)]) {

@@ -42,7 +42,8 @@ fn digests(rows: &Rows) -> Vec<Digest> {
 }
 
 fn copy(source: &Rows, max_bytes: usize) -> Rows {
-    let (mut copy, mut from) = (Rows::hollow(SEED), Cursor::START);
+    let (mut copy, mut from) =
+        (Rows::hollow(SEED).striped(Striping { stripes: 4, min_rows: 20 }), Cursor::START);
     while from != Cursor::END {
         let piece = source.cut(from, 1, max_bytes);
         copy.install(&piece).unwrap();
@@ -195,7 +196,8 @@ proptest! {
         twin.set_tables(&model.set);
         let mut twin_fed = log.len();
 
-        let (mut rows, mut from, mut fed) = (Rows::hollow(SEED), Cursor::START, log.len());
+        let striping = Striping { stripes: 16, min_rows: 200 };
+        let (mut rows, mut from, mut fed) = (Rows::hollow(SEED).striped(striping), Cursor::START, log.len());
         rows.set_tables(&model.set);
         let finish = std::iter::repeat_n(Step::Cut(false, 1 << 20), 400).chain([Step::Replay(usize::MAX)]);
         for step in during.into_iter().chain(finish) {

@@ -66,8 +66,24 @@ struct Segment {
     used_slots: u32,
 }
 
-pub(crate) struct Index {
+/// The order of one stripe's rows, spread over all hashes.
+struct StripeOrder {
     order: Order,
+    /// How many leading bits the hashes of its rows share.
+    stripe_bits: u32,
+}
+
+impl StripeOrder {
+    /// The trailing bits pick the slot, so those that come free are filled with others.
+    #[inline(always)]
+    fn hash(&self, id: u64) -> u64 {
+        let hash = self.order.hash(id);
+        hash << self.stripe_bits | hash >> 16 & ((1 << self.stripe_bits) - 1)
+    }
+}
+
+pub(crate) struct Index {
+    order: StripeOrder,
     len: usize,
     segments: Vec<Segment>,
     /// One record for each segment.
@@ -77,11 +93,17 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn new(order: Order) -> Self {
+    pub(crate) fn new(order: Order, stripe_bits: u32) -> Self {
         let mut slots = Slab::new(MIN_SEGMENT_SLOTS);
         slots.push();
         let all = Segment { first_hash: 0, last_hash: u64::MAX, next: 0, used_slots: 0 };
-        Self { order, len: 0, segments: vec![all], slots, directory: vec![0; 2] }
+        Self {
+            order: StripeOrder { order, stripe_bits },
+            len: 0,
+            segments: vec![all],
+            slots,
+            directory: vec![0; 2],
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -108,17 +130,17 @@ impl Index {
 
     /// Shows `found` the number, the place and the row of each of these IDs that has a row.
     #[inline(always)]
-    pub(crate) fn search_block(&self, ids: &[[u8; 8]], mut found: impl FnMut(usize, Place, usize)) {
+    pub(crate) fn search_block(&self, ids: &[u64], mut found: impl FnMut(usize, Place, usize)) {
         let mut searches: [(&[Slot], Place); BLOCK_IDS] = [Default::default(); BLOCK_IDS];
         let mut spots = [Spot::NOWHERE; BLOCK_IDS];
         for ((id, search), spot) in ids.iter().zip(&mut searches).zip(&mut spots) {
-            let home = self.home(u64::from_le_bytes(*id));
+            let home = self.home(*id);
             let slots = self.slots.get(home.segment as usize);
             (*search, *spot) = ((slots, home), Spot::of(slots, home.slot as usize));
         }
         prefetch(&spots[..ids.len()], LIKELY_SLOTS * size_of::<Slot>());
         for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
-            if let Ok(place) = probe(slots, u64::from_le_bytes(*id), *home) {
+            if let Ok(place) = probe(slots, *id, *home) {
                 found(at, place, slots[place.slot as usize].row());
             }
         }
@@ -147,7 +169,10 @@ impl Index {
     }
 
     /// The rows whose hash is at least `from_hash`, in order. Only the segments that are reached are read.
+    ///
+    /// The hash is 0, or one of this stripe.
     pub(crate) fn ordered(&self, from_hash: u64) -> impl Iterator<Item = Slot> {
+        let from_hash = from_hash << self.order.stripe_bits;
         let next = |segment: &u32| {
             let segment = &self.segments[*segment as usize];
             (segment.last_hash != u64::MAX).then_some(segment.next)

@@ -1,4 +1,4 @@
-//! One table's rows in one shard: an index, and the records that it points to.
+//! One table's rows in one stripe: an index, and the records that it points to.
 //!
 //! A record is the weights in their stored form, then the optimizer's state for each of them if it keeps any, and then, if rows
 //! expire, the bits of the shard's age at the last push. So a table pays only for what it uses.
@@ -15,9 +15,10 @@ use std::collections::BTreeSet;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-pub(crate) use self::ranges::{Span, check_encoded, encoded_row_bytes};
+pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
-use crate::cpu::{Spot, prefetch, prefetch_near, unrolled};
+use crate::batch::Section;
+use crate::cpu::{Spot, prefetch, prefetch_near, prefetch_unaligned, unrolled};
 use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
 use crate::optimizer::regularize;
@@ -30,7 +31,7 @@ const NEAR_ROWS: usize = 3;
 const AHEAD_ROWS: usize = 16;
 
 pub(crate) struct Store {
-    /// With the present learning rate. Its layout never changes: see [`Store::fits`].
+    /// With the present learning rate.
     pub(crate) spec: TableSpec,
     order: Order,
     index: Index,
@@ -68,30 +69,16 @@ fn record_floats(spec: &TableSpec) -> usize {
 
 impl Store {
     /// The definition must be valid.
-    pub(crate) fn new(spec: TableSpec, order: Order) -> Self {
+    pub(crate) fn new(spec: TableSpec, order: Order, stripe_bits: u32, stripe: usize) -> Self {
         Self {
             spec,
             order,
-            index: Index::new(order),
+            index: Index::new(order, stripe_bits),
             records: Slab::new(record_floats(&spec)),
             holes: BTreeSet::new(),
             tidy_hash: 0,
-            counts: spec.admission.map(|rule| Counts::new(rule.candidates)),
+            counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
         }
-    }
-
-    /// Whether rows of that definition are laid out as these are.
-    pub(crate) fn fits(&self, spec: &TableSpec) -> bool {
-        let layout = |spec: &TableSpec| {
-            (
-                spec.dim,
-                spec.storage,
-                std::mem::discriminant(&spec.optimizer),
-                spec.admission,
-                spec.expire_after_s,
-            )
-        };
-        layout(&self.spec) == layout(spec)
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -110,42 +97,44 @@ impl Store {
         size_of::<Self>() + self.index.memory_bytes() + self.records.memory_bytes() - hole_bytes + count_bytes
     }
 
-    /// Appends the weights of each ID to `out`.
-    pub(crate) fn gather(&self, ids: &[[u8; 8]], out: &mut Vec<u8>) {
+    /// Writes the weights of the IDs at these positions to the same positions among the rows in `out`, which are zeros.
+    pub(crate) fn gather(&self, ids: &[[u8; 8]], positions: &[u32], out: &mut [u8]) {
         let (dim, mut block) = (self.spec.dim as usize, Block::new());
-        for ids in ids.chunks(BLOCK_IDS) {
-            self.find(ids, self.spec.weight_words(), &mut block);
-            unrolled!(dim, |dim| self.gather_found(ids, &block, dim, out));
+        for positions in positions.chunks(BLOCK_IDS) {
+            self.find(ids, positions, self.spec.weight_words(), &mut block);
+            unrolled!(dim, |dim| self.gather_found(positions, &block, dim, out));
         }
     }
 
     #[inline(always)]
-    fn gather_found(&self, ids: &[[u8; 8]], block: &Block, dim: usize, out: &mut Vec<u8>) {
-        let mut buffer = Vec::new();
-        for (id, found) in ids.iter().zip(&block.found) {
-            prefetch_near(Spot::of(out, out.len() + NEAR_ROWS * 4 * dim), 4 * dim);
+    fn gather_found(&self, positions: &[u32], block: &Block, dim: usize, out: &mut [u8]) {
+        let (row_bytes, mut buffer) = (4 * self.spec.wire.words(dim as u32) as usize, Vec::new());
+        for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
+            if let Some(ahead) = positions.get(nth + NEAR_ROWS) {
+                prefetch_near(Spot::of(out, *ahead as usize * row_bytes), row_bytes);
+            }
             let weights = match found {
                 Some((_, row)) => self.spec.storage.read(self.records.get(*row as usize), dim, &mut buffer),
                 None => {
                     buffer.resize(dim, 0.0);
-                    initial_row(&self.spec, u64::from_le_bytes(*id), &mut buffer);
+                    initial_row(&self.spec, block.ids[nth], &mut buffer);
                     &buffer
                 }
             };
-            self.spec.wire.pack(&weights[..dim], out);
+            self.spec.wire.pack_over_zeros(&weights[..dim], &mut out[*position as usize * row_bytes..]);
         }
     }
 
-    /// Applies one gradient for each ID, creating the rows that are missing and admitted. An ID may repeat.
-    pub(crate) fn update(&mut self, ids: &[[u8; 8]], gradients: &[[u8; 4]], at: Moment) {
-        let (dim, words) = (self.spec.dim as usize, self.spec.wire_words() as usize);
-        let (mut block, mut scratch) = (Block::new(), Scratch::default());
-        for (ids, gradients) in ids.chunks(BLOCK_IDS).zip(gradients.chunks(BLOCK_IDS * words)) {
-            self.find(ids, self.records.width(), &mut block);
-            unrolled!(dim, |dim| self.update_found(&block, gradients, dim, at, &mut scratch));
+    /// Applies the gradients at these positions, creating the rows that are missing and admitted. An ID may repeat.
+    pub(crate) fn update(&mut self, section: &Section, positions: &[u32], at: Moment) {
+        let (dim, mut block, mut scratch) = (self.spec.dim as usize, Block::new(), Scratch::default());
+        for positions in positions.chunks(BLOCK_IDS) {
+            positions.iter().take(AHEAD_ROWS).for_each(|position| prefetch_unaligned(section.row(*position)));
+            self.find(section.ids, positions, self.records.width(), &mut block);
+            unrolled!(dim, |dim| self.update_found(&block, (section, positions), dim, at, &mut scratch));
             // Insertions move slots, so they come last. The gradients of any one ID keep their order.
-            for nth in (0..ids.len()).filter(|nth| block.found[*nth].is_none()) {
-                let id = u64::from_le_bytes(ids[nth]);
+            for nth in (0..positions.len()).filter(|nth| block.found[*nth].is_none()) {
+                let id = block.ids[nth];
                 if self.admits(id) {
                     let place = self.find_or_insert(id, |spec, record| {
                         scratch.weights.resize(dim, 0.0);
@@ -153,7 +142,7 @@ impl Store {
                         spec.storage.write(cast_slice(&scratch.weights), record);
                     });
                     let found = (place, self.index.slot_mut(place).row() as u32);
-                    self.update_row(found, &gradients[nth * words..][..words], dim, at, &mut scratch);
+                    self.update_row(found, section.row(positions[nth]), dim, at, &mut scratch);
                 }
             }
         }
@@ -163,17 +152,18 @@ impl Store {
     fn update_found(
         &mut self,
         block: &Block,
-        gradients: &[[u8; 4]],
+        (section, positions): (&Section, &[u32]),
         dim: usize,
         at: Moment,
         scratch: &mut Scratch,
     ) {
-        let words = self.spec.wire_words() as usize;
-        for (nth, (gradient, found)) in gradients.chunks_exact(words).zip(&block.found).enumerate() {
-            prefetch(&[Spot::of(gradient, AHEAD_ROWS * words)], 4 * dim);
+        for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
+            if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
+                prefetch_unaligned(section.row(*ahead));
+            }
             prefetch_near(block.records[(nth + NEAR_ROWS) % BLOCK_IDS], 4 * self.spec.storage.words(dim));
             if let Some(found) = found {
-                self.update_row(*found, gradient, dim, at, scratch);
+                self.update_row(*found, section.row(*position), dim, at, scratch);
             }
         }
     }
@@ -195,11 +185,11 @@ impl Store {
     }
 
     /// Notes the age in the rows that these IDs have, and changes nothing else.
-    pub(crate) fn keep(&mut self, ids: &[[u8; 8]], age_s: u32) {
+    pub(crate) fn keep(&mut self, ids: &[[u8; 8]], positions: &[u32], age_s: u32) {
         let mut block = Block::new();
-        for ids in ids.chunks(BLOCK_IDS) {
-            self.find(ids, 0, &mut block);
-            for (_, row) in block.found[..ids.len()].iter().flatten() {
+        for positions in positions.chunks(BLOCK_IDS) {
+            self.find(ids, positions, 0, &mut block);
+            for (_, row) in block.found[..positions.len()].iter().flatten() {
                 note_age(&self.spec, self.records.get_mut(*row as usize), age_s);
             }
         }
@@ -229,7 +219,11 @@ impl Store {
     }
 
     /// Looks a block of IDs up, and starts the first `floats` of their records on their way.
-    fn find(&self, ids: &[[u8; 8]], floats: usize, block: &mut Block) {
+    fn find(&self, ids: &[[u8; 8]], positions: &[u32], floats: usize, block: &mut Block) {
+        for (id, position) in block.ids.iter_mut().zip(positions) {
+            *id = u64::from_le_bytes(ids[*position as usize]);
+        }
+        let ids = &block.ids[..positions.len()];
         block.found[..ids.len()].fill(None);
         self.index.search_block(ids, |at, place, row| {
             block.found[at] = Some((place, row as u32));
@@ -279,6 +273,7 @@ type Found = (Place, u32);
 
 /// The outcome of looking up to [`BLOCK_IDS`] IDs up.
 struct Block {
+    ids: [u64; BLOCK_IDS],
     found: [Option<Found>; BLOCK_IDS],
     /// For an ID without a row, whatever was there before.
     records: [Spot; BLOCK_IDS],
@@ -286,14 +281,16 @@ struct Block {
 
 impl Block {
     fn new() -> Self {
-        Self { found: [None; BLOCK_IDS], records: [Spot::NOWHERE; BLOCK_IDS] }
+        Self { ids: [0; BLOCK_IDS], found: [None; BLOCK_IDS], records: [Spot::NOWHERE; BLOCK_IDS] }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Init, Optimizer};
+    use crate::batch::Action;
+    use crate::stripes::Stripes;
+    use crate::{Init, Optimizer, TableId};
 
     /// The ID that has this hash.
     fn unhash(order: Order, hash: u64) -> u64 {
@@ -311,15 +308,18 @@ mod tests {
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let hashes = (0..3000).map(|n| 5 << 32 | n).chain([0, u64::MAX]);
         let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
-        let mut store = Store::new(spec, order);
-        store.update(&ids, &vec![(-1f32).to_le_bytes(); ids.len()], Moment { index: 1, age_s: 0 });
+        let (table, positions) = (Stripes::new(spec, order), Vec::from_iter(0..ids.len() as u32));
+        let values = &vec![(-1f32).to_le_bytes(); ids.len()];
+        let section = Section { table: TableId(1), action: Action::Update, dim: 1, ids: &ids, values };
+        table.store(0).update(&section, &positions, Moment { index: 1, age_s: 0 });
 
-        let mut weights = Vec::new();
-        store.gather(&ids, &mut weights);
+        let mut weights = vec![0; 4 * ids.len()];
+        table.store(0).gather(&ids, &positions, &mut weights);
         assert_eq!(weights, 1f32.to_le_bytes().repeat(ids.len()));
-        assert!(store.memory_bytes() < 2 << 20);
-        let ranges =
-            [0, 5, u32::MAX].map(|from| store.first_slots(from, 1)).map(|(slots, to)| (slots.len(), to));
+        assert!(table.memory_bytes() < 2 << 20);
+        let ranges = [0, 5, u32::MAX]
+            .map(|from| table.whole().first_slots(from, 1))
+            .map(|(slots, to)| (slots.len(), to));
         assert_eq!(ranges, [(1, Some(5)), (3000, Some(u32::MAX)), (1, None)]);
     }
 }

@@ -4,14 +4,16 @@
 //! admission, the rows come behind their count, a `u32`, and before the buckets of counts.
 
 use std::ops::Range;
+use std::sync::MutexGuard;
 
 use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
 
 use super::{AHEAD_ROWS, Store, record_floats};
-use crate::admission::{self, ENCODED_BUCKET_BYTES};
+use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
 use crate::hash::{Order, STEP};
 use crate::index::Slot;
+use crate::stripes::stripe_of;
 use crate::{BadPiece, Storage, TableSpec, mix};
 
 const ID_BYTES: usize = size_of::<u64>();
@@ -24,23 +26,49 @@ pub(crate) struct Span {
     pub(crate) to_hash: Option<u32>,
 }
 
-impl Store {
+/// All stripes of a table, as one.
+pub(crate) struct Whole<'a> {
+    spec: TableSpec,
+    order: Order,
+    pub(super) stores: Vec<MutexGuard<'a, Store>>,
+}
+
+impl<'a> Whole<'a> {
+    pub(crate) fn new(spec: TableSpec, order: Order, stores: Vec<MutexGuard<'a, Store>>) -> Self {
+        Self { spec, order, stores }
+    }
+
+    pub(super) fn stripe_of(&self, id: u64) -> usize {
+        stripe_of(self.order.cursor_hash(id), self.stores.len())
+    }
+
+    /// The rows from a cursor's hash on, in order.
+    fn ordered(&self, from_hash: u32) -> impl Iterator<Item = Slot> {
+        let stores = self.stores[stripe_of(from_hash, self.stores.len())..].iter();
+        let starts = std::iter::once(u64::from(from_hash) << 32).chain(std::iter::repeat(0));
+        stores.zip(starts).flat_map(|(store, from_hash)| store.index.ordered(from_hash))
+    }
+
+    fn counts(&self) -> impl Iterator<Item = &Counts> {
+        self.stores.iter().filter_map(|store| store.counts.as_ref())
+    }
+
     /// The first `max_rows` (at least 1) rows from a cursor's hash on. Rows that a cursor cannot tell apart stay
     /// together, and so do those of one bucket of counts.
     pub(crate) fn span(&self, from_hash: u32, max_rows: usize) -> Span {
         let (slots, to_hash) = self.first_slots(from_hash, max_rows);
-        let Some(counts) = &self.counts else { return Span { slots, buckets: 0..0, to_hash } };
+        let Some(rule) = self.spec.admission else { return Span { slots, buckets: 0..0, to_hash } };
         let max_buckets = max_rows.saturating_mul(encoded_row_bytes(&self.spec)) / ENCODED_BUCKET_BYTES;
-        let buckets = counts.span(from_hash, to_hash, max_buckets);
-        let to_hash = counts.first_hash(buckets.end);
+        let (buckets, to_hash) =
+            admission::span(rule.candidates, self.counts(), (from_hash, to_hash), max_buckets);
         Span { slots: self.slots_between(from_hash, to_hash), buckets, to_hash }
     }
 
     /// The rows, and the hash of the row after them.
     pub(crate) fn first_slots(&self, from_hash: u32, max_rows: usize) -> (Vec<Slot>, Option<u32>) {
-        let mut slots = Vec::with_capacity(max_rows.min(self.len()));
+        let mut slots = Vec::with_capacity(max_rows.min(self.stores.iter().map(|store| store.len()).sum()));
         let mut last_hash = None;
-        for slot in self.index.ordered(u64::from(from_hash) << 32) {
+        for slot in self.ordered(from_hash) {
             let hash = Some(self.order.cursor_hash(slot.id));
             if slots.len() >= max_rows.max(1) && hash != last_hash {
                 return (slots, hash);
@@ -53,13 +81,13 @@ impl Store {
 
     pub(super) fn slots_between(&self, from_hash: u32, to_hash: Option<u32>) -> Vec<Slot> {
         let is_within = |slot: &Slot| to_hash.is_none_or(|to| self.order.cursor_hash(slot.id) < to);
-        self.index.ordered(u64::from(from_hash) << 32).take_while(is_within).collect()
+        self.ordered(from_hash).take_while(is_within).collect()
     }
 
     /// The bytes of a piece.
     pub(crate) fn encode(&self, span: &Span) -> Vec<u8> {
         let mut out = Vec::with_capacity(span.slots.len() * encoded_row_bytes(&self.spec));
-        if self.counts.is_some() {
+        if self.spec.admission.is_some() {
             out.extend_from_slice(&(span.slots.len() as u32).to_le_bytes());
         }
         for (slot, record) in self.with_records(&span.slots) {
@@ -67,9 +95,7 @@ impl Store {
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);
             out.extend_from_slice(cast_slice(record));
         }
-        if let Some(counts) = &self.counts {
-            counts.encode(span.buckets.clone(), &mut out);
-        }
+        self.counts().for_each(|counts| counts.encode(span.buckets.clone(), &mut out));
         out
     }
 
@@ -88,12 +114,14 @@ impl Store {
     pub(crate) fn insert_encoded(&mut self, bytes: &[u8]) {
         let (rows, buckets) = split_encoded(&self.spec, bytes).unwrap_or_default();
         for (id, state, record) in decode(&self.spec, rows) {
-            let place = self.find_or_insert(id, |_, _| {});
-            let slot = self.index.slot_mut(place);
+            let stripe = self.stripe_of(id);
+            let store = &mut *self.stores[stripe];
+            let place = store.find_or_insert(id, |_, _| {});
+            let slot = store.index.slot_mut(place);
             slot.state = state;
-            cast_slice_mut(self.records.get_mut(slot.row())).copy_from_slice(record);
+            cast_slice_mut(store.records.get_mut(slot.row())).copy_from_slice(record);
         }
-        if let Some(counts) = &mut self.counts {
+        for counts in self.stores.iter_mut().filter_map(|store| store.counts.as_mut()) {
             counts.insert_encoded(buckets);
         }
     }
@@ -108,20 +136,21 @@ impl Store {
             }
             sum
         };
-        let of_counts = self.counts.as_ref().map_or(0, |counts| counts.fingerprint(span.buckets.clone()));
+        let of_counts =
+            self.counts().map(|counts| counts.fingerprint(span.buckets.clone())).fold(0, u64::wrapping_add);
         self.with_records(&span.slots).map(of_row).fold(of_counts, u64::wrapping_add)
     }
 
-    pub(super) fn with_records<'a>(
-        &'a self,
-        slots: &'a [Slot],
-    ) -> impl Iterator<Item = (&'a Slot, &'a [f32])> {
-        slots.iter().enumerate().map(|(at, slot)| {
-            if let Some(ahead) = slots.get(at + AHEAD_ROWS) {
-                let record = self.records.get(ahead.row());
-                prefetch(&[Spot::of(record, 0)], size_of_val(record));
+    pub(super) fn with_records<'b>(
+        &'b self,
+        slots: &'b [Slot],
+    ) -> impl Iterator<Item = (&'b Slot, &'b [f32])> {
+        let record = |slot: &Slot| self.stores[self.stripe_of(slot.id)].records.get(slot.row());
+        slots.iter().enumerate().map(move |(at, slot)| {
+            if let Some(ahead) = slots.get(at + AHEAD_ROWS).map(record) {
+                prefetch(&[Spot::of(ahead, 0)], size_of_val(ahead));
             }
-            (slot, self.records.get(slot.row()))
+            (slot, record(slot))
         })
     }
 }
@@ -130,7 +159,7 @@ pub(crate) fn encoded_row_bytes(spec: &TableSpec) -> usize {
     ID_BYTES + slot_state_bytes(spec) + record_floats(spec) * size_of::<f32>()
 }
 
-/// Checks that the bytes could have come from [`Store::encode`], and that all belongs where `in_range` says.
+/// Checks that the bytes could have come from [`Whole::encode`], and that all belongs where `in_range` says.
 pub(crate) fn check_encoded(
     spec: &TableSpec,
     order: Order,

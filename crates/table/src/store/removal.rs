@@ -6,11 +6,26 @@
 
 use std::ops::Range;
 
-use super::Store;
+use super::{Store, Whole};
 use crate::Sweep;
 
 /// A segment has some hundreds of rows, so tidying comes round once for each 1 to 3% of them that are deleted.
 const DELETIONS_PER_TIDIED_SEGMENT: usize = 8;
+
+impl Whole<'_> {
+    /// Deletes the rows with these cursor hashes that have gone without a push for too long.
+    pub(crate) fn expire(&mut self, sweep: &Sweep, after_s: u32, hashes: Range<u64>) {
+        let Ok(from_hash) = u32::try_from(hashes.start) else { return };
+        let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
+        let is_stale =
+            |record: &[f32]| record.last().is_some_and(|age| sweep.expires(age.to_bits(), after_s));
+        let stale = self.with_records(&slots).filter(|(_, record)| is_stale(record));
+        let stale: Vec<_> = stale.map(|(slot, _)| (self.stripe_of(slot.id), slot.id)).collect();
+        for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
+            self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
+        }
+    }
+}
 
 impl Store {
     /// Makes each ID as if it had never been pushed.
@@ -22,16 +37,6 @@ impl Store {
         }
         let segments = (before - self.len()).div_ceil(DELETIONS_PER_TIDIED_SEGMENT);
         self.tidy(segments.min(self.index.segment_count()));
-    }
-
-    /// Deletes the rows with these cursor hashes that have gone without a push for too long.
-    pub(crate) fn expire(&mut self, sweep: &Sweep, after_s: u32, hashes: Range<u64>) {
-        let Ok(from_hash) = u32::try_from(hashes.start) else { return };
-        let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
-        let is_stale =
-            |record: &[f32]| record.last().is_some_and(|age| sweep.expires(age.to_bits(), after_s));
-        let stale = self.with_records(&slots).filter(|(_, record)| is_stale(record));
-        self.delete(stale.map(|(slot, _)| slot.id).collect::<Vec<_>>().into_iter());
     }
 
     fn tidy(&mut self, segments: usize) {

@@ -1,0 +1,202 @@
+//! Hands one shard's row jobs out to threads, a step at a time, so that the outcome is that of running them in order.
+//!
+//! Jobs begin in order, one at a time. A push or a pull then visits stripes, each only once all earlier jobs are
+//! through with it. Any other job waits until they are through with all. Results leave in order. No step waits for
+//! another: a thread that finds none to take is free for other work.
+
+use std::collections::VecDeque;
+
+use embedps_replica::disk::Ticket;
+use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
+
+/// Enough for each thread to find a step, and few enough to look through for each.
+const MAX_BEGUN_JOBS: usize = 32;
+/// Some 16,000 rows of 64 floats, which take a millisecond or two.
+const LONG_BATCH_BYTES: usize = 4 << 20;
+const LONG_KEYS_BYTES: usize = 128 << 10;
+
+pub(super) struct Line {
+    waiting: VecDeque<RowJob>,
+    /// Away while a job begins.
+    worker: Option<Box<RowWorker>>,
+    begun: VecDeque<Begun>,
+    /// How many jobs have left the line, and so the number of the first in `begun`.
+    finished: u64,
+}
+
+struct Begun {
+    /// Away during a visit.
+    job: Option<BegunJob>,
+    /// A bit for each stripe that it is not through with.
+    stripes: u32,
+    is_long: bool,
+}
+
+/// Work for one thread.
+pub(super) struct Step {
+    work: Work,
+    /// Whether it may take more than a millisecond or two.
+    pub(super) is_long: bool,
+}
+
+enum Work {
+    Begin(Box<RowWorker>, RowJob),
+    Visit { number: u64, job: BegunJob, stripe: usize },
+}
+
+/// A step that has been run, for [`Line::handle_done`].
+pub(super) enum Done {
+    Began { worker: Box<RowWorker>, job: BegunJob, is_long: bool },
+    Visited { number: u64, job: BegunJob },
+}
+
+impl Step {
+    pub(super) fn run(self) -> Done {
+        match self.work {
+            Work::Begin(mut worker, job) => {
+                Done::Began { job: worker.begin(job), worker, is_long: self.is_long }
+            }
+            Work::Visit { number, mut job, stripe } => {
+                job.visit(stripe);
+                Done::Visited { number, job }
+            }
+        }
+    }
+}
+
+impl Line {
+    pub(super) fn new(worker: RowWorker) -> Self {
+        Self { waiting: VecDeque::new(), worker: Some(Box::new(worker)), begun: VecDeque::new(), finished: 0 }
+    }
+
+    pub(super) fn handle_job(&mut self, job: RowJob) {
+        self.waiting.push_back(job);
+    }
+
+    /// The jobs whose results have not left.
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len() + usize::from(self.worker.is_none()) + self.begun.len()
+    }
+
+    /// The oldest job's that has one. So a thread mostly stays with its job, whose bytes it has in its cache.
+    pub(super) fn poll_step(&mut self) -> Option<Step> {
+        let mut taken = 0;
+        for (number, begun) in (self.finished..).zip(&mut self.begun) {
+            let free = begun.stripes & !taken;
+            if let Some(job) = begun.job.take_if(|_| free != 0) {
+                let stripe = free.trailing_zeros() as usize;
+                return Some(Step { work: Work::Visit { number, job, stripe }, is_long: begun.is_long });
+            }
+            taken |= begun.stripes;
+        }
+        let may_begin =
+            self.begun.len() < MAX_BEGUN_JOBS && (self.waiting.front()?.may_overlap() || taken == 0);
+        let worker = self.worker.take_if(|_| may_begin)?;
+        let job = self.waiting.pop_front().expect("it was just seen");
+        Some(Step { is_long: is_long(&job), work: Work::Begin(worker, job) })
+    }
+
+    pub(super) fn handle_done(&mut self, done: Done) {
+        match done {
+            Done::Began { worker, job, is_long } => {
+                self.worker = Some(worker);
+                self.begun.push_back(Begun { stripes: job.unvisited(), job: Some(job), is_long });
+            }
+            Done::Visited { number, job } => {
+                let begun = &mut self.begun[(number - self.finished) as usize];
+                (begun.stripes, begun.job) = (job.unvisited(), Some(job));
+            }
+        }
+    }
+
+    pub(super) fn poll_result(&mut self) -> Option<(Ticket, RowResult)> {
+        while let Some(begun) = self.begun.pop_front_if(|begun| begun.stripes == 0) {
+            self.finished += 1;
+            if let Some(result) = begun.job.expect("a job is away only to visit a stripe").finish() {
+                return Some(result);
+            }
+        }
+        None
+    }
+}
+
+fn is_long(job: &RowJob) -> bool {
+    match job {
+        RowJob::Apply { batch, .. } => batch.len() > LONG_BATCH_BYTES,
+        RowJob::Gather { keys, .. } => keys.len() > LONG_KEYS_BYTES,
+        // These two may give gigabytes back to the kernel.
+        RowJob::Reset { .. } => true,
+        RowJob::ChangeTables { changes, .. } => !changes.dropped.is_empty(),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::batch::Action;
+    use embedps_table::*;
+
+    use super::*;
+
+    /// Jobs of every kind, on a few hundred rows of two tables. No two pushes of a row commute.
+    fn jobs(seed: u64) -> impl Iterator<Item = RowJob> {
+        let plain = TableSpec::new(2, Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 }, Init::Zeros, 0);
+        let admission = Some(Admission { pushes: 2, candidates: 1 << 14 });
+        let fancy = TableSpec { admission, expire_after_s: Some(1), storage: Storage::Float16, ..plain };
+        let tables = [(1, plain), (2, fancy)].map(|(id, spec)| Table::new(TableId(id), id.to_string(), spec));
+        let start = [
+            RowJob::Reset { seed, whole: true },
+            RowJob::Tables(TableSet { version: 2, tables: tables.into() }),
+        ];
+        start.into_iter().chain((1..400).map(move |index| {
+            let draw = |salt: u64| mix(mix(seed << 32 | index) ^ salt);
+            let section = |salt: u64, action: Action, dim: u32| {
+                let count = draw(salt) % 40;
+                let ids = (0..count).flat_map(|nth| (draw(salt + 1 + nth) % 300).to_le_bytes());
+                let values =
+                    (0..count * u64::from(dim)).flat_map(|nth| (draw(nth) as i8 as f32).to_le_bytes());
+                let header = action.header(TableId(1 + draw(salt + 50) % 2), dim, count as u32);
+                header.into_iter().chain(ids).chain(values).collect::<Vec<_>>()
+            };
+            let batch = |action, dim| [section(100, action, dim), section(200, action, dim)].concat().into();
+            let (ticket, from) =
+                (Ticket(index), Cursor { table: TableId(draw(1) % 3), hash: draw(2) as u32 });
+            match draw(0) % 40 {
+                0 => RowJob::Digest { ticket, from },
+                1 => RowJob::Cut { ticket, from, stamp: index, max_bytes: 1000 },
+                2 => RowJob::Scan { ticket, from, max_bytes: 1000 },
+                3 => RowJob::Sweep {
+                    ticket,
+                    index,
+                    sweep: Sweep { age_s: index as u32 / 20, part: 0, parts: 1 },
+                },
+                4 => RowJob::Apply { ticket, index, batch: batch(Action::Delete, 0) },
+                5 => RowJob::Apply { ticket, index, batch: batch(Action::Keep, 0) },
+                6 => RowJob::Apply { ticket, index, batch: batch(Action::Assign, 2) },
+                7..20 => RowJob::Gather { ticket, keys: batch(Action::Update, 0) },
+                _ => RowJob::Apply { ticket, index, batch: batch(Action::Update, 2) },
+            }
+        }))
+    }
+
+    #[test]
+    fn however_threads_take_turns_the_results_are_those_of_one_thread_without_stripes() {
+        let mut most_at_once = 0;
+        for seed in 0..40 {
+            let mut plain = RowWorker::default();
+            let expected: Vec<_> = jobs(seed).filter_map(|job| plain.run(job)).collect();
+
+            let mut line = Line::new(RowWorker::new(Striping { stripes: 2 << (seed % 4), min_rows: 100 }));
+            jobs(seed).for_each(|job| line.handle_job(job));
+            let (mut running, mut results, mut dice) = (Vec::new(), Vec::new(), seed);
+            while line.len() > 0 {
+                running.extend(std::iter::from_fn(|| line.poll_step()));
+                (most_at_once, dice) = (most_at_once.max(running.len()), mix(dice + 1));
+                line.handle_done(running.swap_remove(dice as usize % running.len()).run());
+                results.extend(std::iter::from_fn(|| line.poll_result()));
+            }
+            assert!(format!("{results:?}") == format!("{expected:?}"), "seed {seed}: the results differ");
+        }
+        assert!(most_at_once >= 6, "{most_at_once}");
+    }
+}

@@ -1,0 +1,123 @@
+//! Runs each shard's row jobs, on as many threads at once as its [`Line`] has work for.
+//!
+//! Tasks take turns of about a millisecond, first come first served, and after a few turns the sockets and
+//! the driver run. So a heartbeat waits for those few however many shards are busy, and a hot shard gets no
+//! more of a thread than its neighbours. A step too long for a turn goes to a thread that the kernel can interrupt.
+//!
+//! The lines have no bound here, because the node bounds in bytes the work that it hands out.
+
+mod line;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use embedps_protocol::ShardId;
+use embedps_replica::{RowJob, RowWorker};
+use embedps_table::Striping;
+use tokio::sync::Semaphore;
+use tokio::task;
+
+use self::line::{Done, Line, Step};
+use crate::inbox::{Inbox, Urgent};
+
+const TURN: Duration = Duration::from_millis(1);
+/// With fewer, the sockets would take in more than the rows get through, and pulls would wait behind it.
+const TURNS_IN_A_ROW: usize = 8;
+/// Some 128 rows, which take about ten microseconds.
+const SHORT_KEYS_BYTES: usize = 1 << 10;
+
+pub(crate) struct Rows {
+    shards: BTreeMap<ShardId, Arc<Shard>>,
+    threads: usize,
+    turns: Arc<Semaphore>,
+    inbox: Inbox,
+}
+
+struct Shard {
+    id: ShardId,
+    /// Never held during a step.
+    state: Mutex<State>,
+    inbox: Inbox,
+}
+
+struct State {
+    line: Line,
+    /// A task ends only when the line has no step for it. So one is left for as long as any job is.
+    tasks: usize,
+}
+
+impl Shard {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic aborts the process")
+    }
+
+    /// Posts the results under the lock, which keeps them in order.
+    fn give_back(&self, done: Done) -> MutexGuard<'_, State> {
+        let mut state = self.state();
+        state.line.handle_done(done);
+        while let Some((ticket, result)) = state.line.poll_result() {
+            self.inbox.post(Urgent::Rows(self.id, ticket, result));
+        }
+        state
+    }
+
+    /// Runs steps for as long as there are any, but no longer than a turn. Returns a long one that it has met.
+    fn take_turn(&self, mut step: Step) -> Option<Step> {
+        let began = Instant::now();
+        while !step.is_long {
+            let done = step.run();
+            let is_over = began.elapsed() >= TURN;
+            let mut state = self.give_back(done);
+            step = (!is_over).then(|| state.line.poll_step())??;
+        }
+        Some(step)
+    }
+}
+
+impl Rows {
+    pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
+        let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
+        Self { shards: BTreeMap::new(), threads, turns, inbox }
+    }
+
+    pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {
+        let shard = self.shards.entry(id).or_insert_with(|| {
+            let line = Line::new(RowWorker::new(Striping::for_threads(self.threads)));
+            Arc::new(Shard { id, state: Mutex::new(State { line, tasks: 0 }), inbox: self.inbox.clone() })
+        });
+        let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= SHORT_KEYS_BYTES);
+        let mut state = shard.state();
+        state.line.handle_job(job);
+        if is_short && state.line.len() == 1 {
+            while let Some(step) = state.line.poll_step() {
+                drop(state);
+                state = shard.give_back(step.run());
+            }
+        } else if state.tasks < state.line.len().min(self.threads) {
+            state.tasks += 1;
+            drop(state);
+            tokio::spawn(work(shard.clone(), self.turns.clone()));
+        }
+    }
+}
+
+async fn work(shard: Arc<Shard>, turns: Arc<Semaphore>) {
+    loop {
+        let turn = turns.acquire().await;
+        let step = {
+            let mut state = shard.state();
+            let Some(step) = state.line.poll_step() else { return state.tasks -= 1 };
+            step
+        };
+        if let Some(long) = shard.take_turn(step) {
+            drop(turn);
+            // It fails only when the runtime shuts down.
+            let Ok(done) = task::spawn_blocking(move || long.run()).await else { return };
+            drop(shard.give_back(done));
+        } else {
+            // With the turn still held, or the next shard would start before the sockets were looked at.
+            task::yield_now().await;
+        }
+    }
+}

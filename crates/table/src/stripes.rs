@@ -1,0 +1,139 @@
+//! One table's rows in one shard, divided by the leading bits of their hashes so that threads can work side by side.
+//!
+//! A table starts as one store, and is divided once, when it has grown. So stripes add nothing to what a small table
+//! costs. How a table is divided shows in no result: replicas with different numbers of threads stay identical.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use crate::TableSpec;
+use crate::hash::Order;
+use crate::store::{Store, Whole};
+
+/// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
+const USUAL_ROW_BYTES: usize = 256;
+
+/// How a shard's tables are divided.
+#[derive(Clone, Copy, Debug)]
+pub struct Striping {
+    /// Rounded up to a power of two, and at most [`Self::MAX_STRIPES`].
+    pub stripes: usize,
+    /// A table with fewer rows is not divided. Dividing one copies this many.
+    pub min_rows: usize,
+}
+
+impl Striping {
+    /// With more, a usual push would have too few rows in each for their misses to overlap.
+    pub const MAX_STRIPES: usize = 16;
+    /// For one thread.
+    pub const NONE: Self = Self { stripes: 1, min_rows: usize::MAX };
+
+    /// With more stripes than threads, so that a thread seldom finds its next one taken.
+    pub fn for_threads(threads: usize) -> Self {
+        if threads > 1 { Self { stripes: 2 * threads, min_rows: 16 << 10 } } else { Self::NONE }
+    }
+
+    fn bits(self) -> u32 {
+        self.stripes.clamp(1, Self::MAX_STRIPES).next_power_of_two().ilog2()
+    }
+}
+
+/// The locks are never waited for, since the order of [`crate::Pass`]es gives each store to one at a time.
+#[derive(Clone)]
+pub(crate) struct Stripes {
+    /// With the present learning rate. Its layout never changes: see [`Stripes::fits`].
+    spec: TableSpec,
+    order: Order,
+    /// A power of two of them.
+    stores: Arc<[Mutex<Store>]>,
+}
+
+impl Stripes {
+    /// The definition must be valid.
+    pub(crate) fn new(spec: TableSpec, order: Order) -> Self {
+        Self::with_bits(spec, order, 0)
+    }
+
+    fn with_bits(spec: TableSpec, order: Order, bits: u32) -> Self {
+        let stores = (0..1 << bits).map(|stripe| Mutex::new(Store::new(spec, order, bits, stripe))).collect();
+        Self { spec, order, stores }
+    }
+
+    pub(crate) fn spec(&self) -> &TableSpec {
+        &self.spec
+    }
+
+    /// Whether rows of that definition are laid out as these are.
+    pub(crate) fn fits(&self, spec: &TableSpec) -> bool {
+        let layout = |spec: &TableSpec| {
+            let optimizer = std::mem::discriminant(&spec.optimizer);
+            (spec.dim, spec.storage, optimizer, spec.admission, spec.expire_after_s)
+        };
+        layout(&self.spec) == layout(spec)
+    }
+
+    /// Takes on a definition, if it [fits](Self::fits).
+    pub(crate) fn redefine(&mut self, spec: TableSpec) {
+        if self.fits(&spec) {
+            self.spec = spec;
+            self.all().for_each(|mut store| store.spec = spec);
+        }
+    }
+
+    /// Divides the table if so many more rows would make it large. That is before they come, or all would be copied.
+    pub(crate) fn prepare_for(&mut self, rows: usize, striping: Striping) {
+        if self.count() > 1 || striping.bits() == 0 {
+            return;
+        }
+        let row_bytes = self.spec.whole_row_floats() as usize * size_of::<f32>();
+        let max_bytes = striping.min_rows.saturating_mul(USUAL_ROW_BYTES);
+        if (self.len() + rows) * row_bytes.max(USUAL_ROW_BYTES) >= max_bytes
+            || self.memory_bytes() >= max_bytes
+        {
+            let divided = Self::with_bits(self.spec, self.order, striping.bits());
+            let mut from_hash = Some(0).filter(|_| !self.is_empty());
+            while let Some(hash) = from_hash {
+                let whole = self.whole();
+                let span = whole.span(hash, usize::MAX);
+                divided.whole().insert_encoded(&whole.encode(&span));
+                from_hash = span.to_hash;
+            }
+            *self = divided;
+        }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.stores.len()
+    }
+
+    pub(crate) fn store(&self, stripe: usize) -> MutexGuard<'_, Store> {
+        self.stores[stripe].lock().expect("no work on rows panics")
+    }
+
+    fn all(&self) -> impl Iterator<Item = MutexGuard<'_, Store>> {
+        (0..self.count()).map(|stripe| self.store(stripe))
+    }
+
+    /// For work on a range of hashes, which may lie in any stripes.
+    pub(crate) fn whole(&self) -> Whole<'_> {
+        Whole::new(self.spec, self.order, self.all().collect())
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.all().map(|store| store.len()).sum()
+    }
+
+    /// Whether it has neither a row nor a count.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.all().all(|store| store.is_empty())
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.all().map(|store| store.memory_bytes()).sum::<usize>()
+    }
+}
+
+/// The stripe, of `count`, that has a cursor's hash.
+#[inline(always)]
+pub(crate) fn stripe_of(cursor_hash: u32, count: usize) -> usize {
+    ((u64::from(cursor_hash) * count as u64) >> u32::BITS) as usize
+}

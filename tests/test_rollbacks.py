@@ -1,4 +1,4 @@
-"""A majority goes back to old disks. Whoever knows of what is lost halts the shard, and `recover` accepts it."""
+"""A majority goes back to old disks. Whoever knows halts the shard, and `recover` accepts the loss."""
 
 import urllib.request
 import warnings

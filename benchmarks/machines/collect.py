@@ -38,7 +38,9 @@ def spread(machines: list[dict[str, float] | None]) -> dict[str, list[float]]:
 def main() -> None:
     results, *outs, observer = map(Path, sys.argv[1:])
     results.mkdir(parents=True, exist_ok=True)
-    for file in [*observer.glob("*.json"), *observer.glob("health.txt")]:
+    for file in [*observer.glob("*.json"), *observer.glob("*.txt")]:
+        if file.name == "usage.txt":
+            continue
         text = file.read_text()
         if text.startswith('{"job"'):
             run = json.loads(text)

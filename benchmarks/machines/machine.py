@@ -4,6 +4,7 @@ Machines are numbered from 0: the servers, then the workers' machines, then one 
 forms the cluster, merges the results and keeps them. Set EMBEDPS_TOKEN on all. Phases, in order:
 
     network               measure the machines' own network limit
+    floor NAME RUN...     measure the floor with --fanout, a build of fanout_floor.c, which says what a RUN is
     start                 start the servers, and a record of each machine's CPU; also after a reboot
     form [OPTION...]      form the cluster, with these options of `embedps init`, and fill the table
     load NAME [OPTION...] run `embedps bench` with these options, and judge it
@@ -38,6 +39,7 @@ class Machine:
         self.servers, self.workers = options.servers.split(","), options.workers.split(",")
         self.observer, self.index, self.embedps = options.observer, options.index, options.embedps
         self.data, self.out, self.lead_s = options.data, options.out, options.lead
+        self.fanout, self.interface = options.fanout, options.interface
         self.part = self.index - len(self.servers)
         self.is_server, self.is_observer = self.part < 0, self.part == len(self.workers)
         self.seeds = ",".join(f"{server}:{SERVER_PORT}" for server in self.servers[:3])
@@ -65,6 +67,22 @@ class Machine:
         }
         meeting.attend(self.observer, AFTER_PORT, report)
 
+    def floor(self, name: str, *runs: str) -> None:
+        hosts = self.servers + self.workers
+        if self.is_observer:
+            meeting.host(BEFORE_PORT, len(hosts), self.lead_s)
+            lines = b"".join(file for _, file in meeting.host(AFTER_PORT, len(hosts))[1])
+            table = subprocess.run(
+                [self.fanout, "merge"], input=lines, stdout=subprocess.PIPE, check=True
+            ).stdout
+            (self.out / f"{name}.txt").write_bytes(table)
+            print(table.decode())
+            return
+        start, _ = meeting.attend(self.observer, BEFORE_PORT, {})
+        place = [str(self.index), str(len(self.servers)), ",".join(hosts), str(start), self.data]
+        done = subprocess.run([self.fanout, *place, *runs], stdout=subprocess.PIPE, check=False)
+        meeting.attend(self.observer, AFTER_PORT, {}, done.stdout)
+
     def start(self) -> None:
         if self.is_server:
             name = f"{self.servers[self.index]}:{SERVER_PORT}"
@@ -78,7 +96,7 @@ class Machine:
                 os.dup2(usage.fileno(), 1)
                 os.dup2(usage.fileno(), 2)
                 while True:
-                    print(*sample(), file=usage)
+                    print(*sample(self.interface), file=usage)
                     time.sleep(SAMPLE_PERIOD_S)
 
     def form(self, *options: str) -> None:
@@ -140,13 +158,15 @@ class Machine:
                 print(f"embedps {arguments[0]} failed; see {log.name}", file=sys.stderr)
 
 
-def sample() -> list[int]:
-    """The time, busy and all CPU ticks, free MiB, and TCP segments received, sent and resent."""
+def sample(interface: str) -> list[int]:
+    """The time, busy and all CPU ticks, free MiB, packets received and sent, and TCP segments resent."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     free_kib = int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0])
-    tcp = Path("/proc/net/snmp").read_text().split("Tcp:")[2].split()[9:12]
+    counts = Path("/sys/class/net", interface, "statistics")
+    packets = [int((counts / f"{way}_packets").read_text()) for way in ("rx", "tx")]
+    resent = int(Path("/proc/net/snmp").read_text().split("Tcp:")[2].split()[11])
     busy = sum(ticks) - ticks[3] - ticks[4]
-    return [round(time.time()), busy, sum(ticks), free_kib >> 10, *map(int, tcp)]
+    return [round(time.time()), busy, sum(ticks), free_kib >> 10, *packets, resent]
 
 
 def main() -> None:
@@ -160,8 +180,10 @@ def main() -> None:
     parser.add_argument("--data", required=True, type=Path, help="a folder for large files")
     parser.add_argument("--out", required=True, type=Path, help="a folder for results and logs")
     parser.add_argument("--embedps", default="embedps", help="the program")
+    parser.add_argument("--fanout", default="fanout", help="the floor's program")
+    parser.add_argument("--interface", default="eth0", help="on which to count packets")
     parser.add_argument("--lead", default=10, type=int, help="seconds for workers to connect")
-    parser.add_argument("phase", choices=["network", "start", "form", "load", "health"])
+    parser.add_argument("phase", choices=["network", "floor", "start", "form", "load", "health"])
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

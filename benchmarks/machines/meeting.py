@@ -3,6 +3,7 @@
 Only results and times travel here, without authentication: use it on a private network.
 """
 
+import contextlib
 import json
 import socket
 import time
@@ -10,13 +11,15 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 PATIENCE_S = 300
+# For each further guest once nine in ten have come. A large run goes on without a machine that is missing.
+LATE_PATIENCE_S = 120
 CLOCK_READINGS = 8
 
 Report = dict[str, Any]
 
 
 def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Report, bytes]]]:
-    """Waits for all guests. Returns the start time that it gave them, and what each brought."""
+    """Waits for the guests. Returns the start time that it gave them, and what each brought."""
 
     def receive(guest: socket.socket) -> tuple[Any, Report, bytes]:
         guest.settimeout(PATIENCE_S)
@@ -30,8 +33,14 @@ def host(port: int, guests: int, lead_s: int = 0) -> tuple[int, list[tuple[Repor
 
     with socket.create_server(("", port), backlog=4096) as door, ThreadPoolExecutor(64) as pool:
         door.settimeout(PATIENCE_S)
-        arrivals = [pool.submit(receive, door.accept()[0]) for _ in range(guests)]
-    arrived = [arrival.result() for arrival in arrivals]
+        arrivals = []
+        with contextlib.suppress(TimeoutError):
+            while len(arrivals) < guests:
+                arrivals.append(pool.submit(receive, door.accept()[0]))
+                door.settimeout(LATE_PATIENCE_S if 10 * len(arrivals) >= 9 * guests else PATIENCE_S)
+    arrived = [arrival.result() for arrival in arrivals if not arrival.exception()]
+    if len(arrived) < guests:
+        print(f"only {len(arrived)} of {guests} machines have come", flush=True)
     start = int(time.time()) + 1 + lead_s
     for stream, _, _ in arrived:
         with stream:

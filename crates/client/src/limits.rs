@@ -27,8 +27,12 @@ pub struct Limits {
 
     /// When a shard's oldest push has waited this long, the other replicas are asked who leads.
     pub push_late: Duration,
-    /// On a cluster of this many nodes or more, tiny pushes travel through one node of each replica set.
-    pub relay_nodes: usize,
+    /// From this many replica sets on, even a lone push goes through the entry nodes...
+    pub relay_sets: usize,
+    /// ...with up to this much for each leader. With fewer sets it is half as much.
+    pub max_relayed_bytes: usize,
+    /// A push that an entry node has had for this long is sent directly, as are later ones until they are quicker.
+    pub relay_patience: Duration,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,
     /// A shard's window is full for a table's gradients once it holds so many pushes of them.
@@ -53,7 +57,9 @@ impl Default for Limits {
             hedge_burst: 16.0,
             shun: Duration::from_millis(200),
             push_late: Duration::from_millis(150),
-            relay_nodes: 12,
+            relay_sets: 16,
+            max_relayed_bytes: 64 << 10,
+            relay_patience: Duration::from_millis(500),
             in_flight_bytes: 16 << 20,
             max_unacknowledged: 16,
             window_bytes: 256 << 20,

@@ -200,7 +200,7 @@ fn draw_client_limits(dice: &mut Dice) -> embedps_client::Limits {
         min_hedge: ms(tiny(1, 8, 8)),
         shun: ms(tiny(10, 1000, 1000)),
         push_late: ms(tiny(30, 150, 150)),
-        relay_nodes: tiny(1, 2, usual.relay_nodes as u64) as usize,
+        relay_sets: tiny(1, 2, usual.relay_sets as u64) as usize,
         in_flight_bytes: tiny(100, 10_000, usual.in_flight_bytes as u64) as usize,
         max_unacknowledged: tiny(1, 16, 64) as usize,
         window_bytes: tiny(1000, 30_000, usual.window_bytes as u64) as usize,

@@ -7,10 +7,10 @@ use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use super::detour::Way;
+use super::entry::Entries;
 use super::map::MapState;
 use super::nodes::Nodes;
-use super::routes::Route;
+use super::routes::{Route, Way};
 use super::swamp::Trouble;
 use super::{CallId, Output, Stats};
 use crate::Limits;
@@ -30,8 +30,7 @@ pub(super) struct Context {
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
     pub trouble: Option<Trouble>,
-    /// For the next pull that is gathered.
-    pub next_place: u32,
+    pub entries: Entries,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -50,7 +49,7 @@ impl Context {
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
             trouble: None,
-            next_place: seed as u32,
+            entries: Entries::new(seed),
             last_serial: 0,
             next_wake_all: now,
         }
@@ -114,6 +113,8 @@ pub(super) enum Task {
     /// Wakes all the others.
     All,
     Map,
+    /// Stands for the parts of a pull while they wait for their entry nodes.
+    Call(CallId),
     Pull(u64),
     Window(ShardId),
     Table(CallId),

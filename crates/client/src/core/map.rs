@@ -163,6 +163,7 @@ impl Context {
         self.map.broken = !fits;
         if self.map.current.as_ref().map(|map| map.version) != before {
             self.map.declines.clear();
+            self.map.current.iter().for_each(|map| self.entries.follow(map));
             self.wake_all();
         }
         fits

@@ -6,8 +6,7 @@
 
 mod claims;
 mod context;
-mod detour;
-mod fan_out;
+mod entry;
 mod lag;
 mod latency;
 mod leeway;
@@ -261,6 +260,7 @@ impl Core {
                     None
                 }
                 Task::Map => cx.refresh_map(),
+                Task::Call(call) => self.pulls.drive_call(cx, call),
                 Task::Pull(serial) => self.pulls.drive(cx, serial),
                 Task::Window(shard) => self.pushes.drive(cx, shard),
                 Task::Table(call) => self.tables.drive(cx, call),

@@ -38,6 +38,7 @@ struct Node {
     connection: u32,
     /// Tasks have avoided it, and must be told when it is back.
     missed: bool,
+    /// Of messages, each of which may hold several parts.
     pulls_in_flight: u32,
     /// How much longer than usual its pulls took, less one, and when that was.
     slowness: (f64, Time),
@@ -140,11 +141,11 @@ impl Nodes {
         self.0.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
     }
 
-    /// In proportion to how long one more pull would take there.
-    pub(super) fn cost(&self, now: Time, address: &Address) -> f64 {
-        self.0
-            .get(address)
-            .map_or(1.0, |node| f64::from(node.pulls_in_flight + 1) * (1.0 + node.slowness(now)))
+    /// In proportion to how long one more pull would take there. None while it owes the answer to a probe.
+    pub(super) fn cost(&self, now: Time, address: &Address) -> Option<f64> {
+        let Some(node) = self.0.get(address) else { return Some(1.0) };
+        let pace = 1.0 + node.slowness(now).max(0.0);
+        node.probed_since.is_none().then(|| f64::from(node.pulls_in_flight + 1) * pace)
     }
 }
 

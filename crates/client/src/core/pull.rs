@@ -1,6 +1,6 @@
 //! Gets each part of a pull from whichever replica answers first, so that no pull depends on one node.
 //!
-//! A part goes to the cheapest replica. It goes to another at once if that one declines or loses its
+//! A part goes to the entry node of its replica set. It goes to another at once if that one declines or loses its
 //! connection. If it is merely late it is *hedged*, within a budget, so that overload does not feed itself;
 //! once a probe has shown the node to be silent, it is *rescued*. Rescues have a budget too, because under overload
 //! every node looks silent now and then. It holds a whole pull, and without it a silence must last much longer.
@@ -18,6 +18,7 @@ use embedps_table::{Table, batch};
 use rand::Rng;
 
 use super::context::{Attempt, Context, Task, Topic};
+use super::entry::Message;
 use super::latency::Latency;
 use super::slices::Slices;
 use super::{CallId, Output, Skip, claims};
@@ -27,8 +28,6 @@ use crate::{Error, Limits, Outage, PullPlan, Pulled};
 const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
 /// The copies of a part whose answers are still accepted.
 const MAX_COPIES: usize = 8;
-/// A gathered part leaves its place for a node that is at least this many times as fast.
-const PLACE_WORTH: f64 = 3.0;
 /// The rescues that each part earns, and the fewest that can be saved up.
 const RESCUE_SHARE: f64 = 0.05;
 const MIN_RESCUE_BURST: f64 = 16.0;
@@ -57,7 +56,9 @@ struct Call {
     tables: Vec<Table>,
     serials: Vec<u64>,
     pulled: Pulled,
-    last_answer: Time,
+    /// Hundreds of answers queue for the client's own core. None is late while the others still come in.
+    lull_at: Time,
+    has_shared_messages: bool,
 }
 
 struct Part {
@@ -70,17 +71,22 @@ struct Part {
     claims: Claims,
     tables_version: u64,
     skip: Skip,
-    /// See [`super::fan_out`].
-    place: Option<u32>,
+    /// The answers that travel with this one, itself included. They are late or in time together.
+    message_bytes: usize,
+    /// It is the last of those, and stands for them all in what is measured.
+    is_timed: bool,
+    /// Among equally quick nodes, all parts of a call take the same next.
+    rotation: usize,
     started: Time,
     deadline: Time,
     /// Sent and not answered, oldest first.
     copies: Vec<Sent>,
     attempts: Attempt,
-    /// The nodes that have declined since the last pause.
+    /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
     pauses: u32,
-    paused_until: Time,
+    /// Until then only a node that comes back is tried.
+    paused_until: Option<Time>,
 }
 
 struct Sent {
@@ -107,9 +113,15 @@ impl Pulls {
         deadline: Time,
     ) {
         let tables_version = cx.map.tables_version(&plan.tables);
-        let place = cx.place_of_pull(plan);
+        let (messages, rotation) = (entry_nodes(cx, plan), usize::from(cx.rng.random::<u8>()));
+        let mut message_of = vec![None; plan.parts.len()];
+        messages
+            .iter()
+            .for_each(|message| message.parts.iter().for_each(|at| message_of[*at] = Some(message)));
         let mut serials = Vec::with_capacity(plan.parts.len());
-        for (shard, keys, answer_bytes) in plan.parts.iter().cloned() {
+        for (at, ((shard, keys, answer_bytes), message)) in
+            plan.parts.iter().cloned().zip(message_of).enumerate()
+        {
             let mut part = Part {
                 call: Some(call),
                 shard,
@@ -119,22 +131,27 @@ impl Pulls {
                 claims: cx.route(shard).claims.list(),
                 tables_version,
                 skip,
-                place,
+                message_bytes: message.map_or(answer_bytes, |message| message.bytes),
+                is_timed: message.is_none_or(|message| message.parts.last() == Some(&at)),
+                rotation,
                 started: cx.now,
                 deadline,
                 copies: Vec::new(),
                 attempts: 0,
                 declined: Vec::new(),
                 pauses: 0,
-                paused_until: cx.now,
+                paused_until: None,
             };
             if part.keys.len() > MAX_KEY_BYTES && part.slices.cut(&part.keys, &plan.tables, MAX_KEY_BYTES) {
                 part.begin_next_slice(cx.now);
             }
             let serial = cx.serial();
+            match message.filter(|_| cx.now < deadline && cx.route(shard).is_untroubled()) {
+                Some(message) => part.send(cx, serial, message.node.clone()),
+                None => cx.wake(Task::Pull(serial)),
+            }
             self.parts.insert(serial, part);
             serials.push(serial);
-            cx.wake(Task::Pull(serial));
             cx.stats.pulls += 1;
         }
         let (budget, parts) = (&mut self.budget, serials.len() as f64);
@@ -142,8 +159,23 @@ impl Pulls {
         budget.rescues_spent = (budget.rescues_spent - parts * RESCUE_SHARE).max(0.0);
         budget.rescue_burst = budget.rescue_burst.max(parts);
         let (tables, pulled) = (plan.tables.clone(), Pulled::default());
-        self.calls.insert(call, Call { tables, serials, pulled, last_answer: Time::default() });
+        let (lull_at, has_shared_messages) = (cx.now, messages.iter().any(|it| it.parts.len() > 1));
+        if let Some(late_after) = messages.iter().map(|message| self.late_after(cx, message.bytes)).min() {
+            cx.timers.set(Task::Call(call), deadline.min(cx.now + late_after));
+        }
+        self.calls.insert(call, Call { tables, serials, pulled, lull_at, has_shared_messages });
         self.record(cx, Some(call), |_| {});
+    }
+
+    /// Most pulls end before any part needs looking at, so until then they have one timer for all.
+    pub(super) fn drive_call(&mut self, cx: &mut Context, call: CallId) -> Option<Time> {
+        let serials = self.calls.get(&call)?.serials.iter();
+        serials.filter(|it| self.parts.contains_key(it)).for_each(|serial| cx.wake(Task::Pull(*serial)));
+        None
+    }
+
+    fn late_after(&self, cx: &Context, message_bytes: usize) -> Duration {
+        self.latency.late_after(message_bytes).max(cx.limits.min_hedge)
     }
 
     pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
@@ -151,8 +183,8 @@ impl Pulls {
     }
 
     pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
+        let late_after = self.late_after(cx, self.parts.get(&serial)?.message_bytes);
         let (now, part) = (cx.now, self.parts.get_mut(&serial)?);
-        let late_after = self.latency.late_after(part.answer_bytes).max(cx.limits.min_hedge);
         // Even a shard that is known to be unavailable gets the usual time, in case it has just recovered.
         let skip_at = match cx.route(part.shard).unavailable_at {
             Some(at) if part.skip != Skip::Nothing => at.max(part.started + late_after),
@@ -176,16 +208,14 @@ impl Pulls {
             self.record(cx, call, |pulled| pulled.outages.push(outage));
             return None;
         }
-        // Hundreds of answers queue for the client's own core. None is late while the others still come in.
-        let call = part.call.filter(|_| part.place.is_some()).and_then(|call| self.calls.get(&call));
-        if let Some(lull_at) = call.map(|call| call.last_answer + cx.limits.min_hedge / 2)
+        if let Some(&Call { lull_at, .. }) = part.call.and_then(|call| self.calls.get(&call))
             && now < lull_at
             && !part.copies.is_empty()
         {
             return Some(lull_at.min(give_up_at));
         }
         // A probe's answer may have to queue behind rows.
-        let patience = cx.limits.silence.max(2 * self.latency.usual(part.answer_bytes));
+        let patience = cx.limits.silence.max(2 * self.latency.usual(part.message_bytes));
         Some(part.advance(cx, serial, late_after, patience, &mut self.budget).min(give_up_at))
     }
 
@@ -201,13 +231,15 @@ impl Pulls {
         let (call, shard) = (part.call, part.shard);
         match result {
             Ok(Answer::Rows(rows)) if rows.len() == part.answer_bytes || call.is_none() => {
-                // The copies that were overtaken have taken at least this long.
-                let usual = self.latency.usual(part.answer_bytes).max(Duration::from_micros(1));
-                for copy in &part.copies[..=at] {
-                    cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
+                if part.is_timed {
+                    // The copies that were overtaken have taken at least this long.
+                    let usual = self.latency.usual(part.message_bytes).max(Duration::from_micros(1));
+                    for copy in &part.copies[..=at] {
+                        cx.nodes.pull_took(cx.now, &copy.node, cx.now - copy.at, usual);
+                    }
+                    self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
                 }
                 cx.note_round_trip(cx.now - part.copies[at].at);
-                self.latency.record(part.answer_bytes, cx.now - part.copies[at].at);
                 cx.route(shard).unavailable_at = None;
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.remove(cx, serial);
@@ -226,16 +258,15 @@ impl Pulls {
             }
             Err(Decline::Outdated(claim, fate)) => {
                 part.claims = claims::without(&part.claims, &claim, fate);
-                cx.nodes.pull_ended(&part.copies.remove(at).node);
+                part.forget_copy(cx, at);
                 cx.wake(Task::Pull(serial));
             }
             _ => {
-                let copy = part.copies.remove(at);
-                let (took, usual) = (cx.now - copy.at, self.latency.usual(part.answer_bytes));
+                let copy = part.forget_copy(cx, at);
+                let (took, usual) = (cx.now - copy.at, self.latency.usual(part.message_bytes));
                 if took > usual {
                     cx.nodes.pull_took(cx.now, &copy.node, took, usual);
                 }
-                cx.nodes.pull_ended(&copy.node);
                 part.declined.push(copy.node);
                 cx.wake(Task::Pull(serial));
             }
@@ -243,6 +274,7 @@ impl Pulls {
     }
 
     pub(super) fn cancel(&mut self, cx: &mut Context, call: CallId) {
+        cx.timers.remove(Task::Call(call));
         let serials = self.calls.remove(&call).map_or(Vec::new(), |call| call.serials);
         serials.into_iter().for_each(|serial| self.abandon(cx, serial));
     }
@@ -268,10 +300,13 @@ impl Pulls {
     fn record(&mut self, cx: &mut Context, call: Option<CallId>, add: impl FnOnce(&mut Pulled)) {
         let Some((id, call)) = call.and_then(|id| Some((id, self.calls.get_mut(&id)?))) else { return };
         add(&mut call.pulled);
-        call.last_answer = cx.now;
+        if call.has_shared_messages && !call.pulled.rows.is_empty() {
+            call.lull_at = cx.now + cx.limits.min_hedge / 2;
+        }
         if call.pulled.rows.len() + call.pulled.outages.len() == call.serials.len() {
             cx.outputs.push(Output::Pulled(id, Ok(std::mem::take(&mut call.pulled))));
             self.calls.remove(&id);
+            cx.timers.remove(Task::Call(id));
         }
     }
 
@@ -308,17 +343,38 @@ impl Pulls {
     }
 
     fn take(&mut self, cx: &mut Context, serial: u64) -> Option<Part> {
-        let part = self.parts.remove(&serial)?;
-        part.copies.iter().for_each(|copy| cx.nodes.pull_ended(&copy.node));
+        let mut part = self.parts.remove(&serial)?;
+        (0..part.copies.len()).for_each(|_| drop(part.forget_copy(cx, 0)));
         cx.timers.remove(Task::Pull(serial));
         Some(part)
     }
 }
 
+/// Members that owe the answer to a probe are passed over, and probed again if it is time.
+fn entry_nodes(cx: &mut Context, plan: &PullPlan) -> Vec<Message> {
+    let (parts, mut doubted) = (plan.parts.iter().map(|(shard, _, bytes)| (*shard, *bytes)), Vec::new());
+    let messages = cx.entries.for_pull(parts, |shard, node| {
+        let cost = cx.nodes.cost(cx.now, node);
+        doubted.extend(cost.is_none().then(|| (shard, node.clone())));
+        cost
+    });
+    doubted.into_iter().for_each(|(shard, node)| cx.probe(&node, shard));
+    messages
+}
+
 impl Part {
+    fn forget_copy(&mut self, cx: &mut Context, at: usize) -> Sent {
+        let copy = self.copies.remove(at);
+        if self.is_timed {
+            cx.nodes.pull_ended(&copy.node);
+        }
+        copy
+    }
+
     fn begin_next_slice(&mut self, now: Time) {
         (self.keys, self.answer_bytes) = self.slices.take_next().expect("only called when one is left");
-        (self.started, self.paused_until, self.attempts, self.pauses) = (now, now, 0, 0);
+        (self.message_bytes, self.is_timed) = (self.answer_bytes, true);
+        (self.started, self.paused_until, self.attempts, self.pauses) = (now, None, 0, 0);
         self.copies.clear();
         self.declined.clear();
     }
@@ -333,12 +389,9 @@ impl Part {
         budget: &mut Budget,
     ) -> Time {
         let (now, shard) = (cx.now, self.shard);
-        for lost in self
-            .copies
-            .extract_if(.., |copy| copy.connection != cx.nodes.connection(&copy.node))
-            .collect::<Vec<_>>()
+        while let Some(at) = self.copies.iter().position(|it| it.connection != cx.nodes.connection(&it.node))
         {
-            cx.nodes.pull_ended(&lost.node);
+            self.forget_copy(cx, at);
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
@@ -348,8 +401,11 @@ impl Part {
         let live: Vec<_> =
             self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
         let late_at = live.last().map(|(_, at)| *at + late_after);
-        if let Some(wait) = late_at.or(Some(self.paused_until)).filter(|wait| now < *wait) {
+        if let Some(wait) = late_at.filter(|wait| now < *wait) {
             return wait;
+        }
+        if self.paused_until.take_if(|until| now >= *until).is_some() {
+            self.declined.clear();
         }
         live.iter().for_each(|(node, _)| cx.probe(node, shard));
 
@@ -362,7 +418,7 @@ impl Part {
             free.retain(|node| is_lost && self.copies.iter().all(|copy| copy.node != *node));
         }
         let may_send = live.is_empty() || budget.hedges >= 1.0;
-        match self.cheapest(cx, free).filter(|_| may_send) {
+        match self.quickest(cx, free).filter(|_| may_send) {
             Some(node) => {
                 if !live.is_empty() {
                     budget.hedges -= 1.0;
@@ -372,30 +428,24 @@ impl Part {
                 self.send(cx, serial, node);
                 now + late_after
             }
-            None if live.is_empty() => {
+            None if live.is_empty() => self.paused_until.unwrap_or_else(|| {
                 cx.all_failed(shard);
                 cx.doubt_map();
-                self.declined.clear();
-                self.paused_until = cx.backoff(self.pauses);
                 self.pauses += 1;
-                self.paused_until
-            }
+                *self.paused_until.insert(cx.backoff(self.pauses - 1))
+            }),
             None => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
         }
     }
 
-    fn cheapest(&self, cx: &mut Context, nodes: Vec<Address>) -> Option<Address> {
-        let placed = self.place.and_then(|place| cx.node_at(self.shard, place));
+    /// It does not depend on what else is under way, so the parts of one message stay together.
+    fn quickest(&self, cx: &mut Context, mut nodes: Vec<Address>) -> Option<Address> {
+        nodes.sort_unstable();
+        let first = self.rotation.checked_rem(nodes.len())?;
+        nodes.rotate_left(first);
         let ranked = nodes.into_iter().map(|node| {
             let tried = self.copies.iter().any(|copy| copy.node == node);
-            // The noise keeps clients that have seen the same from all choosing the same.
-            let noise = cx.rng.random_range(1.0..2.0);
-            let cost = match &placed {
-                Some(placed) if *placed == node => cx.nodes.pace(cx.now, &node) / PLACE_WORTH,
-                Some(_) => cx.nodes.pace(cx.now, &node) * noise,
-                None => cx.nodes.cost(cx.now, &node) * noise,
-            };
-            ((tried, cx.is_shunned(self.shard, &node)), cost, node)
+            ((tried, cx.is_shunned(self.shard, &node)), cx.nodes.pace(cx.now, &node), node)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
     }
@@ -409,14 +459,16 @@ impl Part {
             cx.stats.pull_retries += 1;
         }
         if self.copies.len() == MAX_COPIES {
-            cx.nodes.pull_ended(&self.copies.remove(0).node);
+            self.forget_copy(cx, 0);
         }
         self.attempts = self.attempts.wrapping_add(1);
         let Self { shard, tables_version, attempts: attempt, .. } = *self;
         let op =
             Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys: self.keys.clone() };
         cx.send(&node, Topic::Pull(serial), attempt, op);
-        cx.nodes.pull_sent(&node);
+        if self.is_timed {
+            cx.nodes.pull_sent(&node);
+        }
         self.copies.push(Sent { connection: cx.nodes.connection(&node), node, attempt, at: cx.now });
     }
 }

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Answer, Decline, ShardId, Time};
+use bytes::Bytes;
+use embedps_protocol::{Address, Answer, Decline, ShardId, Time};
 
 use super::context::{Attempt, Context, Task};
 use super::window::{Ended, Part, Window};
@@ -49,18 +50,30 @@ impl Pushes {
             cx.outputs.push(Output::Pushed(call, PushReport::default()));
             return Ok(skipped);
         }
+        let entries = Self::entry_nodes(cx, &admitted);
         self.calls.insert(call, (admitted.len(), PushReport::default()));
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
-        let place = cx.place_of_push(plan);
-        for (shard, batch) in admitted {
+        for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let serial = cx.serial();
             self.shards.insert(serial, shard);
-            let part = Part { serial, call, batch, tables_version, place, admitted: cx.now, sent: None };
+            let part = Part { serial, call, batch, tables_version, entry, admitted: cx.now, sent: None };
             self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
             cx.stats.pushes += 1;
         }
         Ok(skipped)
+    }
+
+    /// For each part, the node that should pass it on, if any.
+    fn entry_nodes(cx: &mut Context, parts: &[(ShardId, Bytes)]) -> Vec<Option<Address>> {
+        let mut leader = |shard| Some(cx.route(shard).leader.as_ref()?.node.clone());
+        let parts: Vec<_> =
+            parts.iter().map(|(shard, batch)| (*shard, batch.len(), leader(*shard))).collect();
+        let (mut entries, cost) = (vec![None; parts.len()], |_, node: &Address| cx.nodes.cost(cx.now, node));
+        for message in cx.entries.for_push(&parts, &cx.limits, cost) {
+            message.parts.iter().for_each(|at| entries[*at] = Some(message.node.clone()));
+        }
+        entries
     }
 
     pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
@@ -123,7 +136,8 @@ impl Pushes {
     fn record(&mut self, cx: &mut Context, shard: ShardId, ended: Ended) {
         for (Part { serial, call, .. }, outcome) in ended {
             self.shards.remove(&serial);
-            if let Outcome::Saved { .. } = outcome {
+            if let Outcome::Saved { index } = outcome {
+                cx.entries.saved(shard, index);
                 cx.outputs.push(Output::Saved { call, shard });
             }
             let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");

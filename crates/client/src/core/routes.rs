@@ -11,8 +11,6 @@ use rand::seq::IndexedRandom;
 use super::Output;
 use super::claims::HeldClaims;
 use super::context::Context;
-use super::detour::Detour;
-use super::fan_out::Places;
 use crate::Outage;
 
 /// The declines remembered for a shard: more than it has members.
@@ -29,15 +27,37 @@ pub(super) struct Route {
     pub is_unverified: bool,
     /// While no replica serves pulls, though all were tried or the time ran out: when to stop waiting for it.
     pub unavailable_at: Option<Time>,
-    pub places: Places,
     /// How long pushes wait at the leader, by its own word. Its heir is sent them all, and so inherits this.
     pub queue_time: Duration,
     pub queue_told_at: Time,
     pub next_search: Time,
     pub leader: Option<LeaderHint>,
-    pub detour: Detour,
+    /// The last other node to name that leader, and when.
+    named_by: Option<(Address, Time)>,
+    /// Since when that leader is known to be out of reach.
+    lost_since: Option<Time>,
     /// The last from each node, oldest first.
     declines: Vec<(Address, Time, Decline)>,
+}
+
+/// How a request gets to a leader.
+pub(super) struct Way {
+    pub leader: LeaderHint,
+    /// The entry node, which is asked to pass it on. That may be the leader too.
+    pub relay: Option<Address>,
+}
+
+impl Route {
+    /// Whether a pull may simply be sent to the entry node.
+    pub(super) fn is_untroubled(&self) -> bool {
+        self.unavailable_at.is_none() && !self.is_unverified && self.declines.is_empty()
+    }
+}
+
+impl Way {
+    pub(super) fn first_stop(&self) -> &Address {
+        self.relay.as_ref().unwrap_or(&self.leader.node)
+    }
 }
 
 impl Context {
@@ -100,12 +120,12 @@ impl Context {
         let (is_same, leads) = (route.leader == before, route.leader.as_ref().map(|it| it.node == *from));
         if !is_same {
             route.next_search = route.next_search.min(now + soonest);
-            route.detour = Detour::default();
+            (route.named_by, route.lost_since) = (None, None);
         }
         if leads == Some(false) && response.leader == route.leader {
-            route.detour.witness = Some((from.clone(), now));
+            route.named_by = Some((from.clone(), now));
         } else {
-            route.detour.witness.take_if(|(witness, _)| witness == from);
+            route.named_by.take_if(|(node, _)| node == from);
         }
         if leads == Some(true) {
             self.learn_queue_time(shard, &response.result);
@@ -154,10 +174,28 @@ impl Context {
         true
     }
 
-    /// Who leads the shard as far as is known, unless that node is silent.
-    pub(super) fn leader(&mut self, shard: ShardId) -> Option<LeaderHint> {
+    /// Straight to the leader, or through another member, or `None` while it must be searched for.
+    ///
+    /// A leader that has died is replaced within a second. If no connection to one can be had for longer, while a member
+    /// still names it, only the way from here is broken, and that member becomes the entry node. Silence on a connection
+    /// that stands is not enough: behind a slow link or a busy node, another way only adds copies.
+    pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
         let leader = self.route(shard).leader.clone()?;
-        (!self.is_silent(&leader.node, shard, self.limits.silence + self.leeway(shard))).then_some(leader)
+        if !self.is_silent(&leader.node, shard, self.limits.silence + self.leeway(shard)) {
+            self.route(shard).lost_since = None;
+            return Some(Way { leader, relay: None });
+        }
+        self.nodes.failure(&leader.node)?;
+        let silent_since = self.nodes.silent_since(&leader.node).unwrap_or(self.now);
+        let (patience, route) = (self.limits.resend, self.route(shard));
+        let lost_since = *route.lost_since.get_or_insert(silent_since);
+        let (member, named_at) = route.named_by.clone()?;
+        if named_at < lost_since + patience || self.is_silent(&member, shard, patience) {
+            return None;
+        }
+        // Only the leader could say when its queue has gone.
+        self.limit_queue_time(shard, Duration::ZERO);
+        Some(Way { leader, relay: Some(member) })
     }
 
     /// Probes the leader and asks another replica who leads, for a request that has waited since `since`.

@@ -11,7 +11,7 @@ use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
 use embedps_table::{Table, TableSpec};
 
 use super::context::{Attempt, Context, Task, Topic};
-use super::detour::Way;
+use super::routes::Way;
 use super::{CallId, Output};
 use crate::Error;
 

@@ -16,9 +16,9 @@ use rand::Rng;
 
 use super::CallId;
 use super::context::{Attempt, Context, Task, Topic};
-use super::detour::Way;
 use super::lag::Lag;
 use super::nodes::Mark;
+use super::routes::Way;
 use crate::Outcome;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
@@ -35,8 +35,8 @@ pub(super) struct Part {
     pub call: CallId,
     pub batch: Bytes,
     pub tables_version: u64,
-    /// See [`super::fan_out`].
-    pub place: Option<u32>,
+    /// The node that should pass it on: see [`super::entry`].
+    pub entry: Option<Address>,
     pub admitted: Time,
     pub sent: Option<Sent>,
 }
@@ -90,6 +90,8 @@ pub(super) struct Window {
     waiting_since: Time,
     /// The longest that any part has lately been the oldest.
     longest_wait: Duration,
+    /// The last part to be answered took too long to afford an entry node.
+    is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has answered all since.
     busy_since: Option<Time>,
     round: Attempt,
@@ -115,7 +117,7 @@ impl Flight {
     /// Whether its way is open, and still goes where `now` does.
     fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &Way) -> bool {
         let Way { leader, relay } = &self.way;
-        // A gathered round has the direct way to fall back on. A detour has only another like it.
+        // A way round a leader that is out of reach has only another like it to fall back on.
         let patience = if self.is_detour { cx.limits.resend } else { cx.limits.silence };
         leader.node == now.leader.node
             && (leader.term == now.leader.term || leader.term == 0)
@@ -153,6 +155,7 @@ impl Window {
             lag: Lag::default(),
             waiting_since: Time::default(),
             longest_wait: Duration::ZERO,
+            is_slow: false,
             busy_since: None,
             round: 0,
             flight: None,
@@ -203,7 +206,11 @@ impl Window {
             return Some(cx.search_leader(self.shard, self.waiting_since));
         };
         if let Some(flight) = &self.flight {
-            if !flight.is_on_course(cx, self.shard, &way) {
+            // An entry node may answer probes while its way to the leader is choked, and it adds to a narrow link's load.
+            let is_held_up = flight.way.relay.is_some()
+                && !flight.is_detour
+                && cx.now - self.parts[0].admitted >= cx.limits.relay_patience;
+            if !flight.is_on_course(cx, self.shard, &way) || is_held_up {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
@@ -239,20 +246,32 @@ impl Window {
             + 2 * cx.queue_time(self.shard)
     }
 
-    /// Where tiny pushes are gathered. Whatever has gone wrong is retried directly.
-    fn gathering_place(&self, cx: &mut Context) -> Option<Address> {
-        let (oldest, is_open) = (&self.parts[0], matches!(self.session, Session::Open { .. }));
-        let place = oldest.place.filter(|_| is_open && oldest.sent.is_none() && self.failures == 0)?;
-        cx.node_at(self.shard, place).filter(|node| !cx.nodes.is_doubted(node))
+    /// The entry node for the next part. Whatever has gone wrong is retried directly.
+    ///
+    /// Parts must arrive in order. So a round that is never idle may leave the direct way for the longer one, behind
+    /// small parts that are not late, but then keeps to it.
+    fn relay(&self, cx: &Context) -> Option<Address> {
+        if let Some(relay) = self.flight.as_ref().and_then(|flight| flight.way.relay.clone()) {
+            return Some(relay);
+        }
+        let next = self.parts.get(self.in_flight).filter(|next| next.sent.is_none())?;
+        let is_smooth = matches!(self.session, Session::Open { .. })
+            && self.failures == 0
+            && !self.is_slow
+            && self.in_flight_bytes <= self.in_flight * cx.limits.max_relayed_bytes
+            && cx.now < self.parts[0].admitted + cx.limits.push_late;
+        next.entry.clone().filter(|node| is_smooth && !cx.nodes.is_doubted(node))
     }
 
-    /// A round keeps to one way, so that its parts arrive in order.
     fn send(&mut self, cx: &mut Context, mut way: Way) {
         let (shard, is_detour, is_repeat) = (self.shard, way.relay.is_some(), self.parts[0].sent.is_some());
-        way.relay = match &self.flight {
-            Some(flight) => flight.way.relay.clone(),
-            None => way.relay.or_else(|| self.gathering_place(cx)),
-        };
+        if !is_detour && self.in_flight == 0 && self.parts[0].entry.is_none() {
+            self.flight.take_if(|flight| flight.way.relay.is_some());
+        }
+        way.relay = self.relay(cx).filter(|_| !is_detour || self.flight.is_some()).or(way.relay);
+        // A large part waits for the small ones that are being relayed, and then goes directly.
+        let is_by_choice = way.relay.is_some() && !is_detour;
+        let too_large_bytes = if is_by_choice { 2 * cx.limits.max_relayed_bytes } else { usize::MAX };
         if let Session::None = self.session {
             self.session =
                 Session::Opening { key: cx.draw_key.map_or_else(|| cx.rng.random(), |draw| draw()) };
@@ -272,6 +291,7 @@ impl Window {
                     if self.failures == 0 { cx.limits.in_flight_bytes.min(self.credit_bytes) } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
+                    && (part.entry.is_some() || part.batch.len() < too_large_bytes)
                 {
                     cx.stats.push_resends += u64::from(part.sent.is_some());
                     let first = Sent { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
@@ -293,14 +313,12 @@ impl Window {
             _ => {}
         }
         let connection = cx.nodes.connection(way.first_stop());
-        self.flight.get_or_insert(Flight {
-            way,
-            is_detour,
-            is_repeat,
-            connection,
-            at: cx.now,
-            delivery: None,
-        });
+        match &mut self.flight {
+            Some(flight) => (flight.way.relay, flight.connection) = (way.relay, connection),
+            none => {
+                *none = Some(Flight { way, is_detour, is_repeat, connection, at: cx.now, delivery: None })
+            }
+        }
     }
 
     /// An answer is final whichever round's copy it is for.
@@ -446,6 +464,7 @@ impl Window {
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         self.lag.remove(&part.batch);
+        self.is_slow = cx.now - part.admitted >= cx.limits.relay_patience;
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

@@ -2,7 +2,7 @@
 
 mod catalog;
 mod detour;
-mod fan_out;
+mod entry;
 mod leeway;
 mod many_faults;
 mod pulls;

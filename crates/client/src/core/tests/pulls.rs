@@ -52,20 +52,26 @@ fn a_decline_a_wrong_length_or_a_lost_connection_moves_a_pull_at_once() {
 fn a_paused_node_costs_one_short_wait_and_is_avoided_until_it_answers_a_probe() {
     let shards: Vec<_> = (0..300).collect();
     let mut story = Story::new(300, Limits::default());
-    story.pause(&"b".into());
+    let mut paused = "";
     for step in 0..5 {
         story.pull(&shards, Skip::Nothing, FOREVER);
+        if step == 0 {
+            paused = NODES.into_iter().find(|node| *node == story.sent[0].0.as_str()).unwrap();
+            story.pause(&paused.into());
+        }
         let asked = story.serve(if step == 0 { 75 } else { 1 }, row());
         assert_eq!(story.pulled(), []);
-        assert_eq!(asked.contains(&"b".into()), step == 0);
+        assert_eq!(asked.contains(&paused.into()), step == 0);
         story.wait_ms(500);
     }
-    story.running.push("b");
+    story.running.push(paused);
     story.wait_ms(5000);
-    for _ in 0..2 {
+    let mut asked = Vec::new();
+    for _ in 0..60 {
         story.pull(&shards, Skip::Nothing, FOREVER);
+        asked.extend(story.serve(1, row()));
     }
-    assert!(story.serve(1, row()).iter().filter(|node| node.as_str() == "b").count() > 100);
+    assert!(asked.iter().filter(|node| node.as_str() == paused).count() > asked.len() / 6);
 }
 
 #[test]

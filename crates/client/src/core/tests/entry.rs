@@ -21,7 +21,7 @@ impl Story {
         }
         // Term 0 replaces no guess, so each shard keeps the leader that the map gives it.
         (story.running, story.leader.term) = (WIDE_NODES.to_vec(), 0);
-        story.core = Core::new(vec!["a".into()], Limits::default(), 1, story.now);
+        story.core = Core::new(vec!["a".into()], Limits { relay_sets: 4, ..Limits::default() }, 1, story.now);
         story.settle();
         story.push(&SHARDS, Skip::Nothing).unwrap();
         for open in story.take() {
@@ -47,16 +47,56 @@ impl Story {
 }
 
 #[test]
-fn a_push_and_the_next_pull_go_to_one_node_of_each_set_and_all_take_turns() {
+fn a_step_goes_to_one_node_of_each_set_and_all_get_their_turn() {
     let (mut story, mut used) = (Story::wide(), BTreeSet::new());
-    for _ in 0..3 {
-        story.push(&SHARDS, Skip::Nothing).unwrap();
-        let relays = story.answer_all();
+    for _ in 0..20 {
         story.pull(&SHARDS, Skip::Nothing, FOREVER);
-        assert_eq!((relays.len(), &story.answer_all()), (4, &relays));
-        used.extend(relays);
+        let entries = story.answer_all();
+        story.push(&SHARDS, Skip::Nothing).unwrap();
+        assert_eq!((entries.len(), &story.answer_all()), (4, &entries));
+        used.extend(entries);
     }
     assert_eq!(used.len(), 12);
+}
+
+#[test]
+fn the_pulls_of_a_late_entry_node_are_hedged_together() {
+    let mut story = Story::wide();
+    story.pull(&SHARDS, Skip::Nothing, FOREVER);
+    let late: Vec<_> = story.sent.drain(..3).collect();
+    story.answer_all();
+    story.wait_ms(25);
+    assert_eq!(story.sent.len(), 3);
+    let second = story.answer_all();
+    assert!(second.len() == 1 && !second.contains(&late[0].0));
+}
+
+#[test]
+fn a_large_push_goes_directly_and_overtakes_no_relayed_one() {
+    let mut story = Story::wide();
+    story.push(&SHARDS, Skip::Nothing).unwrap();
+    let ids = Vec::from_iter((0..).filter(|id| story.map.shard_of(*id).0 == 0).take(20_000));
+    let gradients = Gradients { table: &table(1, 1), ids: &ids, values: &vec![1.0; ids.len()] };
+    story.core.push(story.now, &PushPlan::new(&story.map, &[gradients]).unwrap(), Skip::Nothing).unwrap();
+    story.settle();
+    assert_eq!(story.sent.len(), SHARDS.len());
+    story.answer_all();
+    let [(node, request)] = story.expect();
+    assert!(!request.relay && node == story.map.shards[0].target[0]);
+}
+
+#[test]
+fn pushes_that_an_entry_node_holds_up_go_directly_until_they_are_quick_again() {
+    let mut story = Story::wide();
+    let are_relayed = |story: &Story| Vec::from_iter(story.sent.iter().map(|(_, request)| request.relay));
+    story.push(&SHARDS, Skip::Nothing).unwrap();
+    story.take();
+    story.wait_ms(700);
+    for is_relayed in [false, false, true] {
+        assert_eq!(are_relayed(&story), [is_relayed; 12]);
+        story.answer_all();
+        story.push(&SHARDS, Skip::Nothing).unwrap();
+    }
 }
 
 #[test]

@@ -155,6 +155,12 @@ impl World {
         self.run_node(node);
     }
 
+    /// Makes the node's packets and its jobs on rows take so many times as long as usual. 1 ends that.
+    pub fn slow_down(&mut self, node: usize, times: u32) {
+        self.announce(node, if times > 1 { "fault: slowed CPU" } else { "fault: CPU mended" });
+        self.machines[node].cpu.slowdown = times;
+    }
+
     /// Fills, hangs or mends the node's disk.
     pub fn set_disk(&mut self, node: usize, health: DiskHealth) {
         let name = match health {

@@ -63,6 +63,7 @@ impl World {
             if self.is_stranded(node) {
                 self.crash(node);
             }
+            self.machines[node].cpu.slowdown = 1;
             if self.machines[node].disk.health != DiskHealth::Sound {
                 self.set_disk(node, DiskHealth::Sound);
             }

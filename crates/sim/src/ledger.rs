@@ -58,6 +58,8 @@ pub struct Service {
     /// Of the pulls served.
     pub slowest_pull: Duration,
     pub pushes_saved: usize,
+    /// Of the pushes saved.
+    pub slowest_push: Duration,
     /// Refused, left in doubt, or turned away by a full window.
     pub pushes_failed: usize,
     /// Of those.
@@ -208,7 +210,11 @@ impl World {
         let recent = self.ledger.history.pushes.iter().rev().take_while(|push| push.sent_ns >= nanos(since));
         for push in recent.filter(|push| push.shard % Settings::MAX_SHARDS == shard.0) {
             match push.outcome {
-                Outcome::Saved => service.pushes_saved += 1,
+                Outcome::Saved => {
+                    let took_ns = push.acked_ns.map_or(0, |acked_ns| acked_ns.saturating_sub(push.sent_ns));
+                    service.pushes_saved += 1;
+                    service.slowest_push = service.slowest_push.max(Duration::from_nanos(took_ns));
+                }
                 Outcome::Refused | Outcome::InDoubt => service.pushes_failed += 1,
                 Outcome::Pending => {}
             }

@@ -15,7 +15,7 @@
 //! | module | what it is |
 //! |---|---|
 //! | `plan` | what a seed draws |
-//! | `world`, `time`, `network`, `names`, `disk` | the events, and the things that they happen to |
+//! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
 //! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks` | what can go wrong, who chooses, and within which bounds |
 //! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
@@ -23,6 +23,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod agreement;
+mod cpu;
 mod describe;
 mod dice;
 mod disaster;

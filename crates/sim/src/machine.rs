@@ -12,6 +12,7 @@ use embedps_replica::disk::{DiskEvent, Ticket};
 use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
 use embedps_table::Striping;
 
+use crate::cpu::Cpu;
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
 use crate::time::Clock;
@@ -39,6 +40,7 @@ pub(crate) struct Machine {
     pub(crate) address: Address,
     pub(crate) zone: String,
     pub(crate) disk: Disk,
+    pub(crate) cpu: Cpu,
     pub(crate) process: Option<Box<Process>>,
     /// Takes effect at the next start.
     pub(crate) row_bytes: u64,
@@ -85,6 +87,7 @@ impl World {
             address,
             zone: number.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")).unwrap_or_default(),
             disk: Disk::default(),
+            cpu: Cpu::default(),
             process: None,
             row_bytes: self.plan.limits.row_bytes,
             destroyed: false,
@@ -191,16 +194,20 @@ impl World {
         }
     }
 
-    /// Gives the node all its inputs, and does what it then asks for.
+    /// Gives the node as many of its inputs as its core allows, and does what it then asks for.
     pub(crate) fn run_node(&mut self, node: usize) {
         let Some(pid) = self.pid(node) else { return };
-        let process = self.machines[node].process.as_mut().expect("it is alive");
+        let Machine { process, cpu, .. } = &mut self.machines[node];
+        let (process, busy_until) = (process.as_mut().expect("it is alive"), cpu.busy_until());
         if process.paused {
             return;
         }
+        if self.now < busy_until {
+            return self.wake_by(node, busy_until);
+        }
         trace::enter(self.now, Host::Node(node));
         let now = process.clock.read(self.now);
-        while let Some(input) = process.inbox.pop_front() {
+        for input in cpu.take_batch(self.now, self.weather.packet_cost, &mut process.inbox) {
             describe::input(&input);
             match input {
                 Input::Request(from, request) => {
@@ -219,10 +226,15 @@ impl World {
             }
         }
         let outputs: Vec<_> = process.node.poll(now).collect();
+        cpu.pay_for(self.weather.packet_cost, &outputs);
         if self.dice.chance(INSPECTION_CHANCE) {
             self.witness.saw_report(self.now, &process.node.report(now));
         }
-        let due = process.clock.when(process.node.next_tick()).max(self.now + us(1));
+        let due = if process.inbox.is_empty() {
+            process.clock.when(process.node.next_tick()).max(self.now + us(1))
+        } else {
+            cpu.busy_until()
+        };
         if process.stopping && process.node.is_stopped() {
             self.agenda.add(self.now + us(100), Event::Exit(pid));
         }
@@ -290,7 +302,8 @@ impl World {
 
     /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
     fn run_rows(&mut self, pid: Pid, shard: ShardId, job: RowJob) {
-        let (now, takes) = (self.now, self.dice.latency(self.weather.rows_delay));
+        let (now, slowdown) = (self.now, self.machines[pid.node].cpu.slowdown);
+        let takes = self.dice.latency(self.weather.rows_delay) * slowdown;
         if let RowJob::Apply { batch, .. } = &job {
             self.ledger.saw_applied(batch);
         }

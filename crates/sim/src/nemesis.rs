@@ -42,6 +42,7 @@ pub enum Fault {
     Stop,
     RollingRestart,
     Pause,
+    SlowCpu,
     Isolate,
     Split,
     CutLink,
@@ -55,6 +56,7 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Those that a plan draws from. It adds [`Self::SlowCpu`] by its seed.
     #[rustfmt::skip]
     pub(crate) const ALL: [Self; 28] = {
         use Fault::*;
@@ -75,6 +77,7 @@ enum Sequel {
     /// To what an earlier stop left.
     RollBack(usize, Box<Image>),
     Resume(usize),
+    SpeedUp(usize),
     Mend(Cut),
     MendDisk(usize),
     LiftMemoryLimit(usize),
@@ -240,6 +243,11 @@ impl<'a> Nemesis<'a> {
             Fault::Drain => self.drain(node),
             Fault::RollingRestart => self.follow_up(Sequel::Roll(0)),
             Fault::Pause => self.pause(node),
+            Fault::SlowCpu => {
+                let times = self.world.dice.scale(2..=100) as u32;
+                self.world.slow_down(node, times);
+                self.later(Sequel::SpeedUp(node));
+            }
             Fault::Isolate => self.cut(self.world.sides(&[node])),
             Fault::Split => self.cut(self.world.sides(&some)),
             Fault::CutLink => {
@@ -414,6 +422,7 @@ impl<'a> Nemesis<'a> {
                 }
             }
             Sequel::MoveBack(node, left) => self.move_back(node, &left),
+            Sequel::SpeedUp(node) => self.world.slow_down(node, 1),
             Sequel::Resume(node) => self.world.resume(node),
             Sequel::Mend(cut) => self.world.mend(cut),
             Sequel::MendDisk(node) => self.world.set_disk(node, DiskHealth::Sound),

@@ -49,6 +49,8 @@ pub struct Weather {
     pub disk_delay: Duration,
     /// The typical time of a job on a shard's rows.
     pub rows_delay: Duration,
+    /// For how long each packet, in or out, keeps a node's core busy.
+    pub packet_cost: Duration,
     /// The chance that a node lets inputs pile up for a moment, and then takes them as one batch.
     pub batching: f64,
 }
@@ -63,6 +65,7 @@ impl Weather {
         stall: 0.0,
         disk_delay: us(500),
         rows_delay: us(50),
+        packet_cost: Duration::ZERO,
         batching: 0.1,
     };
 
@@ -75,6 +78,7 @@ impl Weather {
             stall: dice.pick(&[0.0, 0.0001, 0.0005, 0.002]),
             disk_delay: dice.span(us(50)..=ms(20)),
             rows_delay: dice.span(us(5)..=ms(3)),
+            packet_cost: Duration::ZERO,
             batching: dice.pick(&[0.0, 0.1, 0.6]),
         }
     }

@@ -9,7 +9,7 @@ use embedps_protocol::{Durability, Settings};
 use embedps_replica::Limits;
 use embedps_table::{Storage, Wire};
 
-use crate::dice::{Dice, ms};
+use crate::dice::{Dice, ms, us};
 use crate::{Fault, Weather};
 
 /// Everything about a run that is not left to the dice as it goes.
@@ -114,6 +114,10 @@ impl Plan {
             let weight = if dice.chance(share) { dice.pick(&[1, 1, 2, 5]) } else { 0 };
             faults.extend(std::iter::repeat_n(fault, weight));
         }
+        if seed % 11 < 3 {
+            faults.extend(std::iter::repeat_n(Fault::SlowCpu, faults.len().div_ceil(4)));
+        }
+        let packet_cost = us([0, 10, 150][(seed % 13 % 3) as usize]);
         Self {
             seed,
             nodes: replicas as usize + dice.pick(&[0, 0, 1, 1, 2, 3]),
@@ -137,7 +141,7 @@ impl Plan {
                 lifetimes: seed.is_multiple_of(3),
                 hot_shard: seed.is_multiple_of(5),
             },
-            weather: Weather::draw(dice),
+            weather: Weather { packet_cost, ..Weather::draw(dice) },
             codec: dice.chance(0.25),
             timeouts: seed % 7 < 3,
             late_founder: dice.chance(0.1),

@@ -1,0 +1,71 @@
+//! A machine's one core: every packet in or out keeps it busy for a moment, and inputs wait meanwhile.
+//!
+//! As in the real driver, small notes and the news from disk and rows go first, and a batch of the rest is short. So
+//! a slowed node still sends punctual heartbeats, while requests and entries queue up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embedps_protocol::peer::Lane;
+use embedps_replica::Output;
+
+use crate::dice::{ms, us};
+use crate::machine::Input;
+
+/// What a packet costs a slowed core before the slowing, in weather where packets are free.
+const LEAST_SLOWED_COST: Duration = us(50);
+/// A batch takes no more requests and entries once it has cost this much.
+const BATCH_TIME: Duration = ms(1);
+
+pub(crate) struct Cpu {
+    /// How many times as long as usual everything takes.
+    pub(crate) slowdown: u32,
+    busy_until: Duration,
+}
+
+impl Default for Cpu {
+    fn default() -> Self {
+        Self { slowdown: 1, busy_until: Duration::ZERO }
+    }
+}
+
+impl Cpu {
+    pub(crate) fn busy_until(&self) -> Duration {
+        self.busy_until
+    }
+
+    /// Takes the inputs of one batch, and pays for their packets.
+    pub(crate) fn take_batch(
+        &mut self,
+        now: Duration,
+        packet_cost: Duration,
+        inbox: &mut VecDeque<Input>,
+    ) -> VecDeque<Input> {
+        let (cost, mut batch, mut bulk_time) = (self.cost(packet_cost), VecDeque::new(), Duration::ZERO);
+        self.busy_until = now;
+        for input in std::mem::take(inbox) {
+            let is_bulk = match &input {
+                Input::Request(..) => true,
+                Input::Frame(frame) => frame.notes.iter().any(|note| note.lane() != Lane::Control),
+                _ => false,
+            };
+            if is_bulk && bulk_time >= BATCH_TIME {
+                inbox.push_back(input);
+                continue;
+            }
+            bulk_time += cost * u32::from(is_bulk);
+            self.busy_until += cost * u32::from(matches!(input, Input::Request(..) | Input::Frame(_)));
+            batch.push_back(input);
+        }
+        batch
+    }
+
+    pub(crate) fn pay_for(&mut self, packet_cost: Duration, outputs: &[Output]) {
+        let packets = outputs.iter().filter(|it| matches!(it, Output::Frame(..) | Output::Response(..)));
+        self.busy_until += self.cost(packet_cost) * packets.count() as u32;
+    }
+
+    fn cost(&self, packet_cost: Duration) -> Duration {
+        if self.slowdown > 1 { packet_cost.max(LEAST_SLOWED_COST) * self.slowdown } else { packet_cost }
+    }
+}

@@ -288,9 +288,17 @@ impl<'a> Attack<'a> {
             mutate(&mut self.dice, Note::Map(MapUpdate::Whole(map.into())))
         };
         let (from, notes) = (NAMES[0].into(), note.into_iter().collect());
-        self.cluster
-            .in_flight
-            .push((to, Frame { from, cluster: None, map_version: 0, out_of_memory: false, notes }));
+        self.cluster.in_flight.push((
+            to,
+            Frame {
+                from,
+                cluster: None,
+                map_version: 0,
+                out_of_memory: false,
+                delay: Default::default(),
+                notes,
+            },
+        ));
     }
 
     /// Changes the rare notes as they occur. An answer to a nonce can be faked at no other moment.

@@ -32,8 +32,25 @@ pub struct Frame {
     pub map_version: u64,
     /// Whether the sender is at its memory limit.
     pub out_of_memory: bool,
+    /// How the sender is.
+    pub delay: Delay,
     /// In order.
     pub notes: Vec<Note>,
+}
+
+/// The age of a node's oldest unfinished work, and the stamps by which two nodes time their round trip.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    /// At its last tick, and only of work that waits for no other node.
+    pub local_us: u32,
+    /// What it has reached for a good part of the last second. A leader is judged by this.
+    pub recent_us: u32,
+    /// What it must be expected to reach. One that might lead is judged by this.
+    pub usual_us: u32,
+    /// The sender's clock, which means nothing to the receiver.
+    pub sent_us: u32,
+    /// The receiver's newest `sent_us`, plus the time for which the sender has had it.
+    pub echo_us: Option<u32>,
 }
 
 /// One thing that a node says.

@@ -51,7 +51,14 @@ fn frame() -> Frame {
         Note::WantMap,
         note(Body::Parcel { nonce: 8, parcel: Some(Box::new(parcel)) }),
     ];
-    Frame { from: "host:1".into(), cluster: None, map_version: 4, out_of_memory: true, notes }
+    Frame {
+        from: "host:1".into(),
+        cluster: None,
+        map_version: 4,
+        out_of_memory: true,
+        delay: Default::default(),
+        notes,
+    }
 }
 
 fn check<M: Message + Clone + Debug + PartialEq>(message: M) {

@@ -33,6 +33,12 @@ pub struct Limits {
     pub peer_patience: Duration,
     /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
     pub catalog_patience: Duration,
+    /// A node is not slow unless its delay exceeds its peers' by this much, besides some times theirs.
+    pub slow_margin: Duration,
+    /// For how long a delay must last before it counts.
+    pub slow_span: Duration,
+    /// For how long a node that was voted out for its delay is expected to be as slow again.
+    pub slow_memory: Duration,
     /// When this many clients push within half a tick, their small pushes wait for each other.
     pub crowd: usize,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
@@ -87,6 +93,9 @@ impl Default for Limits {
             disk_patience: Duration::from_secs(2),
             peer_patience: Duration::from_secs(2),
             catalog_patience: Duration::from_secs(5),
+            slow_margin: Duration::from_millis(75),
+            slow_span: Duration::from_millis(250),
+            slow_memory: Duration::from_secs(30),
             crowd: 4,
             hot_rows_per_s: 50_000,
             row_bytes: u64::MAX,

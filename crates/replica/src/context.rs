@@ -16,6 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::choking::{Choking, window_time};
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
+use crate::link::Delays;
 use crate::receipts::Receipts;
 use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
@@ -69,6 +70,7 @@ pub(crate) struct Context {
     /// When that was last so.
     pub(crate) last_strained: Option<Time>,
     pub(crate) congestion: Congestion,
+    pub(crate) delays: Delays,
     pub(crate) choking: Choking,
     /// When a leader last gave way because of that.
     pub(crate) last_choked: Option<Time>,
@@ -122,6 +124,7 @@ impl Context {
             strained: false,
             last_strained: None,
             congestion: Congestion::default(),
+            delays: Delays::default(),
             choking: Choking::default(),
             last_choked: None,
             checkpoint_credit_bytes: 0,
@@ -285,7 +288,8 @@ impl Context {
         self.choking.is_brisk() && self.disk_wait() <= window_time(&self.limits) / 2
     }
 
-    fn disk_wait(&self) -> Duration {
+    /// The age of the oldest write that is not synced.
+    pub(crate) fn disk_wait(&self) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |(_, since)| self.now - *since)
     }
 }

@@ -8,9 +8,11 @@
 mod choking;
 mod config;
 mod congestion;
+mod consensus;
 mod context;
 pub mod disk;
 mod io;
+mod link;
 mod node;
 mod placement;
 mod receipts;

@@ -35,6 +35,7 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
+use crate::link::Ages;
 use crate::replica::{Fate, Replica, Sender};
 use crate::{Config, Output, RowResult};
 
@@ -109,6 +110,7 @@ impl Node {
         self.set_time(now);
         if self.screen(&frame) {
             self.ask_for_newer_map(&frame);
+            self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
             let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory };
             for note in frame.notes {
                 self.handle_note(&sender, frame.map_version, note);
@@ -254,6 +256,7 @@ impl Node {
         self.set_time(now);
         if now >= self.next_tick {
             // Ticks missed in a pause are not made up for: the others' messages are still in the sockets.
+            self.measure_delay(now - self.next_tick);
             let late = now - self.next_tick >= self.cx.limits.tick;
             self.freezes.note(now, now - self.next_tick, &self.cx.limits);
             self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
@@ -281,6 +284,14 @@ impl Node {
         self.cx.flush_writes();
         self.pack_frames();
         self.cx.outputs.drain(..)
+    }
+
+    fn measure_delay(&mut self, tick_lateness: Duration) {
+        let cx = &mut self.cx;
+        let disk = Ages { local: cx.disk_wait(), ..Ages::default() };
+        let ages =
+            self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(disk, Ages::max);
+        cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages);
     }
 
     fn tick(&mut self) {
@@ -344,8 +355,8 @@ impl Node {
     fn emit_frame(&mut self, (to, lane): (Address, Lane), notes: Vec<Note>) {
         let cx = &mut self.cx;
         let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
-        let frame =
-            Frame { from, cluster, map_version: cx.map_version(), out_of_memory: cx.out_of_memory, notes };
+        let (map_version, delay) = (cx.map_version(), cx.delays.stamp(cx.now, &to));
+        let frame = Frame { from, cluster, map_version, out_of_memory: cx.out_of_memory, delay, notes };
         cx.outputs.push(Output::Frame(to, lane, frame));
     }
 

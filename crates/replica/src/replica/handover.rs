@@ -3,12 +3,19 @@
 //! It *hands over* to the voter that the catalog prefers, or when its node stops. It *gives way* when its own
 //! disk, link or node holds the group up. Either ends in an election, so neither bears on safety.
 
+use std::time::Duration;
+
 use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use crate::choking::window_time;
+use crate::consensus::Voters;
 use crate::context::Context;
+use crate::link::Ages;
+
+/// An entry may take this long for its size alone, so that large pushes do not make their leader slow.
+const TIME_PER_BYTE: Duration = Duration::from_nanos(40);
 
 /// A slow node may keep up as a follower and not as a leader, and each try holds up its pushes. So one that gave way
 /// is not handed the lead for this many times `peer_patience`.
@@ -24,6 +31,50 @@ pub(super) fn node_was_choked(cx: &Context) -> bool {
 }
 
 impl Replica {
+    pub(super) fn voters(&self, cx: &Context) -> Voters {
+        let health = |voter: &Member| {
+            if voter.id == self.meta.id { Some(cx.delays.own()) } else { cx.delays.of(cx.now, &voter.node) }
+        };
+        let members = &self.state.members;
+        let present = members.voters.iter().filter(|voter| self.is_present(cx, voter.id));
+        Voters::new(
+            &cx.limits,
+            members.majority(),
+            present.filter_map(|it| Some((it.id, health(it)?))).collect(),
+        )
+    }
+
+    /// The leader that it follows.
+    pub(super) fn followed(&self) -> Option<ReplicaId> {
+        let leader = self.engine.raft()?.leader_id;
+        (leader != raft::INVALID_ID && leader != self.meta.id.0).then_some(ReplicaId(leader))
+    }
+
+    /// This replica's part in its node's delay. Call it at each tick.
+    pub(crate) fn unfinished_work(&mut self, cx: &Context) -> Ages {
+        let (members, mut ages) = (&self.state.members, Ages::default());
+        let others = members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        let committed = others.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
+        let serves = self.engine.raft().is_some() && members.is_voter(self.meta.id);
+        if let Some((age, index)) = self.lag.tick(cx.now, if serves { committed } else { 0 }, self.applied) {
+            // Entries that have not come are this node's fault only if their leader is well.
+            let leader = self.followed().and_then(|id| cx.delays.of(cx.now, &self.peers.get(id)?.node));
+            if index <= self.log().last().index.min(self.meta.commit) {
+                ages.local = age;
+            } else if leader
+                .is_some_and(|it| it.usual + it.silence + it.round_trip <= cx.limits.slow_span / 2)
+            {
+                ages.in_transit = age;
+            }
+        }
+        if let Some((since, bytes)) = self.leader.as_ref().and_then(|leader| leader.oldest_entry()) {
+            let for_size = TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
+            let explained = self.voters(cx).explained_wait(self.meta.id).saturating_add(for_size);
+            ages.in_transit = (cx.now - since).saturating_sub(explained);
+        }
+        ages
+    }
+
     /// If so, it logs why.
     pub(super) fn must_give_way(&self, cx: &mut Context) -> bool {
         if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {

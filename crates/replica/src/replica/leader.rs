@@ -143,6 +143,12 @@ impl Leader {
         logged.map(|pending| pending.admitted).into_iter().chain(in_line).min()
     }
 
+    /// When the entry that is next to be answered went into the log, and its size.
+    pub(super) fn oldest_entry(&self) -> Option<(Time, usize)> {
+        let oldest = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front())?;
+        Some((oldest.admitted, oldest.cost_bytes))
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.pending_bytes() == 0
     }

@@ -83,6 +83,7 @@ pub(crate) use self::stragglers::Need;
 use crate::RowResult;
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
+use crate::link::Lag;
 use crate::trust::Probation;
 
 pub(crate) struct Replica {
@@ -97,6 +98,7 @@ pub(crate) struct Replica {
     applied: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
+    lag: Lag,
     /// When it last gave up leading because its node was [choked](crate::choking).
     choked_at: Option<Time>,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
@@ -173,6 +175,7 @@ impl Replica {
             state: State::default(),
             applied: 0,
             applied_lately: VecDeque::new(),
+            lag: Lag::default(),
             choked_at: None,
             client_rows: 0,
             peers,

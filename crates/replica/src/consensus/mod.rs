@@ -1,0 +1,5 @@
+//! Who should lead a group, and when to elect another.
+
+mod voters;
+
+pub(crate) use self::voters::Voters;

@@ -1,0 +1,127 @@
+//! Compares the [delays](crate::link::Delays) of a group's voters, as one of them sees them.
+
+use std::time::Duration;
+
+use embedps_protocol::ReplicaId;
+
+use crate::Limits;
+use crate::link::Health;
+
+/// A node is slow if its delay exceeds this many times its best peer's, by [`Limits::slow_margin`]. Among equal
+/// nodes, one may well have twice the work of another.
+const SLOW_FACTOR: u32 = 3;
+
+pub(crate) struct Voters {
+    /// Those that are in the group and not silent, this replica among them.
+    present: Vec<(ReplicaId, Health)>,
+    majority: usize,
+    margin: Duration,
+}
+
+impl Voters {
+    pub(crate) fn new(limits: &Limits, majority: usize, present: Vec<(ReplicaId, Health)>) -> Self {
+        assert!(majority > 0);
+        Self { present, majority, margin: limits.slow_margin }
+    }
+
+    fn get(&self, id: ReplicaId) -> Option<&Health> {
+        self.present.iter().find(|(other, _)| *other == id).map(|(_, health)| health)
+    }
+
+    fn without(&self, id: Option<ReplicaId>) -> impl Iterator<Item = &Health> {
+        self.present.iter().filter(move |(other, _)| Some(*other) != id).map(|(_, health)| health)
+    }
+
+    /// What the quickest majority of these takes, if they are a majority.
+    fn of_majority(&self, times: impl Iterator<Item = Duration>) -> Option<Duration> {
+        let mut times: Vec<_> = times.collect();
+        times.sort_unstable();
+        times.get(self.majority - 1).copied()
+    }
+
+    /// To a majority that could do without the `leader`, or failing that to any.
+    pub(crate) fn round_trip(&self, leader: Option<ReplicaId>) -> Duration {
+        let without = |id| self.of_majority(self.without(id).map(|health| health.round_trip));
+        without(leader).or_else(|| without(None)).unwrap_or_default()
+    }
+
+    /// How much of the age of a leader's entries is due to its followers, and the way there and back, twice.
+    pub(crate) fn explained_wait(&self, leader: ReplicaId) -> Duration {
+        let waits = self.without(Some(leader)).map(|it| it.local + it.silence + 2 * it.round_trip);
+        self.of_majority(waits.chain([Duration::ZERO])).unwrap_or(Duration::MAX)
+    }
+
+    /// The leader's delay, if it is slow, and the others could elect a better one without it.
+    pub(crate) fn slow_leader(&self, leader: ReplicaId) -> Option<Duration> {
+        let delay = self.get(leader).map(|health| health.recent + health.least_round_trip)?;
+        if delay <= self.margin {
+            return None;
+        }
+        let round_trip = self.of_majority(self.without(Some(leader)).map(|health| health.round_trip))?;
+        let best = self.without(Some(leader)).map(|it| it.usual + it.round_trip.max(round_trip)).min()?;
+        (delay > best * SLOW_FACTOR + self.margin).then_some(delay)
+    }
+
+    /// Whether the voter would be a slow leader, and so should leave the lead to others.
+    pub(crate) fn is_slow(&self, id: ReplicaId) -> bool {
+        self.is_behind(id, |health| health.usual)
+    }
+
+    /// Whether the voter is slow now, and not only remembered for it.
+    pub(crate) fn is_struggling(&self, id: ReplicaId) -> bool {
+        self.is_behind(id, |health| health.recent)
+    }
+
+    fn is_behind(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> bool {
+        let best = self.without(Some(id)).map(|health| health.usual + health.round_trip).min();
+        let delay = self.get(id).map(|health| delay(health) + health.least_round_trip);
+        delay.zip(best).is_some_and(|(delay, best)| delay > best * SLOW_FACTOR + self.margin)
+    }
+
+    /// Whether a leader may hand over to `heir` without need. The bar is well above that for staying in office, so
+    /// that the lead does not go to and fro.
+    pub(crate) fn is_about_as_quick(&self, heir: ReplicaId, leader: ReplicaId) -> bool {
+        let both = self.get(heir).zip(self.get(leader));
+        both.is_some_and(|(heir, leader)| heir.usual <= (leader.usual * SLOW_FACTOR + self.margin) / 2)
+            && !self.is_slow(heir)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEADER: ReplicaId = ReplicaId(0);
+
+    /// The delay of each of three voters that is present, and the round trip to it, in milliseconds.
+    fn voters(present: &[(u64, u64)]) -> Voters {
+        let health = |&(delay, round_trip): &(u64, u64)| {
+            let [delay, round_trip] = [delay, round_trip].map(Duration::from_millis);
+            Health {
+                recent: delay,
+                usual: delay,
+                round_trip,
+                least_round_trip: round_trip,
+                ..Health::default()
+            }
+        };
+        Voters::new(&Limits::default(), 2, (0..).map(ReplicaId).zip(present.iter().map(health)).collect())
+    }
+
+    #[test]
+    fn a_leader_is_slow_only_against_a_better_voter_that_could_be_elected() {
+        let is_slow = |present| voters(present).slow_leader(LEADER).is_some();
+        assert!(is_slow(&[(200, 1), (5, 0), (200, 1)]));
+        assert!(is_slow(&[(0, 300), (5, 0), (5, 1)]), "its link");
+        assert!(!is_slow(&[(60, 1), (0, 0), (0, 1)]), "not worth an election");
+        assert!(!is_slow(&[(2000, 1), (900, 0), (1000, 1)]), "all are busy");
+        assert!(!is_slow(&[(0, 300), (0, 0), (0, 300)]), "all are far, or this replica is");
+        assert!(!is_slow(&[(2000, 1), (0, 0)]), "no majority without it");
+    }
+
+    #[test]
+    fn an_election_waits_for_the_voters_that_are_left() {
+        let voters = voters(&[(0, 1), (0, 0), (0, 300)]);
+        assert_eq!([Some(LEADER), None].map(|lost| voters.round_trip(lost).as_millis()), [300, 1]);
+    }
+}

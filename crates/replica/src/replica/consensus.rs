@@ -2,16 +2,17 @@
 
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
 use embedps_protocol::{Command, Entry, LeaderHint, Position, Reign, ReplicaId};
+use embedps_table::mix;
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
 use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
-use super::handover::node_was_choked;
 use super::leader::Leader;
 use super::log::outline;
 use super::recovery::Recovery;
 use super::{Replica, Stage};
+use crate::consensus::{Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
 
@@ -149,9 +150,6 @@ impl Replica {
             raft.election_elapsed = ticks;
             self.note_giving_way(cx, from);
         }
-        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) {
-            self.meet_rival(cx, from, message.position);
-        }
     }
 
     /// `entries` are those of which the message has the outlines.
@@ -209,6 +207,7 @@ impl Replica {
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
                 cx.counters.elections_won += 1;
+                self.election_timer.note_leader(term);
                 self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
             }
         }
@@ -333,30 +332,54 @@ impl Replica {
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
-        let (may_stand, is_heartbeat_due) = (self.may_stand(cx), self.is_heartbeat_due(cx));
-        let counts = cx.ticks.is_multiple_of(self.raft_tick_stride(cx));
-        let Some(raft) = self.engine.raft_mut() else { return };
-        // The library would draw this from an unseeded generator. One tick more than the least lets the
-        // other followers' trust in the old leader run out first.
-        if raft.election_elapsed == 0 {
-            let spread = cx.limits.election_ticks / 2;
-            let least = cx.limits.election_ticks + 1 + if node_was_choked(cx) { spread } else { 0 };
-            self.election_ticks = cx.rng.random_range(least..=least + spread);
+        let (voters, is_heartbeat_due) = (self.voters(cx), self.is_heartbeat_due(cx));
+        if self.leader.is_none() {
+            return self.await_leader(cx, &voters);
         }
-        raft.set_randomized_election_timeout(self.election_ticks);
-        if may_stand || raft.state == StateRole::Leader {
-            if counts {
-                raft.tick();
-            }
-            // The library would send them at times of its own, each group's in a different frame.
-            raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
-            if is_heartbeat_due {
-                raft.ping();
-            }
-        } else if counts {
-            raft.election_elapsed = (raft.election_elapsed + 1).min(cx.limits.election_ticks);
+        // The library has a leader step down that no majority answers within a fixed number of ticks.
+        let stretch = timeout(&cx.limits, voters.round_trip(None)).div_duration_f64(cx.election_timeout());
+        let Some(raft) = self.engine.raft_mut() else { return };
+        if cx.ticks.is_multiple_of(stretch.ceil() as u64) {
+            raft.tick();
+        }
+        // The library would send them at times of its own, each group's in a different frame.
+        raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
+        if is_heartbeat_due {
+            raft.ping();
         }
         self.absorb(cx, Vec::new());
+    }
+
+    /// The library restarts the count of ticks, and the [`crate::consensus::ElectionTimer`] says when it is up.
+    fn await_leader(&mut self, cx: &mut Context, voters: &Voters) {
+        let situation = Situation {
+            term: self.meta.term,
+            has_leader: self.followed().is_some(),
+            rank: self.rank(cx, voters),
+            round_trip: voters.round_trip(self.last_leader),
+            sync_time: if self.durable { cx.sync_time } else { Default::default() },
+        };
+        let wait = self.election_timer.wait(&cx.limits, situation, || cx.rng.random());
+        let may_stand = self.may_stand(cx);
+        let Some(raft) = self.engine.raft_mut() else { return };
+        raft.election_elapsed += 1;
+        if may_stand && raft.election_elapsed as f64 >= wait.div_duration_f64(cx.limits.tick) {
+            raft.election_elapsed = 0;
+            self.election_timer.stand();
+            self.step(cx, Message { msg_type: MessageType::MsgHup, ..Default::default() }, Vec::new());
+        }
+    }
+
+    /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
+    /// differs between shards. The last leader comes after them, and so does a slow node.
+    fn rank(&self, cx: &Context, voters: &Voters) -> u32 {
+        let (members, preferred) = (&self.state.members.voters, self.target(cx).first());
+        let order = |id: ReplicaId, node| {
+            (Some(id) == self.last_leader, Some(node) != preferred, mix(mix(id.0) ^ u64::from(self.shard.0)))
+        };
+        let own = order(self.meta.id, &cx.address);
+        let before = members.iter().filter(|voter| order(voter.id, &voter.node) < own).count();
+        (before + if voters.is_slow(self.meta.id) { members.len() - 1 } else { 0 }) as u32
     }
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.

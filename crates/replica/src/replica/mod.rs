@@ -38,7 +38,6 @@ mod refusals;
 mod regrowth;
 mod report;
 mod rest;
-mod rivals;
 mod rollbacks;
 mod row_work;
 mod sessions;
@@ -81,6 +80,7 @@ use self::source::Source;
 use self::state::State;
 pub(crate) use self::stragglers::Need;
 use crate::RowResult;
+use crate::consensus::ElectionTimer;
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::Lag;
@@ -119,7 +119,7 @@ pub(crate) struct Replica {
     /// Since when, at least, it has belonged to its history.
     in_history_since: Time,
 
-    election_ticks: usize,
+    election_timer: ElectionTimer,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
@@ -190,7 +190,7 @@ impl Replica {
             takeover: None,
             probation: Probation::Over,
             in_history_since: cx.now,
-            election_ticks: cx.limits.election_ticks + 1,
+            election_timer: ElectionTimer::default(),
             stand_in_term: None,
             former_life: None,
             lone_vote: None,

@@ -76,7 +76,7 @@ impl Replica {
         };
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
         let best = self.state.members.members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
-        let is_far = self.raft_tick_stride(cx) > 1;
+        let is_far = self.voters(cx).round_trip(None) > cx.election_timeout() / 2;
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let trailing_ticks = peer.chase.trail(peer.progress, best.unwrap_or(0));

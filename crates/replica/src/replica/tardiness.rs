@@ -11,11 +11,7 @@ use embedps_protocol::peer::{RaftKind, RaftMessage};
 use raft::StateRole;
 
 use super::Replica;
-use super::peers::Peer;
 use crate::context::Context;
-
-/// With the default limits, elections then work up to a round trip of 1.6 s.
-const MAX_STRIDE: u64 = 8;
 
 impl Replica {
     /// If the message is from a tardy leader, the ticks that the election timer is to show after it.
@@ -44,20 +40,6 @@ impl Replica {
         self.engine.raft().is_some_and(|raft| {
             raft.state == StateRole::PreCandidate && raft.election_elapsed < cx.limits.election_ticks / 2
         })
-    }
-
-    /// Raft's timers count only every so many ticks. More than one, if no majority answers promptly but one answers:
-    /// each step of an election would otherwise outlast its timeout.
-    pub(super) fn raft_tick_stride(&self, cx: &Context) -> u64 {
-        let prompt_rounds = (cx.limits.election_ticks as u64 / 2).max(1);
-        let answers_within = |id, rounds| {
-            let is_heard = |peer: &&Peer| peer.heard_within(cx.limits.peer_patience, cx.now);
-            id == self.meta.id
-                || self.peers.get(id).filter(is_heard).is_some_and(|peer| peer.echo_lag_rounds <= rounds)
-        };
-        let is_enough =
-            |stride: &u64| self.state.members.is_majority(|id| answers_within(id, stride * prompt_rounds));
-        (1..=MAX_STRIDE).find(is_enough).unwrap_or(1)
     }
 
     /// How many probes this replica has sent since the last that the other answered.

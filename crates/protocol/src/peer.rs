@@ -1,5 +1,7 @@
 //! Between two nodes. Any frame may be lost, delayed, reordered or duplicated.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use embedps_table::{Cursor, Piece};
 use serde::{Deserialize, Serialize};
@@ -245,6 +247,17 @@ pub enum Body {
     Halted(Loss),
     /// From a node, in the name of a replica that it does not have.
     Absent,
+    /// From a follower, to all voters.
+    Complaint(Complaint),
+}
+
+/// The leader of this term is much slower than another voter would be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Complaint {
+    pub leader: ReplicaId,
+    pub term: u64,
+    pub delay: Duration,
 }
 
 /// A message of the Raft library, in our own encoding.

@@ -1,7 +1,9 @@
 //! Who should lead a group, and when to elect another.
 
+mod complaints;
 mod election;
 mod voters;
 
+pub(crate) use self::complaints::Complaints;
 pub(crate) use self::election::{ElectionTimer, Situation, timeout};
 pub(crate) use self::voters::Voters;

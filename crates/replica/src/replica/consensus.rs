@@ -118,6 +118,12 @@ impl Replica {
                     return;
                 }
             }
+            // They would trickle in for as long as it has any, and each would end the election of its heir.
+            RaftKind::Append | RaftKind::Heartbeat
+                if self.complaints.is_upheld(cx.now, message.term, cx.election_timeout()) =>
+            {
+                return;
+            }
             // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
                 if message.commit.term == message.term
@@ -140,16 +146,7 @@ impl Replica {
             }
             _ => {}
         }
-        let timer = self.timer_despite(cx, from, &message);
-        if timer.is_some() && self.awaits_trial_votes(cx) {
-            return cx.cover("tardy leader does not end a trial vote");
-        }
         self.step(cx, theirs, message.entries);
-        if let Some((raft, ticks)) = self.engine.raft_mut().zip(timer) {
-            cx.cover("tardy leader does not restart the timer");
-            raft.election_elapsed = ticks;
-            self.note_giving_way(cx, from);
-        }
     }
 
     /// `entries` are those of which the message has the outlines.
@@ -395,7 +392,7 @@ impl Replica {
     }
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.
-    fn is_eligible(&self, cx: &Context) -> bool {
+    pub(super) fn is_eligible(&self, cx: &Context) -> bool {
         self.state.members.is_voter(self.meta.id)
             && self.recovery.is_none()
             && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)

@@ -85,10 +85,6 @@ impl Proofs {
         self.proven.is_some_and(|proven| is_no_earlier(proven, round))
     }
 
-    pub(super) fn rounds_since(&self, round: u64) -> u64 {
-        self.next_round.wrapping_sub(round).wrapping_sub(1)
-    }
-
     fn begin(&mut self, now: Time, me: ReplicaId, commit: Position) -> u64 {
         let is_awaited = |round: &Round| self.awaited.is_some_and(|first| is_no_earlier(round.number, first));
         self.rounds.retain(|round| now - round.asked_at < LEASE || is_awaited(round));
@@ -192,7 +188,6 @@ impl Replica {
         (fit, brisk): (bool, bool),
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
-        (peer.echoed_round, peer.echo_lag_rounds) = (Some(round), self.proofs.rounds_since(round));
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
         peer.brisk = brisk;
         if let Some(committed) = committed {

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use embedps_protocol::peer::{Body, Complaint};
 use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 use raft::eraftpb::{Message, MessageType};
 
@@ -75,6 +76,36 @@ impl Replica {
         ages
     }
 
+    /// Complains of a slow leader, if this replica could help to elect another.
+    pub(super) fn watch_leader(&mut self, cx: &mut Context) {
+        let can_vote = self.is_eligible(cx) && cx.disk_wait() < cx.limits.slow_span;
+        let Some(leader) = self.followed().filter(|_| can_vote) else { return };
+        let Some(delay) = self.voters(cx).slow_leader(leader) else { return };
+        let complaint = Complaint { leader, term: self.meta.term, delay };
+        for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
+            self.send(cx, voter.id, Body::Complaint(complaint));
+        }
+        self.handle_complaint(cx, self.meta.id, complaint);
+    }
+
+    pub(super) fn handle_complaint(&mut self, cx: &mut Context, from: ReplicaId, complaint: Complaint) {
+        let upheld = self.complaints.hear(cx.now, &cx.limits, &self.state.members, (from, complaint));
+        let Some(delay) = upheld else { return };
+        if complaint.leader == self.meta.id {
+            tracing::warn!(shard = %self.shard, ?delay, "this node is much slower than its peers, and loses the lead");
+            cx.delays.remember(cx.now, delay);
+        }
+        let is_current =
+            |raft: &&mut raft::Raft<_>| (raft.term, raft.leader_id) == (complaint.term, complaint.leader.0);
+        if let Some(raft) = self.engine.raft_mut().filter(is_current) {
+            cx.cover("slow leader voted out");
+            raft.become_follower(complaint.term, raft::INVALID_ID);
+            self.election_timer.vote_out_leader(complaint.term);
+            self.last_leader = Some(complaint.leader);
+            self.absorb(cx, Vec::new());
+        }
+    }
+
     /// If so, it logs why.
     pub(super) fn must_give_way(&self, cx: &mut Context) -> bool {
         if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
@@ -122,7 +153,7 @@ impl Replica {
         self.fit_voters(cx).count() >= enough
     }
 
-    /// The leader has told this replica or another to stand, or is [tardy](super::tardiness).
+    /// The leader has told this replica or another to stand.
     pub(super) fn note_giving_way(&mut self, cx: &Context, leader: ReplicaId) {
         let preferred = self.target(cx).first();
         if let Some(peer) = self.peers.get_mut(leader).filter(|peer| Some(&peer.node) == preferred) {
@@ -144,7 +175,13 @@ impl Replica {
     fn heir(&self, cx: &Context) -> Option<ReplicaId> {
         let target = self.target(cx);
         let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
-        let best = self.fit_voters(cx).min_by_key(|voter| rank(&voter.node))?;
+        if rank(&cx.address) == 0 && !cx.stopping {
+            return None;
+        }
+        let voters = self.voters(cx);
+        let order =
+            |voter: &&Member| (rank(&voter.node) == usize::MAX, voters.is_slow(voter.id), rank(&voter.node));
+        let best = self.fit_voters(cx).min_by_key(order)?;
         if cx.stopping {
             return Some(best.id);
         }
@@ -154,10 +191,11 @@ impl Replica {
         let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
             && cx.now - peer.fit_since? >= patience
             && (!is_recent(cx, peer.gave_way) || self.is_leaving(cx, &cx.address))
+            && (voters.is_about_as_quick(best.id, self.meta.id) || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
-        (steady && better && rank(&cx.address) > 0).then_some(best.id)
+        (steady && better).then_some(best.id)
     }
 
     /// Whether the catalog wants the shard off that node.

@@ -45,7 +45,6 @@ mod source;
 mod state;
 mod stop;
 mod stragglers;
-mod tardiness;
 mod throttle;
 mod turns;
 mod vetting;
@@ -80,7 +79,7 @@ use self::source::Source;
 use self::state::State;
 pub(crate) use self::stragglers::Need;
 use crate::RowResult;
-use crate::consensus::ElectionTimer;
+use crate::consensus::{Complaints, ElectionTimer};
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::Lag;
@@ -120,6 +119,7 @@ pub(crate) struct Replica {
     in_history_since: Time,
 
     election_timer: ElectionTimer,
+    complaints: Complaints,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
@@ -191,6 +191,7 @@ impl Replica {
             probation: Probation::Over,
             in_history_since: cx.now,
             election_timer: ElectionTimer::default(),
+            complaints: Complaints::default(),
             stand_in_term: None,
             former_life: None,
             lone_vote: None,
@@ -236,6 +237,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
+        self.watch_leader(cx);
         self.tick_raft(cx);
         self.tick_halted(cx);
         if self.is_probe_due(cx) {

@@ -94,6 +94,7 @@ impl Replica {
                 self.handle_fetch(cx, from, Fetch { nonce, committed, begun, rows_from });
             }
             Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
+            Body::Complaint(complaint) => self.handle_complaint(cx, from, complaint),
             Body::Joining => self.handle_joining(cx, from, sender.node),
             // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
             Body::Away { .. } => self.tell_members(cx, from),

@@ -26,9 +26,6 @@ pub(super) struct Peer {
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     pub(super) reappeared: bool,
     pub(super) out_of_memory: bool,
-    /// The probe that it last answered, and how many more had been sent by then.
-    pub(super) echoed_round: Option<u64>,
-    pub(super) echo_lag_rounds: u64,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// See [`crate::choking`].
@@ -90,8 +87,6 @@ impl Peers {
             absent_since: None,
             reappeared: false,
             out_of_memory: false,
-            echoed_round: None,
-            echo_lag_rounds: 0,
             fit_since: None,
             brisk: false,
             gave_way: None,

@@ -1,0 +1,71 @@
+//! How followers agree to replace a leader that is slow, but not silent.
+//!
+//! The leader may be unable to act, or its word to get through. So each follower that finds it slow tells all the
+//! voters, at every tick. Whoever hears that from a majority takes the leader for gone, and does not listen to it
+//! until there has been time for an election. One follower alone achieves nothing. Only timers are changed and
+//! messages dropped, so nothing here bears on safety.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::peer::Complaint;
+use embedps_protocol::{Membership, ReplicaId, Time};
+
+use crate::Limits;
+
+#[derive(Default)]
+pub(crate) struct Complaints {
+    /// The last of each voter.
+    heard: BTreeMap<ReplicaId, (Complaint, Time)>,
+    /// The term whose leader was last voted out, and when.
+    upheld: Option<(u64, Time)>,
+}
+
+impl Complaints {
+    /// If a majority of the voters now make this complaint, returns the least delay that they name.
+    pub(crate) fn hear(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        members: &Membership,
+        (from, complaint): (ReplicaId, Complaint),
+    ) -> Option<Duration> {
+        self.heard.insert(from, (complaint, now));
+        self.heard.retain(|id, (_, at)| members.is_voter(*id) && now - *at < limits.slow_span);
+        let delay_of = |id| {
+            let (theirs, _) = self.heard.get(&id)?;
+            ((theirs.leader, theirs.term) == (complaint.leader, complaint.term)).then_some(theirs.delay)
+        };
+        let delay = members.voters.iter().filter_map(|voter| delay_of(voter.id)).min();
+        let delay = delay.filter(|_| members.is_majority(|id| delay_of(id).is_some()))?;
+        self.heard.clear();
+        self.upheld = Some((complaint.term, now));
+        Some(delay)
+    }
+
+    /// Whether the leader of this term was voted out within `span`.
+    pub(crate) fn is_upheld(&self, now: Time, term: u64, span: Duration) -> bool {
+        self.upheld.is_some_and(|(upheld, at)| upheld == term && now - at < span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Member;
+
+    use super::*;
+
+    #[test]
+    fn it_takes_a_majority_of_voters_at_one_time_and_about_one_term() {
+        let voters = (1..=3).map(|id| Member { id: ReplicaId(id), node: "node".into() }).collect();
+        let (members, mut complaints) =
+            (Membership { voters, ..Membership::default() }, Complaints::default());
+        let mut hear = |at_ms, from: u64, term| {
+            let complaint = Complaint { leader: ReplicaId(1), term, delay: Duration::from_secs(from) };
+            let now = Time::default() + Duration::from_millis(at_ms);
+            complaints.hear(now, &Limits::default(), &members, (ReplicaId(from), complaint))
+        };
+        assert_eq!([hear(0, 2, 7), hear(1, 2, 7), hear(2, 9, 7), hear(3, 3, 6), hear(900, 3, 7)], [None; 5]);
+        assert_eq!(hear(901, 2, 7), Some(Duration::from_secs(2)));
+    }
+}

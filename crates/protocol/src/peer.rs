@@ -204,13 +204,12 @@ pub enum Body {
     },
     /// `committed` is `None` while the sender may have forgotten what it knew before a restart.
     /// It counts towards a proof only once the sender has been `checked` against the catalog.
-    /// `fit` is whether it could take over as leader, and `brisk` whether its node gets entries through promptly.
+    /// `fit` is whether it could take over as leader.
     Echo {
         round: u64,
         committed: Option<Position>,
         checked: bool,
         fit: bool,
-        brisk: bool,
     },
 
     /// From a replica that cannot prove its disk current.

@@ -50,10 +50,9 @@ impl Congestion {
         }
     }
 
-    /// If that ends a period in which entries were answered, says whether it was calm.
-    pub(crate) fn tick(&mut self, now: Time, limits: &Limits) -> Option<bool> {
+    pub(crate) fn tick(&mut self, now: Time, limits: &Limits) {
         if now - self.period_began < limits.peer_patience {
-            return None;
+            return;
         }
         self.period_began = now;
         let (bytes, late_bytes) = (take(&mut self.answered_bytes), take(&mut self.late_bytes));
@@ -66,7 +65,6 @@ impl Congestion {
         } else {
             self.late_periods = 0;
         }
-        (bytes > 0).then_some(self.was_calm)
     }
 
     pub(crate) fn is_new_period(&self, now: Time) -> bool {

@@ -13,7 +13,6 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::choking::{Choking, window_time};
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::link::Delays;
@@ -71,9 +70,6 @@ pub(crate) struct Context {
     pub(crate) last_strained: Option<Time>,
     pub(crate) congestion: Congestion,
     pub(crate) delays: Delays,
-    pub(crate) choking: Choking,
-    /// When a leader last gave way because of that.
-    pub(crate) last_choked: Option<Time>,
     /// What paced checkpoints may still write.
     pub(crate) checkpoint_credit_bytes: i64,
     /// How many replicas share [`Limits::queue_bytes`].
@@ -125,8 +121,6 @@ impl Context {
             last_strained: None,
             congestion: Congestion::default(),
             delays: Delays::default(),
-            choking: Choking::default(),
-            last_choked: None,
             checkpoint_credit_bytes: 0,
             replicas: 0,
             pull_reserve: Reserve::new(config.limits.reserve_bytes),
@@ -281,11 +275,6 @@ impl Context {
     /// Whether the disk is full, hung, or too slow to lead from.
     pub(crate) fn disk_trouble(&self) -> bool {
         self.disk_wait() > self.limits.disk_patience
-    }
-
-    /// Whether the node is known to get its entries through promptly, and nothing holds them up now.
-    pub(crate) fn is_brisk(&self) -> bool {
-        self.choking.is_brisk() && self.disk_wait() <= window_time(&self.limits) / 2
     }
 
     /// The age of the oldest write that is not synced.

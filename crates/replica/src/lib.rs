@@ -5,7 +5,6 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod choking;
 mod config;
 mod congestion;
 mod consensus;

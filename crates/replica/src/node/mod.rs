@@ -301,7 +301,6 @@ impl Node {
             self.touched.insert(*shard);
         }
         self.keep_within_bounds();
-        self.watch_link();
         self.wait_for_stragglers();
         self.tend_cluster();
         let has_announced = self.announce();

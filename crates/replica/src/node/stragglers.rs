@@ -1,21 +1,12 @@
 //! Slows all of a congested node's leaders together, since they share its link. See [`crate::congestion`].
 
 use super::Node;
-use crate::replica::{Need, Replica};
+use crate::replica::Need;
 
 impl Node {
-    /// Sums up, at each tick, how the entries of all its leaders are getting through.
-    pub(super) fn watch_link(&mut self) {
-        let cx = &mut self.cx;
-        let under_way = self.replicas.values().filter_map(Replica::under_way);
-        let (bytes, since) =
-            under_way.fold((0, cx.now), |(all, oldest), (bytes, since)| (all + bytes, since.min(oldest)));
-        let calm_period = cx.congestion.tick(cx.now, &cx.limits);
-        cx.choking.tick(&cx.limits, bytes, cx.now - since, calm_period);
-    }
-
     pub(super) fn wait_for_stragglers(&mut self) {
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
+        cx.congestion.tick(cx.now, &cx.limits);
         let mut need = Need::default();
         replicas.values_mut().for_each(|replica| replica.follow_stragglers(cx, &mut need));
         if need.begin_spell && cx.congestion.is_lasting() {

@@ -17,7 +17,6 @@ use std::time::Duration;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
 
-use super::handover::node_was_choked;
 use super::{Replica, Stage};
 use crate::context::Context;
 use crate::trust::Probation;
@@ -167,16 +166,14 @@ impl Replica {
 
     pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
         // When all nodes are overloaded, each catches up now and then. That must not pass leadership round and round.
-        let was_strained =
-            cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience) || node_was_choked(cx);
+        let was_strained = cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience);
         // But a leader that is being moved away needs an heir, and does not come back.
         let is_leaving = self.peers.get(from).is_some_and(|peer| self.is_leaving(cx, &peer.node));
         let fit = self.proofs.cover(cx.now)
             && self.is_able(cx)
             && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
-        let brisk = self.is_able(cx) && cx.is_brisk();
         let (committed, checked) = (self.trusted_commit(cx), self.probation == Probation::Over);
-        self.send(cx, from, Body::Echo { round, committed, checked, fit, brisk });
+        self.send(cx, from, Body::Echo { round, committed, checked, fit });
     }
 
     pub(super) fn handle_echo(
@@ -185,11 +182,10 @@ impl Replica {
         from: ReplicaId,
         round: u64,
         (committed, checked): (Option<Position>, bool),
-        (fit, brisk): (bool, bool),
+        fit: bool,
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
         peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
-        peer.brisk = brisk;
         if let Some(committed) = committed {
             peer.note_progress(committed.index, cx.now);
             if checked {

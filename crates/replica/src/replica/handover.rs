@@ -10,7 +10,6 @@ use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use crate::choking::window_time;
 use crate::consensus::Voters;
 use crate::context::Context;
 use crate::link::Ages;
@@ -24,11 +23,6 @@ const RETRY_PATIENCES: u32 = 15;
 
 fn is_recent(cx: &Context, gave_way: Option<Time>) -> bool {
     gave_way.is_some_and(|at| cx.now - at < cx.limits.peer_patience * RETRY_PATIENCES)
-}
-
-/// If so, its replicas leave the lead to others where they can.
-pub(super) fn node_was_choked(cx: &Context) -> bool {
-    is_recent(cx, cx.last_choked)
 }
 
 impl Replica {
@@ -121,28 +115,12 @@ impl Replica {
             cx.cover("leader gives way under strain");
             return true;
         }
-        if self.is_choked(cx) && self.is_outvoted(cx) && self.brisk_voters(cx).next().is_some() {
-            tracing::warn!(shard = %self.shard, "entries barely leave this node; giving up leadership");
-            cx.cover("choked leader gives way");
-            return true;
-        }
         false
-    }
-
-    /// Not if it has just given way for that, and leads again all the same: the others may be no better.
-    fn is_choked(&self, cx: &Context) -> bool {
-        let is_stuck = self.under_way().is_some_and(|(_, since)| cx.now - since > window_time(&cx.limits));
-        is_stuck && cx.choking.is_choked(&cx.limits) && !is_recent(cx, self.choked_at)
     }
 
     /// Whether an heir could win without this replica's vote.
     fn is_outvoted(&self, cx: &Context) -> bool {
         self.state.members.is_majority(|id| id != self.meta.id && self.is_present(cx, id))
-    }
-
-    fn brisk_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
-        let is_brisk = |id| self.is_present(cx, id) && self.peers.get(id).is_some_and(|peer| peer.brisk);
-        self.state.members.voters.iter().filter(move |voter| is_brisk(voter.id))
     }
 
     /// A node that is only busy may be no worse than its peers, so it takes a majority of fit voters. For one that
@@ -219,13 +197,7 @@ impl Replica {
 
     /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
     pub(super) fn give_way(&mut self, cx: &mut Context) {
-        // A choked leader leaves its followers too short of entries to call themselves fit.
-        let is_choked = self.is_choked(cx);
-        let brisk = self.brisk_voters(cx).filter(|_| is_choked);
-        let heir = self.fit_voters(cx).chain(brisk).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
-        if is_choked {
-            (self.choked_at, cx.last_choked) = (Some(cx.now), Some(cx.now));
-        }
+        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
         let Some(raft) = self.engine.raft_mut() else { return };
         heir.inspect(|heir| raft.send_timeout_now(heir.0));
         let term = raft.term;

@@ -221,14 +221,6 @@ impl Replica {
         (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - *arrived)
     }
 
-    /// The size of the clients' entries that are in the log and not yet answered, and when the first went in.
-    pub(crate) fn under_way(&self) -> Option<(usize, Time)> {
-        let leader = self.leader.as_ref()?;
-        let oldest =
-            leader.unacknowledged.front().map(|(pending, _)| pending).or(leader.unapplied.front())?;
-        Some((leader.throttle.unanswered_bytes(), oldest.admitted))
-    }
-
     pub(crate) fn is_leader(&self) -> bool {
         self.leader.is_some()
     }

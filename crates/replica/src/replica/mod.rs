@@ -98,8 +98,6 @@ pub(crate) struct Replica {
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     lag: Lag,
-    /// When it last gave up leading because its node was [choked](crate::choking).
-    choked_at: Option<Time>,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
     client_rows: u64,
 
@@ -176,7 +174,6 @@ impl Replica {
             applied: 0,
             applied_lately: VecDeque::new(),
             lag: Lag::default(),
-            choked_at: None,
             client_rows: 0,
             peers,
             journal: Journal::default(),

@@ -85,8 +85,8 @@ impl Replica {
             }
             Body::Knows { index } => self.peers.knows(from, index),
             Body::Probe { round } => self.handle_probe(cx, from, round),
-            Body::Echo { round, committed, checked, fit, brisk } => {
-                self.handle_echo(cx, from, round, (committed, checked), (fit, brisk))
+            Body::Echo { round, committed, checked, fit } => {
+                self.handle_echo(cx, from, round, (committed, checked), fit)
             }
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender.node), nonce, testimony),

@@ -28,8 +28,6 @@ pub(super) struct Peer {
     pub(super) out_of_memory: bool,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
-    /// See [`crate::choking`].
-    pub(super) brisk: bool,
     /// When it last gave up leading though it is preferred, unless it has been away since.
     pub(super) gave_way: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
@@ -88,7 +86,6 @@ impl Peers {
             reappeared: false,
             out_of_memory: false,
             fit_since: None,
-            brisk: false,
             gave_way: None,
             stuck_since: None,
             progress: 0,

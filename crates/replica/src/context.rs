@@ -62,12 +62,6 @@ pub(crate) struct Context {
     pub(crate) out_of_memory: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
-    /// The process keeps being frozen.
-    pub(crate) freezing: bool,
-    /// That, or some replica has fallen behind its group, so the node is too slow or too busy to lead.
-    pub(crate) strained: bool,
-    /// When that was last so.
-    pub(crate) last_strained: Option<Time>,
     pub(crate) congestion: Congestion,
     pub(crate) delays: Delays,
     /// What paced checkpoints may still write.
@@ -116,9 +110,6 @@ impl Context {
             saving: false,
             out_of_memory: false,
             log_full: false,
-            freezing: false,
-            strained: false,
-            last_strained: None,
             congestion: Congestion::default(),
             delays: Delays::default(),
             checkpoint_credit_bytes: 0,

@@ -2,7 +2,6 @@
 
 mod deadlines;
 mod discovery;
-mod freezes;
 mod init;
 mod lobby;
 mod maps;
@@ -27,7 +26,6 @@ use embedps_protocol::{
 };
 
 use self::discovery::Discovery;
-use self::freezes::Freezes;
 use self::maps::Maps;
 use self::pacing::Pacing;
 use self::reports::Reports;
@@ -56,7 +54,6 @@ pub struct Node {
     next_tick: Time,
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
-    freezes: Freezes,
     log_offset_at_tick: u64,
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
@@ -92,7 +89,6 @@ impl Node {
             started: now,
             next_tick: now,
             hand_over_by: None,
-            freezes: Freezes::default(),
             log_offset_at_tick: found.log_bytes,
             touched: replicas.keys().copied().collect(),
             replicas,
@@ -258,7 +254,6 @@ impl Node {
             // Ticks missed in a pause are not made up for: the others' messages are still in the sockets.
             self.measure_delay(now - self.next_tick);
             let late = now - self.next_tick >= self.cx.limits.tick;
-            self.freezes.note(now, now - self.next_tick, &self.cx.limits);
             self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
             self.tick();
         }

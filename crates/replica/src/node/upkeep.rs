@@ -73,12 +73,6 @@ impl Node {
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }
-        self.cx.freezing = self.freezes.are_frequent(self.cx.now, &self.cx.limits);
-        self.cx.strained =
-            self.cx.freezing || self.replicas.values().any(|replica| replica.is_lagging(&self.cx));
-        if self.cx.strained {
-            self.cx.last_strained = Some(self.cx.now);
-        }
         self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
         self.pace_checkpoints(span_bytes);
         // A round that starts late has to hurry. Small ones cost little either way.

@@ -138,22 +138,6 @@ impl Replica {
         self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
     }
 
-    /// Whether a majority has answered, but it has not applied for so long what they know that it cannot serve.
-    /// Entries that have not come are its own node's fault only if its leader is well.
-    pub(crate) fn is_lagging(&self, cx: &Context) -> bool {
-        let (members, last_index) = (&self.state.members, self.log().last().index);
-        let leader = self.engine.raft().and_then(|raft| self.peers.get(ReplicaId(raft.leader_id)));
-        let is_fed =
-            leader.is_some_and(|peer| peer.fit_since.is_some() && peer.heard_within(LEASE / 2, cx.now));
-        let answered = |round: &Round| {
-            members.is_majority(|id| {
-                round.answer_of(id).is_some_and(|commit| is_fed || commit.index <= last_index)
-            })
-        };
-        let oldest = self.proofs.rounds.iter().find(|round| answered(round));
-        members.is_voter(self.meta.id) && oldest.is_some_and(|round| cx.now - round.asked_at >= LEASE * 3 / 4)
-    }
-
     pub(super) fn probe(&mut self, cx: &mut Context) {
         let Some(committed) = self.trusted_commit(cx).filter(|_| self.probation == Probation::Over) else {
             return;
@@ -165,13 +149,7 @@ impl Replica {
     }
 
     pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
-        // When all nodes are overloaded, each catches up now and then. That must not pass leadership round and round.
-        let was_strained = cx.last_strained.is_some_and(|at| cx.now - at < cx.limits.peer_patience);
-        // But a leader that is being moved away needs an heir, and does not come back.
-        let is_leaving = self.peers.get(from).is_some_and(|peer| self.is_leaving(cx, &peer.node));
-        let fit = self.proofs.cover(cx.now)
-            && self.is_able(cx)
-            && !(was_strained && self.state.members.is_voter(self.meta.id) && !is_leaving);
+        let fit = self.proofs.cover(cx.now) && self.is_able(cx);
         let (committed, checked) = (self.trusted_commit(cx), self.probation == Probation::Over);
         self.send(cx, from, Body::Echo { round, committed, checked, fit });
     }

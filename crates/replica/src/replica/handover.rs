@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Complaint};
-use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
+use embedps_protocol::{Address, Member, ReplicaId, Time};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
@@ -107,28 +107,7 @@ impl Replica {
             cx.cover("leader gives way to its disk");
             return true;
         }
-        if self.shard == ShardId::CATALOG {
-            return false;
-        }
-        if cx.strained && self.is_dispensable(cx) {
-            tracing::info!(shard = %self.shard, "this node does not keep up; giving up leadership");
-            cx.cover("leader gives way under strain");
-            return true;
-        }
         false
-    }
-
-    /// Whether an heir could win without this replica's vote.
-    fn is_outvoted(&self, cx: &Context) -> bool {
-        self.state.members.is_majority(|id| id != self.meta.id && self.is_present(cx, id))
-    }
-
-    /// A node that is only busy may be no worse than its peers, so it takes a majority of fit voters. For one that
-    /// keeps freezing one heir will do, if that can win.
-    fn is_dispensable(&self, cx: &Context) -> bool {
-        let enough =
-            if cx.freezing && self.is_outvoted(cx) { 1 } else { self.state.members.voters.len() / 2 + 1 };
-        self.fit_voters(cx).count() >= enough
     }
 
     /// The leader has told this replica or another to stand.

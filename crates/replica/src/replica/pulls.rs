@@ -84,7 +84,8 @@ impl Replica {
             cx.cover("a leader tells of its backlog");
             return self.respond(cx, asker, Ok(Answer::Backlog { wait }));
         }
-        let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !cx.strained;
+        let is_slow = self.voters(cx).is_struggling(self.meta.id);
+        let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !is_slow;
         let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));
         self.respond(
             cx,

@@ -69,7 +69,7 @@ BUGS = [
     Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
-        [Edit(f"{REPLICA}/handover.rs", "cx.disk_trouble()", "false")],
+        [Edit(f"{REPLICA}/handover.rs", "|_| can_vote", "|_| can_vote && false")],
         story(
             "failover",
             "a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard",

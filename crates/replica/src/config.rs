@@ -27,7 +27,7 @@ pub struct Limits {
     pub announce: Duration,
     /// How long a replica holds a pull that it cannot answer yet, before it declines.
     pub pull_wait: Duration,
-    /// How long a write may wait for the disk before the node gives up leading.
+    /// How long a write may wait for the disk before the node reports trouble, and declines pushes.
     pub disk_patience: Duration,
     /// How long to wait for another replica before trying something else.
     pub peer_patience: Duration,

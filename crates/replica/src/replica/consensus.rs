@@ -104,19 +104,12 @@ impl Replica {
             {
                 return cx.cover("vote withheld below the floor");
             }
-            // The heir may lose, and this replica lead in its place.
-            RaftKind::Vote if message.handover && raft.leader_id != from.0 => {
-                self.note_giving_way(cx, ReplicaId(raft.leader_id));
-            }
             RaftKind::TimeoutNow if !self.is_eligible(cx) => return,
-            RaftKind::TimeoutNow => {
-                self.note_giving_way(cx, from);
-                // Under load, the last entries are often still on their way to the disk.
-                if !self.may_stand(cx) {
-                    cx.cover("heir stands once its log is synced");
-                    self.stand_in_term = Some(message.term);
-                    return;
-                }
+            // Under load, the last entries are often still on their way to the disk.
+            RaftKind::TimeoutNow if !self.may_stand(cx) => {
+                cx.cover("heir stands once its log is synced");
+                self.stand_in_term = Some(message.term);
+                return;
             }
             // They would trickle in for as long as it has any, and each would end the election of its heir.
             RaftKind::Append | RaftKind::Heartbeat

@@ -1,12 +1,12 @@
-//! When a leader lets another voter lead.
+//! When the lead passes from a leader that is still there to another voter.
 //!
-//! It *hands over* to the voter that the catalog prefers, or when its node stops. It *gives way* when its own
-//! disk, link or node holds the group up. Either ends in an election, so neither bears on safety.
+//! The leader *hands over* to the voter that the catalog prefers, or when its node stops. It is *voted out* when its
+//! node's [delay](crate::link::Delays) holds the group up. Either ends in an election, so neither bears on safety.
 
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Complaint};
-use embedps_protocol::{Address, Member, ReplicaId, Time};
+use embedps_protocol::{Address, Member, ReplicaId};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
@@ -16,14 +16,6 @@ use crate::link::Ages;
 
 /// An entry may take this long for its size alone, so that large pushes do not make their leader slow.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(40);
-
-/// A slow node may keep up as a follower and not as a leader, and each try holds up its pushes. So one that gave way
-/// is not handed the lead for this many times `peer_patience`.
-const RETRY_PATIENCES: u32 = 15;
-
-fn is_recent(cx: &Context, gave_way: Option<Time>) -> bool {
-    gave_way.is_some_and(|at| cx.now - at < cx.limits.peer_patience * RETRY_PATIENCES)
-}
 
 impl Replica {
     pub(super) fn voters(&self, cx: &Context) -> Voters {
@@ -100,24 +92,6 @@ impl Replica {
         }
     }
 
-    /// If so, it logs why.
-    pub(super) fn must_give_way(&self, cx: &mut Context) -> bool {
-        if self.durable && cx.disk_trouble() && self.state.members.voters.len() > 1 {
-            tracing::warn!(shard = %self.shard, "the disk does not keep up; giving up leadership");
-            cx.cover("leader gives way to its disk");
-            return true;
-        }
-        false
-    }
-
-    /// The leader has told this replica or another to stand.
-    pub(super) fn note_giving_way(&mut self, cx: &Context, leader: ReplicaId) {
-        let preferred = self.target(cx).first();
-        if let Some(peer) = self.peers.get_mut(leader).filter(|peer| Some(&peer.node) == preferred) {
-            peer.gave_way = Some(cx.now);
-        }
-    }
-
     pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
         if let Some(heir) = self.heir(cx) {
             cx.cover("leadership handed over");
@@ -147,7 +121,6 @@ impl Replica {
         let (patience, peer) = (cx.limits.peer_patience / 2, self.peers.get(best.id)?);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= patience
             && cx.now - peer.fit_since? >= patience
-            && (!is_recent(cx, peer.gave_way) || self.is_leaving(cx, &cx.address))
             && (voters.is_about_as_quick(best.id, self.meta.id) || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.peer_patience + patience / 2);
         let better =
@@ -172,15 +145,5 @@ impl Replica {
     /// Whether a stopping node should stay up for this replica.
     pub(crate) fn is_needed(&self, cx: &Context) -> bool {
         self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
-    }
-
-    /// Steps down at once. A handover would first have to get every entry through a stuck disk or a slow node.
-    pub(super) fn give_way(&mut self, cx: &mut Context) {
-        let heir = self.fit_voters(cx).map(|voter| voter.id).max_by_key(|id| self.matched(*id));
-        let Some(raft) = self.engine.raft_mut() else { return };
-        heir.inspect(|heir| raft.send_timeout_now(heir.0));
-        let term = raft.term;
-        raft.become_follower(term, raft::INVALID_ID);
-        self.absorb(cx, Vec::new());
     }
 }

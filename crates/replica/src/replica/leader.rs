@@ -188,7 +188,7 @@ impl Replica {
             return self.respond(cx, asker, Err(decline));
         }
         let decline = match &mut self.leader {
-            None if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
+            _ if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
             None => self.why_not(cx, Decline::NotLeader),
             Some(_) if cx.stopping => Decline::Stopping,
             Some(leader) => {

@@ -167,13 +167,7 @@ impl Replica {
 
     /// The leader's turn at each tick.
     pub(super) fn steer(&mut self, cx: &mut Context) {
-        if self.leader.is_none() {
-            return;
-        }
-        if self.must_give_way(cx) {
-            return self.give_way(cx);
-        }
-        if !self.may_change_members(cx) {
+        if self.leader.is_none() || !self.may_change_members(cx) {
             return;
         }
         if let Some((members, why)) = self.next_members(cx) {

@@ -38,7 +38,7 @@ impl Replica {
         let was_heard =
             peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
         if peer.heard.is_some() && !peer.heard_within(cx.election_timeout(), cx.now) {
-            (peer.returned, peer.gave_way) = (Some(cx.now), None);
+            peer.returned = Some(cx.now);
         }
         (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
         peer.absent = matches!(body, Body::Absent);
@@ -63,7 +63,7 @@ impl Replica {
             _ => peer.standing,
         };
         if peer.standing != Standing::InGroup {
-            (peer.fit_since, peer.gave_way) = (None, None);
+            peer.fit_since = None;
         }
         if !self.meta.members.contains(from)
             && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)

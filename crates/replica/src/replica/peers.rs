@@ -28,8 +28,6 @@ pub(super) struct Peer {
     pub(super) out_of_memory: bool,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
-    /// When it last gave up leading though it is preferred, unless it has been away since.
-    pub(super) gave_way: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
     pub(super) stuck_since: Option<Time>,
     /// It needs no entry up to here.
@@ -86,7 +84,6 @@ impl Peers {
             reappeared: false,
             out_of_memory: false,
             fit_since: None,
-            gave_way: None,
             stuck_since: None,
             progress: 0,
             progressed: None,

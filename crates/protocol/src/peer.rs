@@ -45,7 +45,7 @@ pub struct Frame {
 pub struct Delay {
     /// At its last tick, and only of work that waits for no other node.
     pub local_us: u32,
-    /// What it has reached for a good part of the last second. A leader is judged by this.
+    /// What it has reached for a good part of the last second, or 0 if it leads nothing. A leader is judged by this.
     pub recent_us: u32,
     /// What it must be expected to reach. One that might lead is judged by this.
     pub usual_us: u32,

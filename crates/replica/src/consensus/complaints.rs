@@ -19,9 +19,19 @@ pub(crate) struct Complaints {
     heard: BTreeMap<ReplicaId, (Complaint, Time)>,
     /// The term whose leader was last voted out, and when.
     upheld: Option<(u64, Time)>,
+    /// The term whose leader is being watched, and since when.
+    watched: (u64, Time),
 }
 
 impl Complaints {
+    /// Whether the leader of this term has been followed for less than `span`. It may be handing over already.
+    pub(crate) fn is_new(&mut self, now: Time, term: u64, span: Duration) -> bool {
+        if self.watched.0 != term {
+            self.watched = (term, now);
+        }
+        now - self.watched.1 < span
+    }
+
     /// If a majority of the voters now make this complaint, returns the least delay that they name.
     pub(crate) fn hear(
         &mut self,

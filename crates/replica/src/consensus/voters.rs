@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use embedps_protocol::ReplicaId;
 
-use crate::Limits;
 use crate::link::Health;
 
-/// A node is slow if its delay exceeds this many times its best peer's, by [`Limits::slow_margin`]. Among equal
+/// A node is slow if its delay exceeds this many times its peers', by a margin. Among equal
 /// nodes, one may well have twice the work of another.
 const SLOW_FACTOR: u32 = 3;
 
@@ -19,9 +18,9 @@ pub(crate) struct Voters {
 }
 
 impl Voters {
-    pub(crate) fn new(limits: &Limits, majority: usize, present: Vec<(ReplicaId, Health)>) -> Self {
+    pub(crate) fn new(margin: Duration, majority: usize, present: Vec<(ReplicaId, Health)>) -> Self {
         assert!(majority > 0);
-        Self { present, majority, margin: limits.slow_margin }
+        Self { present, majority, margin }
     }
 
     fn get(&self, id: ReplicaId) -> Option<&Health> {
@@ -58,24 +57,33 @@ impl Voters {
             return None;
         }
         let round_trip = self.of_majority(self.without(Some(leader)).map(|health| health.round_trip))?;
-        let best = self.without(Some(leader)).map(|it| it.usual + it.round_trip.max(round_trip)).min()?;
-        (delay > best * SLOW_FACTOR + self.margin).then_some(delay)
+        let expected = |it: &Health| it.usual + it.round_trip.max(round_trip);
+        // One heir will do if it has time to spare. Under overload, the shards would pile up on the least busy node.
+        let prompt = self.without(Some(leader)).filter(|it| it.usual <= self.margin / 2).map(expected);
+        let theirs = prompt.chain(self.of_majority(self.without(Some(leader)).map(expected))).min()?;
+        (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
     }
 
     /// Whether the voter would be a slow leader, and so should leave the lead to others.
     pub(crate) fn is_slow(&self, id: ReplicaId) -> bool {
-        self.is_behind(id, |health| health.usual)
+        self.much_quicker_than(id).is_some()
+    }
+
+    /// If so, the best of them.
+    pub(crate) fn much_quicker_than(&self, id: ReplicaId) -> Option<ReplicaId> {
+        self.far_below(id, |health| health.usual)
     }
 
     /// Whether the voter is slow now, and not only remembered for it.
     pub(crate) fn is_struggling(&self, id: ReplicaId) -> bool {
-        self.is_behind(id, |health| health.recent)
+        self.far_below(id, |health| health.recent).is_some()
     }
 
-    fn is_behind(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> bool {
-        let best = self.without(Some(id)).map(|health| health.usual + health.round_trip).min();
-        let delay = self.get(id).map(|health| delay(health) + health.least_round_trip);
-        delay.zip(best).is_some_and(|(delay, best)| delay > best * SLOW_FACTOR + self.margin)
+    fn far_below(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> Option<ReplicaId> {
+        let delay = self.get(id).map(|health| delay(health) + health.least_round_trip)?;
+        let others = self.present.iter().filter(|(other, _)| *other != id);
+        let (least, best) = others.map(|(other, health)| (health.usual + health.round_trip, *other)).min()?;
+        (delay > least * SLOW_FACTOR + self.margin).then_some(best)
     }
 
     /// Whether a leader may hand over to `heir` without need. The bar is well above that for staying in office, so
@@ -105,7 +113,11 @@ mod tests {
                 ..Health::default()
             }
         };
-        Voters::new(&Limits::default(), 2, (0..).map(ReplicaId).zip(present.iter().map(health)).collect())
+        Voters::new(
+            crate::Limits::default().slow_margin,
+            2,
+            (0..).map(ReplicaId).zip(present.iter().map(health)).collect(),
+        )
     }
 
     #[test]
@@ -115,6 +127,7 @@ mod tests {
         assert!(is_slow(&[(0, 300), (5, 0), (5, 1)]), "its link");
         assert!(!is_slow(&[(60, 1), (0, 0), (0, 1)]), "not worth an election");
         assert!(!is_slow(&[(2000, 1), (900, 0), (1000, 1)]), "all are busy");
+        assert!(!is_slow(&[(2000, 1), (100, 0), (1000, 1)]), "one is less so");
         assert!(!is_slow(&[(0, 300), (0, 0), (0, 300)]), "all are far, or this replica is");
         assert!(!is_slow(&[(2000, 1), (0, 0)]), "no majority without it");
     }

@@ -26,11 +26,13 @@ pub(crate) struct Ages {
     pub(crate) local: Duration,
     /// Of entries on their way out or in, less what the other end explains.
     pub(crate) in_transit: Duration,
+    pub(crate) leads: bool,
 }
 
 impl Ages {
     pub(crate) fn max(self, other: Self) -> Self {
-        Self { local: self.local.max(other.local), in_transit: self.in_transit.max(other.in_transit) }
+        let (local, in_transit) = (self.local.max(other.local), self.in_transit.max(other.in_transit));
+        Self { local, in_transit, leads: self.leads || other.leads }
     }
 }
 
@@ -55,6 +57,10 @@ pub(crate) struct Delays {
     /// One for each tick, oldest first.
     samples: VecDeque<Sample>,
     own: Health,
+    /// Its recent delay, if it leads anything.
+    as_leader: Duration,
+    /// The most that its delay has been for some time. It fades within seconds once the leaders around it are prompt.
+    peak: Duration,
     /// The delay for which it was last voted out, and when.
     voted_out: Option<(Duration, Time)>,
     peers: BTreeMap<Address, Peer>,
@@ -90,9 +96,20 @@ impl Delays {
         self.voted_out.take_if(|(_, at)| now - *at >= limits.slow_memory);
         let remembered = self.voted_out.map_or(Duration::ZERO, |(delay, _)| delay);
         let recent = self.reached(now, span, span * 5 / 2);
-        let usual = self.reached(now, span * 2, span * 8).max(recent).max(delay).max(remembered);
-        self.own = Health { local, recent, usual, ..Health::default() };
         self.peers.retain(|_, peer| now - peer.heard < MEMORY);
+        self.as_leader = if ages.leads { recent } else { Duration::ZERO };
+        // Workers go at the pace of the busiest node, so all others have time to spare and look better than they are.
+        let is_prompt = |peer: &Peer| peer.said.recent_us <= micros(limits.slow_margin);
+        if self.as_leader <= limits.slow_margin && self.peers.values().all(is_prompt) {
+            self.peak = self.peak.mul_f64(1.0 - weight.div_duration_f64(span * 16));
+        }
+        self.peak = self.reached(now, span * 2, span * 8).max(self.peak);
+        self.own = Health {
+            local,
+            recent,
+            usual: self.peak.max(remembered).max(self.as_leader).max(delay),
+            ..Health::default()
+        };
     }
 
     /// The highest delay that the node has had for `total` of the last `window`.
@@ -111,8 +128,9 @@ impl Delays {
     /// The one damper on handovers. A node that leads nothing may have no delay, and yet be as slow as ever. So it
     /// goes on naming the delay for which it was voted out as its usual one, for [`Limits::slow_memory`].
     pub(crate) fn remember(&mut self, now: Time, delay: Duration) {
-        self.voted_out = Some((delay, now));
-        self.own.usual = self.own.usual.max(delay);
+        // The vote came as soon as the delay had crossed the bar, and it was probably still growing.
+        self.own.usual = self.own.usual.max(2 * delay);
+        self.voted_out = Some((self.own.usual, now));
     }
 
     /// For a frame that leaves now.
@@ -120,7 +138,7 @@ impl Delays {
         let echo = |peer: &Peer| peer.said.sent_us.wrapping_add(micros(now - peer.heard));
         Delay {
             local_us: micros(self.own.local),
-            recent_us: micros(self.own.recent),
+            recent_us: micros(self.as_leader),
             usual_us: micros(self.own.usual),
             sent_us: reading_us(now),
             echo_us: self.peers.get(to).map(echo),
@@ -236,10 +254,22 @@ mod tests {
     #[test]
     fn a_node_that_was_voted_out_names_that_delay_for_a_while() {
         let mut node = Node::default();
-        node.delays.remember(node.now, ms(300));
+        node.delays.remember(node.now, ms(150));
         let health = node.run(29_000, 0);
         assert_eq!((health.recent, health.usual), (ms(0), ms(300)));
         assert_eq!(node.run(1000, 0).usual, ms(0));
+    }
+
+    #[test]
+    fn a_lasting_delay_is_forgotten_only_while_no_leader_is_held_up() {
+        let mut node = Node::default();
+        node.run(1000, 800);
+        for _ in 0..100 {
+            let said = Delay { recent_us: 900_000, ..Delay::default() };
+            node.delays.hear(node.now, &Limits::default(), &"busiest".into(), said);
+            assert_eq!(node.run(200, 0).usual, ms(800));
+        }
+        assert!(node.run(20_000, 0).usual < ms(20));
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Complaint};
-use embedps_protocol::{Address, Member, ReplicaId};
+use embedps_protocol::{Address, Member, ReplicaId, ShardId};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
@@ -24,11 +24,10 @@ impl Replica {
         };
         let members = &self.state.members;
         let present = members.voters.iter().filter(|voter| self.is_present(cx, voter.id));
-        Voters::new(
-            &cx.limits,
-            members.majority(),
-            present.filter_map(|it| Some((it.id, health(it)?))).collect(),
-        )
+        // No worker waits for the catalog, and a new leader of it has to hear from every node again.
+        let margin =
+            if self.shard == ShardId::CATALOG { cx.limits.disk_patience } else { cx.limits.slow_margin };
+        Voters::new(margin, members.majority(), present.filter_map(|it| Some((it.id, health(it)?))).collect())
     }
 
     /// The leader that it follows.
@@ -39,7 +38,7 @@ impl Replica {
 
     /// This replica's part in its node's delay. Call it at each tick.
     pub(crate) fn unfinished_work(&mut self, cx: &Context) -> Ages {
-        let (members, mut ages) = (&self.state.members, Ages::default());
+        let (members, mut ages) = (&self.state.members, Ages { leads: self.is_leader(), ..Ages::default() });
         let others = members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         let committed = others.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
         let serves = self.engine.raft().is_some() && members.is_voter(self.meta.id);
@@ -66,6 +65,9 @@ impl Replica {
     pub(super) fn watch_leader(&mut self, cx: &mut Context) {
         let can_vote = self.is_eligible(cx) && cx.disk_wait() < cx.limits.slow_span;
         let Some(leader) = self.followed().filter(|_| can_vote) else { return };
+        if self.complaints.is_new(cx.now, self.meta.term, cx.election_timeout()) {
+            return;
+        }
         let Some(delay) = self.voters(cx).slow_leader(leader) else { return };
         let complaint = Complaint { leader, term: self.meta.term, delay };
         for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
@@ -94,12 +96,26 @@ impl Replica {
 
     pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
         if let Some(heir) = self.heir(cx) {
-            cx.cover("leadership handed over");
-            self.leader_mut().last_handover = cx.now;
-            let message =
-                Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
-            self.step(cx, message, Vec::new());
+            self.hand_over(cx, heir);
         }
+    }
+
+    /// A slow node stands last, but wins if the others lack an entry. It then only passes that on, and takes no push.
+    pub(super) fn hand_over_if_slow(&mut self, cx: &mut Context) {
+        if self.leader.as_ref().is_some_and(|leader| self.applied < leader.first_index)
+            && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
+            && let Some(heir) = self.voters(cx).much_quicker_than(self.meta.id)
+        {
+            self.hand_over(cx, heir);
+        }
+    }
+
+    fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
+        cx.cover("leadership handed over");
+        self.leader_mut().last_handover = cx.now;
+        let message =
+            Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
+        self.step(cx, message, Vec::new());
     }
 
     /// The voter that should lead instead, if one should and can.

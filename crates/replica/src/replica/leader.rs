@@ -36,7 +36,7 @@ pub(crate) enum Proposal {
 pub(super) struct Leader {
     pub(super) term: u64,
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
-    first_index: u64,
+    pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: VecDeque<(Asker, Proposal, Time, Loan)>,
     inbox_bytes: usize,

@@ -2,7 +2,7 @@
 
 use embedps_sim::{DiskHealth, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, elections, tell};
 
 /// For a second, in which the nodes freeze twice, as under a busy host or a CPU quota.
 fn stutter(world: &mut World, nodes: &[usize]) {
@@ -41,10 +41,9 @@ fn leadership_stays_put_when_every_node_keeps_freezing() {
     tell(
         |_| (),
         |world| {
-            let nodes = world.running();
+            let (nodes, before) = (world.running(), elections(world));
             (0..60).for_each(|_| stutter(world, &nodes));
-            let times = world.coverage().get("leader gives way under strain").copied().unwrap_or(0);
-            assert!(times <= 12, "gave way {times} times");
+            assert!(elections(world) - before <= 12, "{} elections", elections(world) - before);
         },
     );
 }

@@ -3,6 +3,7 @@
 //!
 //! To watch one: `EMBEDPS_TRACE=1 cargo test -p embedps-sim NAME -- --nocapture`, or `EMBEDPS_TRACE=messages`.
 
+mod delays;
 mod detours;
 mod disasters;
 mod expiry;
@@ -51,6 +52,22 @@ fn cast(world: &World) -> [usize; 3] {
     let mut voters = world.voters(SHARD);
     voters.sort_by_key(|node| *node != leader);
     voters.try_into().expect("the story is about three replicas")
+}
+
+/// The shards that the node leads, and in which terms.
+fn terms_led_by(world: &World, node: usize) -> Vec<(ShardId, u64)> {
+    let led = world.shards().into_iter().filter(|shard| world.leader(*shard) == Some(node));
+    led.map(|shard| (shard, world.replica(node, shard).unwrap().term)).collect()
+}
+
+fn assert_still_leads(world: &World, node: usize, before: &[(ShardId, u64)]) {
+    let now = terms_led_by(world, node);
+    assert!(before.iter().all(|it| now.contains(it)), "n{node} led {before:?}, and now {now:?}");
+}
+
+/// Those won by the processes that run now.
+fn elections(world: &World) -> u64 {
+    world.running().into_iter().map(|node| world.report(node).unwrap().counters.elections_won).sum()
 }
 
 /// Wipes both followers and runs `recover`, which leaves the leader as the sole voter. Returns the [`cast`].

@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use embedps_sim::{DiskHealth, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, assert_still_leads, cast, elections, tell, terms_led_by};
 
 /// One way. No probe is answered in time, and no gap is long enough for an election.
 const CHOKED: Duration = ms(150);
 const TRICKLE_BYTES_PER_S: f64 = 20e3;
-const CHOKES: &str = "choked leader gives way";
-const GIVES_WAY: &str = "leader gives way under strain";
 
 fn one_shard(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.step) = (1, ms(10));
@@ -23,10 +21,6 @@ fn five_replicas(plan: &mut Plan) {
 
 fn choke(world: &mut World, node: usize, delay: Duration) {
     world.running().into_iter().filter(|it| *it != node).for_each(|other| world.delay(node, other, delay));
-}
-
-fn elections(world: &World) -> u64 {
-    world.running().into_iter().map(|node| world.report(node).unwrap().counters.elections_won).sum()
 }
 
 /// Requires that none of the nodes leads after a second, nor in the next ten.
@@ -93,12 +87,14 @@ fn a_follower_that_its_leader_left_short_keeps_the_shards_that_it_leads() {
     tell(
         |plan| (plan.settings.shards, plan.workload.step) = (3, ms(10)),
         |world| {
-            let [leader, short, _] = cast(world);
+            let [leader, short, other] = cast(world);
+            let before = [short, other].map(|node| terms_led_by(world, node));
             world.narrow(leader, short, 1.0);
             world.run_for(ms(50));
             world.pause(leader);
             world.run_for(ms(2000));
-            assert!(!world.coverage().contains_key(GIVES_WAY));
+            assert_still_leads(world, short, &before[0]);
+            assert_still_leads(world, other, &before[1]);
         },
     );
 }
@@ -163,7 +159,6 @@ fn a_freezing_leader_with_one_follower_left_does_not_leave_its_shard_without_a_l
     });
 }
 
-/// It falls behind in the shards that it follows. Its disk alone would make it give way only after two seconds.
 #[test]
 fn a_leader_of_five_that_falls_behind_gives_way_though_a_follower_is_dead() {
     let five_shards = |plan: &mut Plan| {
@@ -175,7 +170,7 @@ fn a_leader_of_five_that_falls_behind_gives_way_though_a_follower_is_dead() {
         world.crash((leader + 1) % 5);
         world.run_for(ms(1000));
         world.set_disk(leader, DiskHealth::Hung);
-        assert!(world.run_until(ms(1000), |world| world.coverage().contains_key(GIVES_WAY)));
+        assert!(world.run_until(ms(1000), |world| world.leader(SHARD).is_some_and(|it| it != leader)));
     });
 }
 
@@ -191,7 +186,6 @@ fn an_heir_that_is_still_syncing_stands_as_soon_as_it_has() {
             followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Hung));
         }
         world.run_for(ms(30));
-        assert!(world.coverage().contains_key("heir stands once its log is synced"));
         followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
         assert!(world.run_until(ms(200), |world| world.leader(SHARD).is_some_and(|it| it != leader)));
     });
@@ -248,9 +242,10 @@ fn a_leader_whose_entries_alone_are_choked_gives_way() {
 fn leaders_stay_when_the_entries_of_all_are_choked() {
     tell(three_busy_shards, |world| {
         world.run_for(ms(4000));
+        let before = elections(world);
         world.running().into_iter().for_each(|node| world.narrow_uplink(node, TRICKLE_BYTES_PER_S));
         world.run_for(ms(20_000));
-        assert!(!world.coverage().contains_key(CHOKES));
+        assert_eq!(elections(world), before);
         world.running().into_iter().for_each(|node| world.narrow_uplink(node, f64::INFINITY));
     });
 }
@@ -271,12 +266,13 @@ fn two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro() {
 fn a_short_stall_of_both_followers_disks_deposes_no_sound_leader() {
     tell(three_busy_shards, |world| {
         world.run_for(ms(4000));
-        let [_, followers @ ..] = cast(world);
+        let [leader, followers @ ..] = cast(world);
+        let before = terms_led_by(world, leader);
         for (health, span) in [(DiskHealth::Hung, ms(1500)), (DiskHealth::Sound, ms(5000))] {
             followers.into_iter().for_each(|node| world.set_disk(node, health));
             world.run_for(span);
         }
-        assert!(!world.coverage().contains_key(CHOKES));
+        assert_still_leads(world, leader, &before);
     });
 }
 

@@ -14,6 +14,8 @@ const WAITS: &str = "congested node waits for a straggler";
 fn busy(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.step) = (1, ms(10));
     (plan.limits.working_push_bytes, plan.limits.replication_bytes) = (4 << 10, 16 << 10);
+    // Only the leader's links are narrowed here, so another leader would end the story.
+    plan.limits.slow_margin = Duration::from_secs(3600);
 }
 
 fn three_busy_shards(plan: &mut Plan) {

@@ -1,0 +1,141 @@
+//! Nodes that are slower than their peers, and clusters in which none is.
+
+use std::time::Duration;
+
+use embedps_sim::{DiskHealth, Plan, World, ms};
+
+use crate::{SHARD, assert_still_leads, cast, elections, tell, terms_led_by};
+
+/// The workers push several times this to each shard.
+const TRICKLE_BYTES_PER_S: f64 = 20e3;
+
+fn busy(shards: u32) -> impl Fn(&mut Plan) {
+    move |plan| {
+        (plan.settings.shards, plan.workload.step) = (shards, ms(10));
+        plan.limits.working_push_bytes = 32 << 10;
+    }
+}
+
+fn narrow_uplinks(world: &mut World, nodes: &[usize], bytes_per_s: f64) {
+    nodes.iter().for_each(|node| world.narrow_uplink(*node, bytes_per_s));
+}
+
+#[test]
+fn a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second() {
+    for (shards, times) in [(1, 100), (4, 20), (4, 100)] {
+        tell(busy(shards), |world| {
+            let ([slowed, ..], since) = (cast(world), world.now());
+            world.slow_down(slowed, times);
+            world.run_for(ms(1000));
+            assert!(!world.run_until(ms(5000), |world| !terms_led_by(world, slowed).is_empty()));
+            for shard in world.shards() {
+                let service = world.service(shard, since);
+                assert!(service.slowest_push < ms(1000), "{service:?}");
+                assert!(service.pushes_failed + service.pulls_failed == 0, "{service:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn leaders_stay_when_all_nodes_are_equally_busy() {
+    for times in [10, 20, 35] {
+        tell(busy(6), |world| {
+            world.running().into_iter().for_each(|node| world.slow_down(node, times));
+            let before = elections(world);
+            world.run_for(ms(20_000));
+            assert_eq!(elections(world), before, "slowed {times} times");
+        });
+    }
+}
+
+/// A neighbour takes half of the core of a node that had little to spare.
+#[test]
+fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_loses_its_shards() {
+    tell(busy(6), |world| {
+        world.running().into_iter().for_each(|node| world.slow_down(node, 6));
+        world.run_for(ms(3000));
+        let [robbed, ..] = cast(world);
+        world.slow_down(robbed, 12);
+        assert!(world.run_until(ms(2000), |world| terms_led_by(world, robbed).is_empty()));
+        world.run_for(ms(1000));
+        let before = elections(world);
+        world.run_for(ms(15_000));
+        assert_eq!(elections(world), before);
+    });
+}
+
+#[test]
+fn a_leader_with_a_narrow_uplink_is_replaced_though_the_other_nodes_lead_nothing() {
+    tell(busy(1), |world| {
+        world.run_for(ms(4000));
+        let [leader, ..] = cast(world);
+        narrow_uplinks(world, &[leader], TRICKLE_BYTES_PER_S);
+        world.run_for(ms(2000));
+        assert!(world.leader(SHARD).is_some());
+        assert!(!world.run_until(ms(10_000), |world| world.leader(SHARD) == Some(leader)));
+    });
+}
+
+#[test]
+fn of_two_nodes_with_narrow_uplinks_neither_keeps_a_shard() {
+    tell(busy(3), |world| {
+        world.run_for(ms(4000));
+        narrow_uplinks(world, &[0, 1], TRICKLE_BYTES_PER_S);
+        world.run_for(ms(10_000));
+        assert!(!world.run_until(ms(10_000), |world| terms_led_by(world, 2).len() < 3));
+        narrow_uplinks(world, &[0, 1], f64::INFINITY);
+    });
+}
+
+#[test]
+fn the_node_that_leads_the_most_stays_when_all_uplinks_are_equally_narrow() {
+    for shards in [4, 5] {
+        tell(busy(shards), |world| {
+            world.run_for(ms(4000));
+            let (nodes, before) = (world.running(), elections(world));
+            narrow_uplinks(world, &nodes, TRICKLE_BYTES_PER_S);
+            world.run_for(ms(70_000));
+            assert_eq!(elections(world), before);
+            narrow_uplinks(world, &nodes, f64::INFINITY);
+        });
+    }
+}
+
+#[test]
+fn hung_disks_at_both_followers_cost_a_sound_leader_no_election() {
+    for (nodes, shards) in [(3, 3), (4, 8), (5, 5)] {
+        for hang in [300, 1500, 3000].map(Duration::from_millis) {
+            let stage = |plan: &mut Plan| {
+                busy(shards)(plan);
+                (plan.nodes, plan.weather.disk_delay) = (nodes, ms(15));
+            };
+            tell(stage, |world| {
+                world.run_for(ms(4000));
+                let [leader, followers @ ..] = cast(world);
+                let before = terms_led_by(world, leader);
+                for (health, span) in [(DiskHealth::Hung, hang), (DiskHealth::Sound, ms(2000))] {
+                    followers.into_iter().for_each(|node| world.set_disk(node, health));
+                    world.run_for(span);
+                }
+                assert_still_leads(world, leader, &before);
+            });
+        }
+    }
+}
+
+#[test]
+fn replicas_that_have_all_restarted_elect_a_leader_though_they_are_far_apart() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            (0..3).for_each(|node| world.crash(node));
+            (0..3).for_each(|node| world.delay(node, (node + 1) % 3, ms(300)));
+            (0..3).for_each(|node| world.start(node));
+            assert!(world.run_until(ms(10_000), |world| world.leader(SHARD).is_some()));
+            let (since, leader) = (world.now(), world.leader(SHARD));
+            assert!(!world.run_until(ms(10_000), |world| world.leader(SHARD) != leader));
+            assert!(world.service(SHARD, since).pushes_saved > 0);
+        },
+    );
+}

@@ -13,14 +13,17 @@ use embedps_store::{Store, StoreEvent};
 
 const SHARD: ShardId = ShardId(0);
 const ROUND_BYTES: u64 = 2 << 30;
+const POOL_BYTES: u64 = 256 << 20;
 const MAX_ROUND_SYNCS: u64 = 20_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let argument = |nth| std::env::args().nth(nth).ok_or("give ENTRY_BYTES and WRITES_IN_FLIGHT");
     let (entry_bytes, in_flight): (u64, u64) = (argument(1)?.parse()?, argument(2)?.parse()?);
     let count = (ROUND_BYTES / entry_bytes).min(MAX_ROUND_SYNCS * in_flight);
-    let payloads =
-        Vec::from_iter((0..in_flight).map(|nth| Bytes::from(vec![nth as u8 | 1; entry_bytes as usize])));
+    // Gradients, and too many to stay in the CPU's caches.
+    let float = |n: u64| ((embedps_table::mix(n) >> 40) as f32 / (1 << 24) as f32 - 0.5).to_le_bytes();
+    let pool = Bytes::from_iter((0..entry_bytes.max(POOL_BYTES).div_ceil(4)).flat_map(float));
+    let payloads = Vec::from_iter(pool.chunks_exact(entry_bytes as usize).map(|it| pool.slice_ref(it)));
     let (folder, address) = (tempfile::tempdir()?, "localhost:1".into());
     let (sender, events) = mpsc::channel();
     let open = || {
@@ -60,7 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 next();
             }
             if index < first + count {
-                let payload = payloads[(index % in_flight) as usize].clone();
+                let payload = payloads[index as usize % payloads.len()].clone();
                 let entry = Entry {
                     position: Position { term: 1, index, ..Position::default() },
                     command: Command::Noop,

@@ -208,7 +208,8 @@ impl Checkpoints {
             if place.frame == frame {
                 self.bookmarks.insert(shard, next);
                 let body = window.read(place.offset + HEADER_BYTES, body_bytes, 0)?;
-                return Ok(body.and_then(|body| decode_body(place.seed, body, body_checksum)));
+                let sound = body.and_then(|body| decode_body(place.seed, body, body_checksum));
+                return Ok(sound.map(|(fields, rows)| (fields, Bytes::copy_from_slice(rows))));
             }
             place = next;
         }

@@ -3,7 +3,6 @@
 //! Each takes a seed that says where the bytes belong. Bytes that are intact but in the wrong place, such as
 //! those left in a recycled file, are then as unsound as bytes that have changed.
 
-use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
@@ -34,8 +33,8 @@ pub(crate) fn encode_body(seed: u64, value: &impl Serialize, bulk: &[u8]) -> (Ve
 }
 
 /// The value and its bulk, if they have this checksum.
-pub(crate) fn decode_body<T: DeserializeOwned>(seed: u64, body: &[u8], sum: u64) -> Option<(T, Bytes)> {
+pub(crate) fn decode_body<T: DeserializeOwned>(seed: u64, body: &[u8], sum: u64) -> Option<(T, &[u8])> {
     let (value, bulk) = postcard::take_from_bytes(body).ok()?;
     let fields = &body[..body.len() - bulk.len()];
-    (checksum(checksum(seed, fields), bulk) == sum).then(|| (value, Bytes::copy_from_slice(bulk)))
+    (checksum(checksum(seed, fields), bulk) == sum).then_some((value, bulk))
 }

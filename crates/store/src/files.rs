@@ -5,7 +5,7 @@
 //! goes through [`Disk`], which is where tests stage errors and crashes.
 
 use std::fs;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -18,7 +18,10 @@ use crate::error::Action;
 
 /// No disk in use has larger sectors, so a torn write harms no block but its own.
 pub(crate) const BLOCK_BYTES: u64 = 4096;
-/// The most bytes in one system call that writes. Enough to keep a disk busy.
+pub(crate) static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
+/// Less than this is cheaper to copy than to write from where it lies.
+pub(crate) const IN_PLACE_BYTES: usize = 128 << 10;
+/// The most bytes that are copied for one system call that writes. Enough to keep a disk busy.
 const WRITE_BYTES: usize = 4 << 20;
 /// The files hold rows and the keys of sessions, so they are for the node's user alone.
 const FILE_MODE: u32 = 0o600;
@@ -150,7 +153,8 @@ impl File {
         self.byte_len
     }
 
-    /// Writes the chunks from the start of a block, and then zeros up to `end`. Each byte is copied once.
+    /// Writes the chunks from the start of a block, and then zeros up to `end`. A large chunk that starts on a block's
+    /// boundary, in memory and in the file, is written from where it lies. All else is copied once.
     pub(crate) fn write<'a>(
         &mut self,
         buffer: &mut Buffer,
@@ -158,24 +162,41 @@ impl File {
         end: u64,
         chunks: impl IntoIterator<Item = &'a [u8]>,
     ) -> Result<()> {
-        let mut chunks = chunks.into_iter();
+        let block = BLOCK_BYTES as usize;
+        let mut chunks = chunks.into_iter().chain(std::iter::repeat(&ZEROS[..]));
         let mut chunk: &[u8] = &[];
         while offset < end {
-            let blocks = buffer.aligned(WRITE_BYTES.min((end - offset) as usize));
-            let mut room = &mut *blocks;
-            while !room.is_empty() {
+            let mut left = (end - offset) as usize;
+            let copies = buffer.aligned(WRITE_BYTES.min(left));
+            // Each with the number of copied bytes that come before it.
+            let (mut in_place, mut copied) = (Vec::new(), 0);
+            while left > 0 && copied < copies.len() {
                 if chunk.is_empty() {
-                    let Some(next) = chunks.next() else { break };
-                    chunk = next;
+                    chunk = chunks.next().expect("zeros have no end");
                 }
-                let (taken, rest) = chunk.split_at(chunk.len().min(room.len()));
-                let (target, left) = room.split_at_mut(taken.len());
-                target.copy_from_slice(taken);
-                (chunk, room) = (rest, left);
+                let bytes = chunk.len().min(left);
+                let is_aligned = copied.is_multiple_of(block) && chunk.as_ptr().addr().is_multiple_of(block);
+                let taken = if is_aligned && bytes >= IN_PLACE_BYTES {
+                    let taken = bytes - bytes % block;
+                    in_place.push((copied, &chunk[..taken]));
+                    taken
+                } else {
+                    let taken = bytes.min(copies.len() - copied);
+                    copies[copied..][..taken].copy_from_slice(&chunk[..taken]);
+                    copied += taken;
+                    taken
+                };
+                (chunk, left) = (&chunk[taken..], left - taken);
             }
-            room.fill(0);
-            self.transfer(Action::Write, |file| file.write_all_at(blocks, offset))?;
-            offset += blocks.len() as u64;
+            let (mut slices, mut from) = (Vec::new(), 0);
+            for (to, blocks) in in_place.into_iter().chain([(copied, &[][..])]) {
+                slices.extend(
+                    [&copies[from..to], blocks].into_iter().filter(|it| !it.is_empty()).map(IoSlice::new),
+                );
+                from = to;
+            }
+            self.transfer(Action::Write, |file| write_all_at(file, &mut slices.clone(), offset))?;
+            offset = end - left as u64;
             self.byte_len = self.byte_len.max(offset);
         }
         Ok(())
@@ -202,12 +223,24 @@ impl File {
     }
 }
 
+fn write_all_at(file: &fs::File, mut slices: &mut [IoSlice], mut offset: u64) -> io::Result<()> {
+    while !slices.is_empty() {
+        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, slices, offset))?;
+        if written == 0 {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut slices, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
 /// Memory that starts on a block's boundary, as `O_DIRECT` demands. It grows with the largest use.
 #[derive(Default)]
 pub(crate) struct Buffer(Vec<u8>);
 
 impl Buffer {
-    fn aligned(&mut self, bytes: usize) -> &mut [u8] {
+    pub(crate) fn aligned(&mut self, bytes: usize) -> &mut [u8] {
         let block = BLOCK_BYTES as usize;
         if self.0.len() < bytes + block {
             self.0 = vec![0; bytes.next_power_of_two() + block];

@@ -15,12 +15,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread;
 
-use embedps_protocol::Entry;
-
 use super::format::{BatchId, HEADER_BYTES, Header, Location, Place, decode_directory};
 use super::shelf::file_path;
 use crate::FileError;
-use crate::checksum::{checksum, decode_body};
+use crate::checksum::checksum;
 use crate::files::{BLOCK_BYTES, Buffer, Disk, Window};
 
 /// Files walked at once. Each walk waits for one small read after another.
@@ -139,9 +137,9 @@ impl Search<'_> {
         let mut window = self.window(batch.place.file, buffer)?;
         let Some(records) = decode_directory(&batch.directory) else { return Ok(false) };
         let located = batch.header.locate(batch.place, records);
-        for (_, Location { offset, body, .. }) in located.filter(|(_, location)| location.body.bytes > 0) {
-            let bytes = window.read(offset, body.bytes, READ_AHEAD_BYTES)?;
-            if bytes.and_then(|bytes| decode_body::<Entry>(0, bytes, body.checksum)).is_none() {
+        for (_, Location { offset, body, .. }) in located.filter(|(_, location)| location.body.bytes() > 0) {
+            let bytes = window.read(offset, body.bytes(), READ_AHEAD_BYTES)?;
+            if bytes.and_then(|bytes| body.decode(bytes)).is_none() {
                 return Ok(false);
             }
         }

@@ -4,18 +4,26 @@
 //! header | directory | body | body | ... | zeros to the end of the block
 //! ```
 //!
+//! Bodies are [packed](super::packing) into one buffer, which is the only copy that is made of them. If they are large
+//! they start on a block's boundary, so that the disk can take them from there.
+//!
 //! The directory holds every record but the payloads, so a restart reads little else. Each entry also has a body,
 //! the entry and its payload, so reading one back needs nothing else. The header's checksum covers the
 //! directory's, and that covers the bodies'. It is seeded with the disk's ID, the file's number and the offset:
 //! neither a recycled file's old batches nor a client's payload can pass for a header.
 
 use bytes::Bytes;
+use embedps_protocol::Entry;
+use embedps_protocol::codec::encoded_bytes;
 use embedps_replica::disk::Record;
 
-use crate::checksum::{checksum, decode_words, encode_body, encode_words};
-use crate::files::whole_blocks;
+use super::packing::{max_packed_bytes, max_unpacked_bytes, pack, unpack};
+use crate::checksum::{checksum, decode_body, decode_words, encode_body, encode_words};
+use crate::files::{Buffer, IN_PLACE_BYTES, ZEROS, whole_blocks};
 
 pub(super) const HEADER_BYTES: u64 = 64;
+/// The most that the packed bodies of a batch take. The rest stay as they are, lest a huge entry be in memory twice.
+pub(super) const MAX_PACKED_BYTES: usize = 16 << 20;
 
 /// Names a batch, and with it all those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -95,14 +103,15 @@ impl Header {
         let mut offset = place.offset + self.bodies_offset();
         records.into_iter().map(move |(record, body)| {
             let location = Location { file: place.file, offset, body };
-            offset += body.bytes;
+            offset += body.bytes();
             (record, location)
         })
     }
 
     /// From the start of the batch to its first body.
     fn bodies_offset(&self) -> u64 {
-        HEADER_BYTES + self.directory_bytes
+        let offset = HEADER_BYTES + self.directory_bytes;
+        if self.bodies_bytes < IN_PLACE_BYTES as u64 { offset } else { whole_blocks(offset) }
     }
 
     /// From the start of the batch to the next.
@@ -114,8 +123,28 @@ impl Header {
 /// Describes a record's body. All zero unless the record is an entry.
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Body {
-    pub(super) bytes: u64,
-    pub(super) checksum: u64,
+    stored_bytes: u32,
+    checksum: u64,
+    is_packed: bool,
+}
+
+impl Body {
+    pub(super) fn bytes(&self) -> u64 {
+        self.stored_bytes.into()
+    }
+
+    /// The most that it takes once it is unpacked.
+    pub(super) fn max_decoded_bytes(&self) -> usize {
+        let bytes = self.stored_bytes as usize;
+        if self.is_packed { max_unpacked_bytes(bytes) } else { bytes }
+    }
+
+    /// The entry, if these are the bytes that were written.
+    pub(super) fn decode(&self, bytes: &[u8]) -> Option<Entry> {
+        let (entry, stored) = decode_body(0, bytes, self.checksum)?;
+        let payload = if self.is_packed { unpack(stored)?.into() } else { Bytes::copy_from_slice(stored) };
+        Some(Entry { payload, ..entry })
+    }
 }
 
 /// Where an entry's body is.
@@ -134,22 +163,39 @@ pub(super) fn decode_directory(bytes: &[u8]) -> Option<Vec<(Record, Body)>> {
 pub(super) struct Contents<'a> {
     pub(super) records: Vec<(&'a Record, Body)>,
     directory: Vec<u8>,
-    bodies: Vec<(Vec<u8>, &'a Bytes)>,
+    packed: &'a [u8],
+    /// The bodies after those.
+    unpacked: Vec<(Vec<u8>, &'a Bytes)>,
 }
 
 impl<'a> Contents<'a> {
-    pub(super) fn new(records: impl IntoIterator<Item = &'a Record>) -> Self {
-        let mut bodies = Vec::new();
+    pub(super) fn new(records: &'a [Record], buffer: &'a mut Buffer) -> Self {
+        let max_bytes = |entry: &Entry| encoded_bytes(entry) + max_packed_bytes(entry.payload.len());
+        let wanted = records
+            .iter()
+            .map(|record| if let Record::Entry(_, entry) = record { max_bytes(entry) } else { 0 });
+        let room = buffer.aligned(wanted.sum::<usize>().min(MAX_PACKED_BYTES));
+        let (mut used, mut unpacked) = (0, Vec::new());
         let describe = |record: &'a Record| {
             let Record::Entry(_, entry) = record else { return (record, Body::default()) };
-            let (fields, checksum) = encode_body(0, entry, &entry.payload);
-            let bytes = (fields.len() + entry.payload.len()) as u64;
-            bodies.push((fields, &entry.payload));
-            (record, Body { bytes, checksum })
+            let is_packed = unpacked.is_empty() && used + max_bytes(entry) <= room.len();
+            if !is_packed {
+                let (fields, checksum) = encode_body(0, entry, &entry.payload);
+                let stored_bytes = (fields.len() + entry.payload.len()) as u32;
+                unpacked.push((fields, &entry.payload));
+                return (record, Body { stored_bytes, checksum, is_packed });
+            }
+            let (for_fields, for_payload) = room[used..].split_at_mut(encoded_bytes(entry));
+            let payload_bytes = pack(&entry.payload, for_payload);
+            // At once, while it is in the CPU's cache.
+            let (fields, checksum) = encode_body(0, entry, &for_payload[..payload_bytes]);
+            for_fields.copy_from_slice(&fields);
+            used += fields.len() + payload_bytes;
+            (record, Body { stored_bytes: (fields.len() + payload_bytes) as u32, checksum, is_packed })
         };
-        let records: Vec<_> = records.into_iter().map(describe).collect();
+        let records: Vec<_> = records.iter().map(describe).collect();
         let directory = postcard::to_stdvec(&records).expect("a Vec accepts every value");
-        Self { records, directory, bodies }
+        Self { records, directory, packed: &room[..used], unpacked }
     }
 
     /// The same behind other records, none of which is an entry.
@@ -157,7 +203,7 @@ impl<'a> Contents<'a> {
         let others = others.iter().map(|record| (record, Body::default()));
         let records: Vec<_> = others.chain(self.records.iter().copied()).collect();
         let directory = postcard::to_stdvec(&records).expect("a Vec accepts every value");
-        Self { records, directory, bodies: self.bodies.clone() }
+        Self { records, directory, packed: self.packed, unpacked: self.unpacked.clone() }
     }
 
     /// The part of the header that describes the contents.
@@ -165,14 +211,18 @@ impl<'a> Contents<'a> {
         Header {
             directory_bytes: self.directory.len() as u64,
             directory_checksum: checksum(0, &self.directory),
-            bodies_bytes: self.records.iter().map(|(_, body)| body.bytes).sum(),
+            bodies_bytes: self.records.iter().map(|(_, body)| body.bytes()).sum(),
             ..Header::default()
         }
     }
 
     /// All that follows the header.
     pub(super) fn chunks(&self) -> impl Iterator<Item = &[u8]> {
-        let bodies = self.bodies.iter().flat_map(|(fields, payload)| [&fields[..], &payload[..]]);
-        [&self.directory[..]].into_iter().chain(bodies)
+        let bodies_bytes = self.records.iter().map(|(_, body)| body.bytes()).sum();
+        let header =
+            Header { directory_bytes: self.directory.len() as u64, bodies_bytes, ..Header::default() };
+        let gap = &ZEROS[..(header.bodies_offset() - HEADER_BYTES - header.directory_bytes) as usize];
+        let unpacked = self.unpacked.iter().flat_map(|(fields, payload)| [&fields[..], &payload[..]]);
+        [&self.directory[..], gap, self.packed].into_iter().chain(unpacked)
     }
 }

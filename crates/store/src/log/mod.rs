@@ -13,6 +13,7 @@
 mod chain;
 mod format;
 mod index;
+mod packing;
 mod queue;
 mod reader;
 mod restart;

@@ -11,14 +11,14 @@ use std::time::{Duration, Instant};
 use embedps_protocol::{Entry, ShardId};
 use embedps_replica::disk::{DiskEvent, LogOp, Record};
 
-use super::format::{Contents, Location};
+use super::format::{Contents, Location, MAX_PACKED_BYTES};
 use super::reader::Read;
 use super::writer::Writer;
-use crate::files::Result;
+use crate::files::{Buffer, Result};
 use crate::outbox::Outbox;
 
 /// A batch takes no further write once it has this much. More would gain nothing and delay the first.
-const BATCH_BYTES: usize = 16 << 20;
+const BATCH_BYTES: usize = MAX_PACKED_BYTES;
 /// How often an idle log looks for files to give back.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// How often a write is tried on a full disk.
@@ -32,6 +32,7 @@ pub(crate) fn serve(
     outbox: &Outbox,
 ) -> Result<()> {
     let mut queue = Queue { writer, ops, reader, outbox, waiting: VecDeque::new(), closed: false };
+    let bodies = &mut Buffer::default();
     let mut patience = IDLE_PERIOD;
     loop {
         queue.receive(patience);
@@ -44,7 +45,7 @@ pub(crate) fn serve(
             queue.finish(op.clone(), &mut [].into_iter());
             queue.waiting.pop_front();
         }
-        if !queue.write_batch()? {
+        if !queue.write_batch(bodies)? {
             return Ok(());
         }
         queue.writer.release_files()?;
@@ -81,7 +82,7 @@ impl Queue<'_> {
     }
 
     /// Carries out the requests at the front, up to one batch of writes. False if it gave up waiting for room.
-    fn write_batch(&mut self) -> Result<bool> {
+    fn write_batch(&mut self, bodies: &mut Buffer) -> Result<bool> {
         let mut writes: Vec<Record> = Vec::new();
         let (mut write_count, mut bytes) = (0, 0);
         for op in &self.waiting {
@@ -96,7 +97,7 @@ impl Queue<'_> {
         }
         let mut locations = Vec::new().into_iter();
         if !writes.is_empty() {
-            let Some(appended) = self.append(&Contents::new(&writes))? else { return Ok(false) };
+            let Some(appended) = self.append(&Contents::new(&writes, bodies))? else { return Ok(false) };
             locations = appended.into_iter();
         }
         while let Some(op) = self.waiting.pop_front() {
@@ -179,7 +180,7 @@ impl Queue<'_> {
                 let mut bytes = 0;
                 for location in index.locate(shard, from, to) {
                     read.entries.push((shelf.pin(location.file), location));
-                    bytes += size_of::<Entry>() + location.body.bytes as usize;
+                    bytes += size_of::<Entry>() + location.body.max_decoded_bytes();
                     if bytes >= max_bytes {
                         break;
                     }

@@ -10,7 +10,6 @@ use embedps_protocol::{Entry, ShardId};
 use embedps_replica::disk::{Damaged, DiskEvent, Ticket};
 
 use super::format::Location;
-use crate::checksum::decode_body;
 use crate::files::{Buffer, Disk, Result, Window};
 use crate::outbox::Outbox;
 
@@ -44,20 +43,16 @@ pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) 
 fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Option<Vec<Entry>>> {
     let buffer = &mut Buffer::default();
     let mut entries = Vec::with_capacity(wanted.len());
-    let end = |location: &Location| location.offset + location.body.bytes;
+    let end = |location: &Location| location.offset + location.body.bytes();
     for in_file in wanted.chunk_by(|(_, a), (_, b)| a.file == b.file) {
         let mut window = Window::new(disk.open(&in_file[0].0)?, buffer);
         for cluster in in_file.chunk_by(|(_, a), (_, b)| b.offset <= end(a) + GAP_BYTES) {
             let cluster_end = end(&cluster[cluster.len() - 1].1);
             for (_, location) in cluster {
                 let ahead_bytes = READ_AHEAD_BYTES.min(cluster_end - end(location));
-                let body = window.read(location.offset, location.body.bytes, ahead_bytes)?;
-                let Some((entry, payload)) =
-                    body.and_then(|body| decode_body(0, body, location.body.checksum))
-                else {
-                    return Ok(None);
-                };
-                entries.push(Entry { payload, ..entry });
+                let body = window.read(location.offset, location.body.bytes(), ahead_bytes)?;
+                let Some(entry) = body.and_then(|body| location.body.decode(body)) else { return Ok(None) };
+                entries.push(entry);
             }
         }
     }

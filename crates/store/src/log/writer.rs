@@ -42,7 +42,8 @@ impl Writer {
         let (file, first_file) = (shelf.edit_last()?, shelf.first);
         let (buffer, nonce) = (Buffer::default(), random());
         let mut writer = Self { index, shelf, mark, buffer, file, end, last, nonce, first_file };
-        let contents = Contents::new(records);
+        let bodies = &mut Buffer::default();
+        let contents = Contents::new(records, bodies);
         match writer.append_here(&contents, false) {
             Ok(locations) => {
                 records.iter().zip(locations).for_each(|(record, at)| writer.index.apply(record, at))
@@ -74,7 +75,7 @@ impl Writer {
     /// Lets go of the files that hold no live entry. The log says so first, or they would be missed.
     pub(super) fn release_files(&mut self) -> Result<()> {
         if self.needed_file() > self.first_file {
-            match self.append_here(&Contents::new([]), false) {
+            match self.append_here(&Contents::new(&[], &mut Buffer::default()), false) {
                 Err(error) if !error.wants_room() => return Err(error),
                 _ => {}
             }

@@ -164,3 +164,30 @@ fn a_read_stops_at_its_size_and_a_huge_entry_comes_back_whole() {
         assert!(entries.into_iter().map(|entry| Record::Entry(A, entry)).eq(expected.iter().cloned()));
     }
 }
+
+#[test]
+fn gradients_take_less_room_and_come_back_whole_from_batches_of_any_size() {
+    let gradients = |index: u64, bytes: usize| {
+        let float = |at: u64| (embedps_table::mix(index << 32 | at) >> 40) as f32 / 1e7 - 0.8;
+        let payload = (0..).map(float).flat_map(f32::to_le_bytes).take(bytes).collect();
+        let position = Position { term: 1, index, ..Position::default() };
+        Record::Entry(A, Entry { position, command: Command::Noop, payload })
+    };
+    let (machine, mut state, mut index) = (Machine::new(), State::default(), 0);
+    let mut write = |sizes: &[usize]| {
+        let records = sizes.iter().map(|bytes| {
+            index += 1;
+            gradients(index, *bytes)
+        });
+        let records = Vec::from_iter(records.chain([meta(A, 1)]));
+        machine.open().0.write(records.clone());
+        state.apply(&records);
+        let (running, found) = machine.open();
+        assert!(running.contents(&found).unwrap() == state, "after {sizes:?}");
+        found.log_bytes
+    };
+    assert!(write(&[350_001, 0, 7, 2_000_000]) < 2_350_000 * 9 / 10);
+    write(&[100_000]);
+    // The second has no room to be packed in, and so the third is not packed either.
+    write(&[300_000, 17 << 20, 5_000]);
+}

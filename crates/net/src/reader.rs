@@ -45,18 +45,14 @@ impl Reader {
                 if length > MAX_MESSAGE_BYTES {
                     return Err(Error::Oversized { bytes: length, limit_bytes: MAX_MESSAGE_BYTES });
                 }
-                self.partial = Some((take_buffer(length), length));
+                self.partial = Some((Vec::with_capacity(length), length));
             }
             if let Some((message, length)) = &mut self.partial {
                 message.put((&mut self.buffer).take(*length - message.len()));
                 if message.len() == *length {
                     let message = std::mem::take(message);
                     self.partial = None;
-                    return Ok(if is_pooled(message.len()) {
-                        Bytes::from_owner(Pooled(message))
-                    } else {
-                        message.into()
-                    });
+                    return Ok(message.into());
                 }
             }
             self.fill().await?;
@@ -113,42 +109,5 @@ impl Reader {
         };
         self.meter.count(read_bytes);
         if read_bytes == 0 { Err(Error::Closed) } else { Ok(()) }
-    }
-}
-
-/// For a trial: buffers for large messages, the one freed last on top.
-static POOL: std::sync::Mutex<Vec<Vec<u8>>> = std::sync::Mutex::new(Vec::new());
-static IS_POOL_ON: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("EMBEDPS_TRIAL_POOL").is_some());
-
-fn is_pooled(length: usize) -> bool {
-    *IS_POOL_ON && (64 << 10..=16 << 20).contains(&length)
-}
-
-fn take_buffer(length: usize) -> Vec<u8> {
-    if !is_pooled(length) {
-        return Vec::with_capacity(length);
-    }
-    let mut pool = POOL.lock().expect("a panic aborts the process");
-    let fitting = pool.iter().rposition(|buffer| (length..length * 3 / 2).contains(&buffer.capacity()));
-    fitting.map_or_else(|| Vec::with_capacity(length + length / 8), |at| pool.remove(at))
-}
-
-struct Pooled(Vec<u8>);
-
-impl AsRef<[u8]> for Pooled {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl Drop for Pooled {
-    fn drop(&mut self) {
-        self.0.clear();
-        let mut pool = POOL.lock().expect("a panic aborts the process");
-        if pool.len() == 256 {
-            pool.remove(0);
-        }
-        pool.push(std::mem::take(&mut self.0));
     }
 }

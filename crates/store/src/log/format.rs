@@ -25,10 +25,6 @@ pub(super) const HEADER_BYTES: u64 = 64;
 /// The most that the packed bodies of a batch take. The rest stay as they are, lest a huge entry be in memory twice.
 pub(super) const MAX_PACKED_BYTES: usize = 16 << 20;
 
-/// For a trial: `copy`, `place` or `pack`.
-static WAY: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("EMBEDPS_TRIAL_LOG").unwrap_or("pack".into()));
-
 /// Names a batch, and with it all those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct BatchId {
@@ -106,7 +102,6 @@ impl Header {
     ) -> impl Iterator<Item = (R, Location)> {
         let mut offset = place.offset + self.bodies_offset();
         records.into_iter().map(move |(record, body)| {
-            offset += u64::from(body.lead_bytes);
             let location = Location { file: place.file, offset, body };
             offset += body.bytes();
             (record, location)
@@ -131,8 +126,6 @@ pub(super) struct Body {
     stored_bytes: u32,
     checksum: u64,
     is_packed: bool,
-    /// Zeros before it.
-    lead_bytes: u16,
 }
 
 impl Body {
@@ -182,22 +175,15 @@ impl<'a> Contents<'a> {
             .iter()
             .map(|record| if let Record::Entry(_, entry) = record { max_bytes(entry) } else { 0 });
         let room = buffer.aligned(wanted.sum::<usize>().min(MAX_PACKED_BYTES));
-        let (mut packed_bytes, mut used, mut unpacked) = (0, 0, Vec::new());
+        let (mut used, mut unpacked) = (0, Vec::new());
         let describe = |record: &'a Record| {
             let Record::Entry(_, entry) = record else { return (record, Body::default()) };
-            let is_packed = *WAY == "pack" && unpacked.is_empty() && used + max_bytes(entry) <= room.len();
+            let is_packed = unpacked.is_empty() && used + max_bytes(entry) <= room.len();
             if !is_packed {
                 let (fields, checksum) = encode_body(0, entry, &entry.payload);
                 let stored_bytes = (fields.len() + entry.payload.len()) as u32;
-                let lead_bytes = if *WAY == "place" && entry.payload.len() >= IN_PLACE_BYTES {
-                    entry.payload.as_ptr().addr().wrapping_sub(used + fields.len()) % 4096
-                } else {
-                    0
-                };
-                used += lead_bytes + stored_bytes as usize;
-                let (fields, lead_bytes) = ([&ZEROS[..lead_bytes], &fields].concat(), lead_bytes as u16);
                 unpacked.push((fields, &entry.payload));
-                return (record, Body { stored_bytes, checksum, is_packed, lead_bytes });
+                return (record, Body { stored_bytes, checksum, is_packed });
             }
             let (for_fields, for_payload) = room[used..].split_at_mut(encoded_bytes(entry));
             let payload_bytes = pack(&entry.payload, for_payload);
@@ -205,20 +191,11 @@ impl<'a> Contents<'a> {
             let (fields, checksum) = encode_body(0, entry, &for_payload[..payload_bytes]);
             for_fields.copy_from_slice(&fields);
             used += fields.len() + payload_bytes;
-            packed_bytes = used;
-            (
-                record,
-                Body {
-                    stored_bytes: (fields.len() + payload_bytes) as u32,
-                    checksum,
-                    is_packed,
-                    lead_bytes: 0,
-                },
-            )
+            (record, Body { stored_bytes: (fields.len() + payload_bytes) as u32, checksum, is_packed })
         };
         let records: Vec<_> = records.iter().map(describe).collect();
         let directory = postcard::to_stdvec(&records).expect("a Vec accepts every value");
-        Self { records, directory, packed: &room[..packed_bytes], unpacked }
+        Self { records, directory, packed: &room[..used], unpacked }
     }
 
     /// The same behind other records, none of which is an entry.
@@ -234,27 +211,18 @@ impl<'a> Contents<'a> {
         Header {
             directory_bytes: self.directory.len() as u64,
             directory_checksum: checksum(0, &self.directory),
-            bodies_bytes: self
-                .records
-                .iter()
-                .map(|(_, body)| body.bytes() + u64::from(body.lead_bytes))
-                .sum(),
+            bodies_bytes: self.records.iter().map(|(_, body)| body.bytes()).sum(),
             ..Header::default()
         }
     }
 
     /// All that follows the header.
     pub(super) fn chunks(&self) -> impl Iterator<Item = &[u8]> {
-        let bodies_bytes =
-            self.records.iter().map(|(_, body)| body.bytes() + u64::from(body.lead_bytes)).sum();
+        let bodies_bytes = self.records.iter().map(|(_, body)| body.bytes()).sum();
         let header =
             Header { directory_bytes: self.directory.len() as u64, bodies_bytes, ..Header::default() };
         let gap = &ZEROS[..(header.bodies_offset() - HEADER_BYTES - header.directory_bytes) as usize];
-        let unpacked = self.unpacked.iter().flat_map(|(fields, payload)| {
-            let (head, rest) =
-                payload.split_at((payload.as_ptr().addr().wrapping_neg() % 4096).min(payload.len()));
-            [&fields[..], head, rest]
-        });
+        let unpacked = self.unpacked.iter().flat_map(|(fields, payload)| [&fields[..], &payload[..]]);
         [&self.directory[..], gap, self.packed].into_iter().chain(unpacked)
     }
 }

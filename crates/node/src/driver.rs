@@ -137,7 +137,7 @@ impl Driver {
 
     fn snapshot(&self, now: Time) -> Snapshot {
         let mut report = self.node.report(now);
-        complete(&mut report, &self.watch, now);
+        complete(&mut report, &self.watch, &self.store, now);
         Snapshot {
             report,
             map: self.node.map().cloned(),
@@ -168,7 +168,7 @@ impl Driver {
             match output {
                 Output::Response(id, mut response) => {
                     if let Ok(Answer::Report(report)) = &mut response.result {
-                        complete(report, &self.watch, now);
+                        complete(report, &self.watch, &self.store, now);
                     }
                     self.clients.respond(id, response);
                 }
@@ -185,8 +185,9 @@ impl Driver {
 }
 
 /// Adds what the IO-free node cannot know.
-fn complete(report: &mut NodeReport, watch: &Watch, now: Time) {
+fn complete(report: &mut NodeReport, watch: &Watch, store: &Store, now: Time) {
     machine::fill_in(&mut report.counters);
+    report.counters.disk_written_bytes = store.written_bytes();
     report.activity = watch.activity(now);
 }
 

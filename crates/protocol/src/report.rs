@@ -52,9 +52,8 @@ pub struct Counters {
     /// Copies taken from other replicas, to their end.
     pub copies: u64,
     pub checkpoints: u64,
-    /// Log and checkpoints.
+    /// To the log and to checkpoints. This and the fields below are filled in by the node's driver.
     pub disk_written_bytes: u64,
-    /// This and the fields below are filled in by the node's driver.
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub cpu: Duration,

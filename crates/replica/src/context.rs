@@ -238,7 +238,6 @@ impl Context {
             Record::Map(_) | Record::Meta(..) | Record::Clear(_) => encoded_bytes(&record),
         };
         self.log_offset += bytes as u64;
-        self.counters.disk_written_bytes += bytes as u64;
         let (ticket, mut records) = self.batch.take().unwrap_or_else(|| (self.ticket(), Vec::new()));
         records.push(record);
         self.batch = Some((ticket, records));

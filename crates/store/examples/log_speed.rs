@@ -11,6 +11,10 @@ use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId};
 use embedps_replica::disk::{DiskEvent, LogOp, Meta, Record, Ticket};
 use embedps_store::{Store, StoreEvent};
 
+/// The node's own. With the system's, reading would be a measure of page faults.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const SHARD: ShardId = ShardId(0);
 const ROUND_BYTES: u64 = 2 << 30;
 const POOL_BYTES: u64 = 256 << 20;

@@ -8,6 +8,8 @@ use std::fs;
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{Advice, OFlags};
 use rustix::io::Errno;
@@ -61,9 +63,11 @@ pub(crate) type Fault = dyn Fn(Action, &Path) -> io::Result<()> + Send + Sync;
 /// The filesystem.
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
+    /// To the log and to checkpoints, with their padding.
+    pub(crate) written_bytes: Arc<AtomicU64>,
     /// Runs before each step.
     #[cfg(test)]
-    pub(crate) fault: Option<std::sync::Arc<Fault>>,
+    pub(crate) fault: Option<Arc<Fault>>,
 }
 
 impl Disk {
@@ -196,6 +200,7 @@ impl File {
                 from = to;
             }
             self.transfer(Action::Write, |file| write_all_at(file, &mut slices.clone(), offset))?;
+            self.disk.written_bytes.fetch_add(end - left as u64 - offset, Ordering::Relaxed);
             offset = end - left as u64;
             self.byte_len = self.byte_len.max(offset);
         }

@@ -25,6 +25,7 @@ mod tests;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -72,6 +73,7 @@ pub struct Store {
     // Fields drop in this order: closing the queues ends the threads, and the lock outlasts them.
     log: mpsc::Sender<LogOp>,
     checkpoints: mpsc::Sender<(ShardId, CheckpointOp)>,
+    written_bytes: Arc<AtomicU64>,
     _threads: Threads,
     _lock: Lock,
 }
@@ -119,11 +121,19 @@ impl Store {
         let (log, log_ops) = mpsc::channel();
         let (reader, reads) = mpsc::channel();
         let (checkpoint_queue, checkpoint_ops) = mpsc::channel();
-        let disk = disk.clone();
+        let (disk, written_bytes) = (disk.clone(), Arc::clone(&disk.written_bytes));
         threads.start("log-writer", &outbox, move |outbox| log::serve(writer, &log_ops, &reader, outbox))?;
         threads.start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &reads, outbox))?;
         threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;
-        Ok((Self { log, checkpoints: checkpoint_queue, _threads: threads, _lock: lock }, found))
+        Ok((
+            Self { log, checkpoints: checkpoint_queue, written_bytes, _threads: threads, _lock: lock },
+            found,
+        ))
+    }
+
+    /// What has really been written to the log and to checkpoints, since the folder was opened.
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(Ordering::Relaxed)
     }
 
     /// Queues a request to the log, and returns at once.

@@ -157,7 +157,6 @@ impl Replica {
         draft.cut_bytes += piece.rows.len() as u64;
         draft.writing.push(ticket);
         cx.checkpoint_credit_bytes -= if draft.paced { piece.rows.len() as i64 } else { 0 };
-        cx.counters.disk_written_bytes += piece.rows.len() as u64;
         cx.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
     }
 

@@ -66,6 +66,7 @@ impl Machine {
                 let fault = fault.lock().unwrap().clone();
                 fault.map_or(Ok(()), |fault| fault(action, path))
             })),
+            ..Disk::default()
         };
         let options = Options { log_file_bytes: FILE_BYTES, mark_folder: self.marks() };
         let (sender, events) = mpsc::channel();

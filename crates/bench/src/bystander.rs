@@ -17,7 +17,8 @@ const IDS_PER_PULL: usize = 256;
 
 /// Returns its pulls, as steps that push nothing.
 pub(crate) fn run(shared: &Shared, client: &Client, hot_shard: u32) -> Vec<Step> {
-    let Shared { job, table, clock, runtime, .. } = shared;
+    let Shared { job, tables, clock, runtime, .. } = shared;
+    let table = &tables[0];
     let (map, mut random) = (client.map(), Random::seed_from_u64(job.seed));
     let pull = |due| {
         let ids = std::iter::repeat_with(|| id_of(random.random_range(0..job.rows)));

@@ -120,14 +120,20 @@ pub(crate) fn completed(steps: &[Step], job: &Job) -> (u64, u64) {
 }
 
 pub(crate) fn completed_in(steps: &[Step], window: &Range<Duration>) -> (u64, u64) {
-    let in_window = |step: &&Step| {
+    done_in(steps, window)
+        .fold((0, 0), |(steps, rows), step| (steps + 1, rows + u64::from(step.distinct_ids)))
+}
+
+/// The IDs of those same steps, with their repeats.
+pub(crate) fn completed_ids(steps: &[Step], job: &Job) -> u64 {
+    done_in(steps, &(job.opens()..job.closes())).map(|step| u64::from(step.ids)).sum()
+}
+
+fn done_in<'a>(steps: &'a [Step], window: &Range<Duration>) -> impl Iterator<Item = &'a Step> {
+    steps.iter().filter(|step| {
         let done = step.done_us.map(|micros| step.due() + Duration::from_micros(micros.into()));
         done.is_some_and(|done| window.contains(&done))
-    };
-    steps
-        .iter()
-        .filter(in_window)
-        .fold((0, 0), |(steps, rows), step| (steps + 1, rows + u64::from(step.distinct_ids)))
+    })
 }
 
 pub(crate) fn backlog_grows(steps: &[Step], job: &Job) -> bool {

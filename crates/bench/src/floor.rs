@@ -19,7 +19,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 
 use crate::clock::thread_cpu;
-use crate::job::DIM;
+use crate::tables::DIM;
 use crate::text::row;
 
 /// Of each measurement but the disk's, which is cut into slices of this length.

@@ -4,29 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use embedps_table::{Init, Optimizer, TableSpec, Wire};
+use embedps_table::Wire;
 use serde::{Deserialize, Serialize};
 
 use crate::options::{RunOptions, Workload};
+use crate::tables::{self, Definition};
 
 /// Of every fault but a pause, and of a surge.
 pub(crate) const USUAL_LENGTH: Duration = Duration::from_secs(10);
-
-/// Floats in a row of the table under load.
-pub(crate) const DIM: usize = 64;
-
-/// The definition of the table under load.
-pub(crate) const TABLE_SPEC: TableSpec = TableSpec::new(
-    DIM as u32,
-    Optimizer::RowwiseAdagrad { lr: 0.05, eps: 1e-8 },
-    Init::Uniform { low: -0.01, high: 0.01 },
-    0,
-);
-
-/// The table keeps its name and IDs from run to run, so that one preload serves them all.
-pub(crate) fn table_name(rows: u64, wire: Wire) -> String {
-    if wire == Wire::Float32 { format!("bench-{rows}") } else { format!("bench-{rows}-{wire}") }
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Job {
@@ -136,6 +121,10 @@ impl Job {
             new_ids_percent: 0,
             surge: None,
         }
+    }
+
+    pub(crate) fn tables(&self) -> Vec<Definition> {
+        tables::definitions(self.workload, self.rows, self.wire)
     }
 
     pub(crate) fn period(&self) -> Duration {

@@ -35,6 +35,9 @@ pub(crate) enum Action {
         /// As in the runs
         #[arg(long, default_value_t)]
         wire: Wire,
+        /// As in the runs
+        #[arg(long, value_enum, default_value = "standard")]
+        workload: Workload,
         /// Load only this share of the rows; I counts from 0
         #[arg(long, value_name = "I/N", default_value = "0/1")]
         part: Part,
@@ -219,6 +222,14 @@ pub(crate) enum Workload {
     HotShard,
     /// 600,000 IDs a step, fetched one step ahead
     FullStep,
+    /// The table starts with no rows, in every run
+    Empty,
+    /// Every 10 s, each of the most popular 1% of rows gives way to a new one
+    Drift,
+    /// Workers take steps of unequal sizes, and for 1 s in every 5 the larger ones are four times as large
+    Bursts,
+    /// 36 tables of 4 to 256 floats and of unequal sizes share the rows, and each step's IDs
+    ManyTables,
 }
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

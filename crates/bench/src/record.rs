@@ -23,7 +23,7 @@ use crate::meter::ServerUse;
 use crate::options::Part;
 
 /// Opens a file, and gives the version of its format.
-const MAGIC: &[u8] = b"embedps bench 5\n";
+const MAGIC: &[u8] = b"embedps bench 6\n";
 
 /// The most error messages kept. Failed steps are all counted.
 const MAX_ERROR_MESSAGES: usize = 5;
@@ -70,6 +70,7 @@ pub(crate) struct Step {
     pub(crate) ack_us: Option<u32>,
     /// From when it was due until then.
     pub(crate) done_us: Option<u32>,
+    pub(crate) ids: u32,
     pub(crate) distinct_ids: u32,
 }
 

@@ -10,6 +10,7 @@ use crate::figures::{self, FaultFigures, Latency, MAX_ACK_MS, MAX_STEP_WAIT_MS, 
 use crate::floor::{Floor, Limit};
 use crate::job::Job;
 use crate::meter::ServerUse;
+use crate::options::Workload;
 use crate::record::{Record, Trace};
 use crate::surge::SurgeFigures;
 
@@ -51,6 +52,8 @@ pub(crate) struct Speed {
     pub(crate) latency: Latency,
     /// On `hot-shard`: of small pulls that touch only the other shards.
     pub(crate) other_shards_pull_ms: Option<Spread>,
+    /// On `bursts`: of the workers with the smallest steps.
+    pub(crate) smallest_steps: Option<Latency>,
     pub(crate) backlog_grows: bool,
     /// Empty if this load is within capacity.
     pub(crate) missed_targets: Vec<&'static str>,
@@ -165,10 +168,17 @@ impl Speed {
         };
         Speed {
             rows_per_s: rows as f64 / f64::from(job.seconds),
-            ids_per_s: completed as f64 * f64::from(job.ids_per_step) / f64::from(job.seconds),
+            ids_per_s: figures::completed_ids(steps, job) as f64 / f64::from(job.seconds),
             rows_per_step: rows as f64 / completed as f64,
             latency,
             other_shards_pull_ms: (bystander.steps > 0).then_some(bystander.step_wait_ms),
+            smallest_steps: (job.workload == Workload::Bursts).then(|| {
+                let least = steps.iter().map(|step| step.ids).min();
+                Latency::of(
+                    &Vec::from_iter(steps.iter().filter(|step| Some(step.ids) == least).copied()),
+                    counts,
+                )
+            }),
             backlog_grows,
             missed_targets: targets.into_iter().filter(|(met, _)| !met).map(|(_, target)| target).collect(),
             per_row: PerRow {

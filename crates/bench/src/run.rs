@@ -8,15 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use embedps_client::{Client, Keys};
 use embedps_protocol::MAX_STALENESS;
+use embedps_table::Table;
 use futures_util::future::try_join_all;
 
 use crate::batches::Batches;
 use crate::clock::{Clock, nanos, process_cpu};
 use crate::cluster::{Cluster, Processes};
 use crate::fault::Fault;
-use crate::job::{Job, table_name};
-use crate::options::Part;
+use crate::job::Job;
+use crate::options::{Part, Workload};
 use crate::record::{Record, Trace};
+use crate::tables::Definition;
 use crate::worker::{Progress, Shared, Worker, recorded_pull};
 use crate::{bystander, meter, oracle, preload};
 
@@ -40,13 +42,8 @@ impl Rig {
         let Rig { cluster, processes, part, clock_error, clock_ahead_ms } = self;
         let (cluster, runtime, patience) = (&*cluster, &cluster.runtime, job.patience());
         let auditor = cluster.connect(1, patience)?.remove(0);
-        let table = runtime.block_on(auditor.open_table(&table_name(job.rows, job.wire), patience));
-        let table = table.context("run `embedps bench preload` with the same --rows and --wire first")?;
-        if part.index == 0 && part.count > 1 && !job.soak {
-            let held = preload::rows_held(cluster, &table)?;
-            ensure!(held >= job.rows, "the table has only {held} rows; finish `embedps bench preload` first");
-        }
         let oracle_name = oracle::table_name(job);
+        let tables = open_tables(cluster, &auditor, job, *part, &oracle_name)?;
         let oracle_table =
             runtime.block_on(auditor.create_table(&oracle_name, oracle::TABLE_SPEC, patience))?;
         let (map, layout) = (auditor.map(), cluster.layout(&auditor));
@@ -61,7 +58,7 @@ impl Rig {
         let clock = job.start_at.map(|at| Clock::starting_at(at as f64 + *clock_ahead_ms / 1e3));
         let clock = clock.transpose()?.unwrap_or_default();
         let (runtime, progress) = (runtime.handle().clone(), Progress::default());
-        let shared = &Shared { job, batches, table, oracle_table, clock, runtime, progress };
+        let shared = &Shared { job, batches, tables, oracle_table, clock, runtime, progress };
         let clock = &shared.clock;
 
         processes.iter().for_each(Processes::forget_peak_memory);
@@ -113,14 +110,44 @@ impl Rig {
             processes.check_alive()?;
         }
         record.replicas = (part.index == 0).then(|| cluster.compare_replicas(patience));
-        // Of several parts none knows when the others are done with the table, so it stays.
-        if part.count == 1
-            && let Err(error) = cluster.runtime.block_on(auditor.drop_table(&oracle_name, job.call_timeout()))
-        {
-            eprintln!("the table {oracle_name} is left behind: {error}");
+        // Of several parts none knows when the others are done with the run's own tables, so they stay.
+        let empty_name = (job.workload == Workload::Empty).then(|| empty_table_name(&oracle_name));
+        for name in empty_name.iter().chain([&oracle_name]).filter(|_| part.count == 1) {
+            if let Err(error) = cluster.runtime.block_on(auditor.drop_table(name, job.call_timeout())) {
+                eprintln!("the table {name} is left behind: {error}");
+            }
         }
         Ok(record)
     }
+}
+
+/// Like the oracle's, a table that must start empty belongs to one run.
+fn empty_table_name(oracle_name: &str) -> String {
+    format!("{oracle_name}-load")
+}
+
+fn open_tables(
+    cluster: &Cluster,
+    client: &Client,
+    job: &Job,
+    part: Part,
+    oracle_name: &str,
+) -> Result<Vec<Table>> {
+    let open = |Definition { name, spec, rows }| {
+        if job.workload == Workload::Empty {
+            let name = empty_table_name(oracle_name);
+            return Ok(cluster.runtime.block_on(client.create_table(&name, spec, job.patience()))?);
+        }
+        let table = cluster.runtime.block_on(client.open_table(&name, job.patience()));
+        let table =
+            table.context("run `embedps bench preload` with the same --rows, --wire and --workload first")?;
+        if part.index == 0 && part.count > 1 && !job.soak {
+            let held = preload::rows_held(cluster, &table)?;
+            ensure!(held >= rows, "{name} has only {held} rows; finish `embedps bench preload` first");
+        }
+        Ok(table)
+    };
+    job.tables().into_iter().map(open).collect()
 }
 
 /// Prints progress until the window closes. Returns the CPU and the wire bytes that this process used in it.

@@ -142,6 +142,10 @@ impl Report {
         if let Some(wait) = speed.other_shards_pull_ms {
             row!(f, "other shards", "pulls that avoid the hot shard: {wait}{apart}")?;
         }
+        if let Some(small) = speed.smallest_steps {
+            row!(f, "smallest steps", "wait: {}{apart}", small.step_wait_ms)?;
+            row!(f, "", "acknowledgement: {}{apart}", small.ack_ms)?;
+        }
         if let Some(fault) = &speed.fault {
             write!(f, "{fault}")?;
         }

@@ -13,9 +13,9 @@ use embedps_table::{Table, mix};
 use rand::SeedableRng;
 use tokio::runtime::Handle;
 
-use crate::batches::{Batches, Random};
+use crate::batches::{Batches, Random, step_size};
 use crate::clock::{Clock, nanos};
-use crate::job::{DIM, Job};
+use crate::job::Job;
 use crate::oracle::{self, OracleRows};
 use crate::record::{Step, Trace};
 
@@ -26,7 +26,7 @@ const OVERTIME: Duration = Duration::from_secs(2);
 pub(crate) struct Shared<'a> {
     pub(crate) job: &'a Job,
     pub(crate) batches: Batches,
-    pub(crate) table: Table,
+    pub(crate) tables: Vec<Table>,
     pub(crate) oracle_table: Table,
     pub(crate) clock: Clock,
     pub(crate) runtime: Handle,
@@ -56,7 +56,8 @@ pub(crate) struct Worker<'a> {
 
 /// The IDs of a step, and its pull once that has begun.
 struct Batch {
-    ids: Vec<u64>,
+    /// Of each table.
+    ids: Vec<Vec<u64>>,
     oracle_ids: Vec<u64>,
     pull: Option<(Duration, Result<Prefetch, Error>)>,
 }
@@ -77,7 +78,7 @@ impl<'a> Worker<'a> {
             oracle_rows: OracleRows::new(shared.job, number, &client.map()),
             client,
             random: Random::seed_from_u64(mix(shared.job.seed) ^ u64::from(number)),
-            rows: vec![0.0; shared.job.ids_per_step as usize * DIM],
+            rows: vec![],
             unanswered: VecDeque::new(),
             trace: Trace::default(),
         }
@@ -99,13 +100,15 @@ impl<'a> Worker<'a> {
             if due >= job.shift(self.number).end {
                 break;
             }
-            self.trace.steps.push(Step::due_at(due));
+            self.trace.steps.push(Step { ids: step_size(job, self.number, due) as u32, ..Step::due_at(due) });
             clock.sleep_until(due);
             let now = clock.now();
             if now > job.closes() + OVERTIME || (job.drop_overdue && now > due + job.period()) {
                 self.trace.steps[step as usize].skipped = true;
                 self.shared.progress.failed_steps.fetch_add(1, Relaxed);
             } else {
+                // After skipped steps, the batch is one that was drawn for an earlier time.
+                self.trace.steps[step as usize].ids = batch.ids.iter().map(Vec::len).sum::<usize>() as u32;
                 batch = self.step(step, due, batch);
             }
             self.collect_answers();
@@ -142,14 +145,21 @@ impl<'a> Worker<'a> {
     }
 
     fn draw(&mut self, step: u32) -> Batch {
-        let mut ids = vec![];
-        self.shared.batches.draw_ids(&mut self.random, &mut ids);
+        let Shared { job, batches, tables, clock, .. } = self.shared;
+        // The first is drawn before the clock starts.
+        let due = job
+            .due(self.number, step)
+            .unwrap_or_else(|| if step == 0 { Duration::ZERO } else { clock.now() });
+        let ids = batches.draw_ids(&mut self.random, step_size(job, self.number, due), due);
+        let floats = ids.iter().zip(tables).map(|(ids, table)| ids.len() * table.spec.dim as usize).sum();
+        self.rows.resize(self.rows.len().max(floats), 0.0);
         Batch { ids, oracle_ids: self.oracle_rows.ids_of_step(step), pull: None }
     }
 
     fn begin_pull(&self, batch: &Batch) -> (Duration, Result<Prefetch, Error>) {
-        let Shared { job, table, oracle_table, clock, .. } = self.shared;
-        let keys = [Keys { table, ids: &batch.ids }, Keys { table: oracle_table, ids: &batch.oracle_ids }];
+        let Shared { job, tables, oracle_table, clock, .. } = self.shared;
+        let load = tables.iter().zip(&batch.ids).map(|(table, ids)| Keys { table, ids });
+        let keys = Vec::from_iter(load.chain([Keys { table: oracle_table, ids: &batch.oracle_ids }]));
         let skip = if job.soak { Skip::Unavailable } else { Skip::Nothing };
         (clock.now(), self.client.prefetch(&keys, skip, job.call_timeout()))
     }
@@ -160,8 +170,20 @@ impl<'a> Worker<'a> {
         let rows = pull.and_then(|pull| self.shared.runtime.block_on(pull));
         let rows = rows.map_err(|error| self.trace.note_error(&error)).ok()?;
         let times = (begin, self.shared.clock.now());
-        self.trace.history.pulls.push(recorded_pull(self.number, times, &batch.oracle_ids, &rows, 1));
-        rows.write(0, &mut self.rows);
+        self.trace.history.pulls.push(recorded_pull(
+            self.number,
+            times,
+            &batch.oracle_ids,
+            &rows,
+            batch.ids.len(),
+        ));
+        let mut room = &mut self.rows[..];
+        for (nth, (ids, table)) in batch.ids.iter().zip(&self.shared.tables).enumerate() {
+            rows.write(
+                nth,
+                room.split_off_mut(..ids.len() * table.spec.dim as usize).expect("`draw` made room"),
+            );
+        }
         if !rows.outages().is_empty() {
             self.trace.note_error(&Error::Unavailable(rows.outages().to_vec()));
             return None;
@@ -171,14 +193,20 @@ impl<'a> Worker<'a> {
 
     /// Says whether every shard's part was sent.
     fn push(&mut self, step: u32, sent: Duration, batch: &Batch, distinct_ids: Option<u32>) -> bool {
-        let Shared { job, batches, table, oracle_table, runtime, .. } = self.shared;
+        let Shared { job, batches, tables, oracle_table, runtime, .. } = self.shared;
         let mut row = [0.0; oracle::DIM];
         columns::gradient(self.number, columns::weight(self.number, step.into()), &mut row);
         let oracle_ids = self.oracle_rows.ids_of_step(step);
-        let gradients = [
-            Gradients { table, ids: &batch.ids, values: batches.draw_gradients(&mut self.random) },
-            Gradients { table: oracle_table, ids: &oracle_ids, values: &row.repeat(oracle_ids.len()) },
-        ];
+        let oracle_values = row.repeat(oracle_ids.len());
+        let load = tables.iter().zip(&batch.ids).map(|(table, ids)| {
+            let values = batches.draw_gradients(&mut self.random, ids.len() * table.spec.dim as usize);
+            Gradients { table, ids, values }
+        });
+        let gradients = Vec::from_iter(load.chain([Gradients {
+            table: oracle_table,
+            ids: &oracle_ids,
+            values: &oracle_values,
+        }]));
         let pushed = if job.soak {
             runtime.block_on(self.client.push_available(&gradients, job.call_timeout()))
         } else {

@@ -158,3 +158,23 @@ def test_an_optimizer_that_cannot_work_is_refused(
 ) -> None:
     with pytest.raises(ValueError, match="must be"):
         create(client, name, optimizer)
+
+
+@pytest.mark.filterwarnings("error::embedps.HugeGradient")
+def test_a_gradient_that_freezes_a_row_is_reported_and_can_be_mended(
+    client: embedps.Client, name: str
+) -> None:
+    table = client.table(name, 1, optimizer=embedps.RowwiseAdagrad(lr=1.0))
+    huge, one = np.array([[1], [-1e20]], np.float32), np.ones((1, 1), np.float32)
+    with pytest.warns(embedps.HugeGradient, match="max_gradient") as caught:
+        table.push([6, 7], huge).result()
+    assert vars(caught[0].message) == {"table": name, "ids": [7]}
+    frozen = table.pull([7])
+    table.push([7], one).result()
+    assert table.pull([7]) == frozen
+    table.assign([7], frozen)
+    table.push([7], one).result()
+    assert table.pull([7]) == pytest.approx(frozen - 1)
+
+    for nth, safe in enumerate([embedps.SGD(1.0), embedps.RowwiseAdagrad(1.0, max_gradient=10)]):
+        client.table(f"{name}-{nth}", 1, optimizer=safe).push([6, 7], huge)

@@ -178,3 +178,83 @@ def test_autocast_and_compile(client: embedps.Client, name: str, device: str) ->
     step_both(compiled(ours, lambda weights: weights), model(plain, Tensor.float), plain)
     client.flush()
     torch.testing.assert_close(rows_of(table), plain.weight.detach().cpu())
+
+
+@pytest.mark.parametrize("from_configs", [False, True])
+@pytest.mark.parametrize("model", ["DLRM", "DeepFM"])
+def test_torchrec_models_take_the_collection(
+    client: embedps.Client, name: str, device: str, model: str, from_configs: bool
+) -> None:
+    torchrec = pytest.importorskip("torchrec")
+    from torchrec.models.deepfm import SimpleDeepFMNN
+    from torchrec.models.dlrm import DLRM
+
+    configs = [
+        torchrec.EmbeddingBagConfig(ROWS, DIM, f"{name}-{nth}", feature_names=features)
+        for nth, features in enumerate([["user"], ["shown", "watched"]])
+    ]
+    if from_configs:
+        bags = embedps.torch.EmbeddingBagCollection.from_configs(client, configs, optimizer=embedps.SGD(LR))
+        assert 0.2 < rows_of(bags.tables["user"]).abs().max() <= ROWS**-0.5
+    else:
+        tables = [(config.feature_names, new_table(client, config.name)) for config in configs]
+        bags = embedps.torch.EmbeddingBagCollection({key: table for keys, table in tables for key in keys})
+    plain = torchrec.EmbeddingBagCollection(configs)
+    for table in bags.tables.values():
+        plain.embedding_bags[table.name].weight.data.copy_(rows_of(table))
+    features = torchrec.KeyedJaggedTensor(
+        keys=["watched", "user", "shown"], values=torch.tensor(IDS), lengths=torch.tensor([3, 0, 1, 1, 2, 1])
+    ).to(device)
+    outputs = []
+    for each in (bags, plain):
+        torch.manual_seed(0)
+        whole = DLRM(each, 3, [DIM], [16, 1]) if model == "DLRM" else SimpleDeepFMNN(3, each, 16, 16)
+        outputs.append(whole.to(device)(torch.ones(2, 3, device=device), features))
+    step_both(outputs[0], outputs[1], plain)
+    client.flush()
+    for table in bags.tables.values():
+        torch.testing.assert_close(rows_of(table), plain.embedding_bags[table.name].weight.detach().cpu())
+
+
+def test_sequences_match_torchrec(client: embedps.Client, name: str, device: str) -> None:
+    torchrec = pytest.importorskip("torchrec")
+    configs = [
+        torchrec.EmbeddingConfig(ROWS, DIM, f"{name}-{nth}", feature_names=features)
+        for nth, features in enumerate([["watched"], ["shown", "watched"]])
+    ]
+    sequences = embedps.torch.EmbeddingCollection.from_configs(client, configs, optimizer=embedps.SGD(LR))
+    plain = torchrec.EmbeddingCollection(configs, device=torch.device(device))
+    for table in sequences.tables.values():
+        plain.embeddings[table.name].weight.data.copy_(rows_of(table))
+    features = torchrec.KeyedJaggedTensor(
+        keys=["watched", "shown"], values=torch.tensor(IDS), lengths=torch.tensor([3, 0, 1, 4])
+    ).to(device)
+    ours, theirs = sequences(features), plain(features)
+    assert [(key, each.lengths().tolist()) for key, each in ours.items()] == [
+        (key, each.lengths().tolist()) for key, each in theirs.items()
+    ]
+    joined = [torch.cat([each.values() for each in output.values()]) for output in (ours, theirs)]
+    step_both(joined[0], joined[1], plain)
+    client.flush()
+    for table in sequences.tables.values():
+        torch.testing.assert_close(rows_of(table), plain.embeddings[table.name].weight.detach().cpu())
+
+    configs[0].init_fn = nn.init.zeros_
+    with pytest.raises(ValueError, match="init="):
+        embedps.torch.EmbeddingCollection.from_configs(client, configs)
+
+
+def test_outputs_follow_the_model(client: embedps.Client, name: str, device: str) -> None:
+    table, ids = client.table(name, DIM), torch.tensor([7])
+    modules = nn.ModuleList([
+        embedps.torch.Embedding(table),
+        embedps.torch.EmbeddingBag(table),
+        embedps.torch.EmbeddingBagCollection({"a": table}),
+        embedps.torch.EmbeddingCollection({"a": table}),
+    ]).bfloat16().to(device)  # fmt: skip
+    bags = ids, torch.tensor([0])
+    outputs = [modules[0](ids), modules[1](*bags), modules[2]({"a": bags})["a"], modules[3]({"a": ids})["a"]]
+    assert {(output.dtype, output.device.type) for output in outputs} == {(torch.bfloat16, device)}
+    torch.cat(outputs).sum().backward()
+    client.flush()
+    assert table.pull([7]).tolist() == [[-4] * DIM]

@@ -1,6 +1,7 @@
 """When the modules pull and push, and when they do not."""
 
 import copy
+import math
 import pickle
 from pathlib import Path
 from typing import Any
@@ -73,6 +74,9 @@ def test_a_failed_backward_pushes_nothing(client: embedps.Client, counter: Embed
         (early + counter(ids)).backward()
     with pytest.raises(ValueError, match="NaN"):
         (counter(ids) + counter(ids + 1) * torch.nan).backward()
+        # From a GPU it is pushed in the background.
+        if ids.is_cuda:
+            client.flush()
     counter(ids).backward()
     assert saved(client, counter) == -1
 
@@ -92,6 +96,7 @@ def test_a_push_that_fails_later_stops_the_loop(
             dropper.table(other.table.name).push([7], np.zeros((1, 1), np.float32)).result()
         try:
             loss.backward()
+            client._connection.in_order(math.inf)
         except embedps.TableNotFound:
             # A client that has heard of the drop fails at once, and not in the background.
             return False
@@ -154,7 +159,9 @@ def test_prefetch_pulls_each_batch_once_and_early(client: embedps.Client, name: 
         for part in (batch.to(device), *batch.to(device)):
             assert torch.equal(module(part), rows[part])
         client.flush()
-        assert client.stats()["pulls"] - start == sum(costs[: step + 2])
+        due = start + sum(costs[: step + 2])
+        eventually(lambda: client.stats()["pulls"] >= due, "the next batch's pull")  # noqa: B023
+        assert client.stats()["pulls"] == due
 
 
 def test_prefetched_rows_serve_their_batch_alone(
@@ -164,7 +171,8 @@ def test_prefetched_rows_serve_their_batch_alone(
         counter(batch).backward()
         client.flush()
         assert counter(batch).item() == 0
-        assert counter(torch.cat([batch, batch + 1])).tolist() == [[-1], [0]]
+        with pytest.warns(UserWarning, match="not prefetched"):
+            assert counter(torch.cat([batch, batch + 1])).tolist() == [[-1], [0]]
         break
     assert counter(ids).item() == -1
 

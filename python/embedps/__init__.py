@@ -27,6 +27,7 @@ from embedps._definitions import (
 from embedps._errors import (
     ConnectError,
     Error,
+    HugeGradient,
     PushError,
     PushesLost,
     ShardUnavailable,
@@ -46,6 +47,7 @@ __all__ = [
     "ConnectError",
     "Error",
     "Handle",
+    "HugeGradient",
     "Initializer",
     "Lifetime",
     "Normal",

@@ -122,7 +122,8 @@ class Client:
 
     def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Deletes a table and its rows. A new table of the same name receives none of its pushes."""
-        self._connection.native.drop_table(name, as_seconds(timeout))
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        native.drop_table(name, left_s)
 
     def pull_many(
         self, ids: Mapping[Table, ArrayLike], timeout: float = DEFAULT_TIMEOUT_S
@@ -163,7 +164,8 @@ class Client:
             PushError: Pushes have failed since the last flush.
             ShardUnavailable: Some are still unanswered after `timeout` seconds. The client keeps trying.
         """
-        self._connection.native.flush(as_seconds(timeout))
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        native.flush(left_s)
 
     def close(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Flushes and disconnects. It is closed even if this raises, and closing it again does nothing.
@@ -184,13 +186,16 @@ class Client:
         - `slowest_nodes`: up to five, the slowest first. Each has its `address`, `pull_s`, a running mean,
           and `hedged`, the pulls that went to another node too because this one was late.
         """
-        native = self._connection.native
+        native, background = self._connection.native, self._connection.background
+        # In this order, so that a push that changes hands meanwhile is not missed.
+        unsent, counts = background.is_sending(), native.stats()
+        counts["unacknowledged_pushes"] += unsent
         pull_wait_s, push_wait_s = native.waits()
         nodes = [{"address": node, "pull_s": pull_s, "hedged": late} for node, pull_s, late in native.paces()]
         return {
-            "pull_wait_s": pull_wait_s,
-            "push_wait_s": push_wait_s,
-            **native.stats(),
+            "pull_wait_s": pull_wait_s + background.pull_wait_s,
+            "push_wait_s": push_wait_s + background.push_wait_s,
+            **counts,
             "slowest_nodes": nodes[:5],
         }
 
@@ -202,7 +207,7 @@ class Client:
     ) -> None:
         try:
             self.close(INTERRUPTED_CLOSE_S if kind is KeyboardInterrupt else DEFAULT_TIMEOUT_S)
-        except Error as error:
+        except (Error, ValueError) as error:
             if kind is None:
                 raise
             # The exception that ended the block is the one that its caller must see.

@@ -4,15 +4,18 @@ A forked child gets a native client of its own when it first needs one, so it sh
 its parent. A client that nobody closes is flushed when it is collected or its process ends.
 """
 
+import math
 import os
 import sys
+from contextlib import suppress
 
 # Unlike `atexit`, these also run when a `multiprocessing` worker ends, and never in another process.
 from multiprocessing.util import Finalize
 
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S
-from embedps._errors import Error
+from embedps._background import Background
+from embedps._errors import Error, ShardUnavailable
 
 
 class Connection:
@@ -20,45 +23,82 @@ class Connection:
         self._timeout = timeout
         self._closed = False
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
-        self._by_process: dict[int, _native.Client] = {}
+        self._by_process: dict[int, tuple[_native.Client, Background]] = {}
         self._adopt(self._first)
 
     @property
     def native(self) -> _native.Client:
-        native = self._by_process.get(os.getpid())
-        if native is not None:
-            return native
+        return self._own()[0]
+
+    @property
+    def background(self) -> Background:
+        return self._own()[1]
+
+    def in_order(self, timeout: float) -> tuple[_native.Client, float]:
+        """For a call that must not overtake a push in the background. Also returns the seconds left."""
+        native, background = self._own()
+        left_s = background.wait_for_push(timeout)
+        if left_s is None:
+            # If it is shards that hold the push up, this names them.
+            native.flush(0.0)
+            raise ShardUnavailable(f"an earlier push was still waiting to be sent after {timeout} s")
+        return native, left_s
+
+    def close(self, timeout: float) -> None:
+        self._closed = True
+        own = self._by_process.get(os.getpid())
+        if own is None:
+            return
+        try:
+            _close(*own, timeout)
+        except KeyboardInterrupt:
+            _close_or_warn(*own, 0.0)
+            raise
+
+    def _own(self) -> tuple[_native.Client, Background]:
+        own = self._by_process.get(os.getpid())
+        if own is not None:
+            return own
         if self._closed:
             raise Error("the client is closed")
         return self._adopt(self._first.reconnect(self._timeout))
 
-    def close(self, timeout: float) -> None:
-        self._closed = True
-        native = self._by_process.get(os.getpid())
-        if native is None:
-            return
-        try:
-            native.close(timeout)
-        except KeyboardInterrupt:
-            _close_or_warn(native, 0.0)
-            raise
-
-    def _adopt(self, native: _native.Client) -> _native.Client:
-        Finalize(self, _close_or_warn, (native, DEFAULT_TIMEOUT_S), exitpriority=0)
+    def _adopt(self, native: _native.Client) -> tuple[_native.Client, Background]:
+        own = native, Background()
+        Finalize(self, _close_or_warn, (*own, DEFAULT_TIMEOUT_S), exitpriority=0)
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
-        return self._by_process.setdefault(os.getpid(), native)
+        return self._by_process.setdefault(os.getpid(), own)
 
 
-def warn(error: Error) -> None:
+def warn(error: Exception) -> None:
     """For a failure that cannot be raised. It is printed, because a warning could be filtered out."""
     print(f"embedps: WARNING: pushes may be lost: {error}", file=sys.stderr, flush=True)
 
 
-def _close_or_warn(native: _native.Client, timeout: float) -> None:
+def _close(native: _native.Client, background: Background, timeout: float) -> None:
     try:
+        left_s = background.wait_for_push(timeout)
+    except Exception:
         native.close(timeout)
-    except Error as error:
+        raise
+    try:
+        native.close(left_s or 0.0)
+    except Error:
+        # The client's own report says more, so a push that it never got is only mentioned.
+        if left_s is None:
+            warn(Error("the last push was never sent"))
+            with suppress(Exception):
+                background.wait_for_push(math.inf)
+        raise
+    # A push that was still on its way to the client fails now.
+    background.wait_for_push(math.inf)
+
+
+def _close_or_warn(native: _native.Client, background: Background, timeout: float) -> None:
+    try:
+        _close(native, background, timeout)
+    except (Error, ValueError) as error:
         warn(error)
     except KeyboardInterrupt:
-        _close_or_warn(native, 0.0)
+        _close_or_warn(native, background, 0.0)
         raise

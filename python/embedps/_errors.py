@@ -78,3 +78,20 @@ class PushesLost(RuntimeWarning):
     """
 
     __module__ = "embedps"
+
+
+class HugeGradient(RuntimeWarning):
+    """A push had gradients so large that the state of Adagrad, Adam or FTRL now holds their rows still.
+
+    It is a warning, and the push was sent.
+
+    Attributes:
+        table: The table's name.
+        ids: All the IDs that had one.
+    """
+
+    __module__ = "embedps"
+
+    def __init__(self, message: str, table: str = "", ids: Sequence[int] = ()) -> None:
+        RuntimeWarning.__init__(self, message)
+        self.table, self.ids = table, list(ids)

@@ -1,6 +1,7 @@
 """A table: pull its rows, and push their gradients."""
 
 import math
+import warnings
 from collections.abc import Mapping
 from typing import Any
 
@@ -8,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from embedps import _native
-from embedps._arguments import DEFAULT_TIMEOUT_S, Mask, Rows, as_gradients, as_ids, as_seconds
+from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_gradients, as_ids, as_seconds
 from embedps._connection import Connection
 from embedps._definitions import (
     INITIALIZERS,
@@ -20,10 +21,13 @@ from embedps._definitions import (
     Storage,
     Wire,
 )
+from embedps._errors import HugeGradient
 from embedps._handles import Handle
 
 # What `load` sends in one call.
 LOAD_CHUNK_BYTES = 16 << 20
+# After a gradient of this size, a step for one of size 1 is a millionth of the learning rate.
+HUGE_GRADIENT = 1e6
 
 
 class Table:
@@ -148,7 +152,8 @@ class Table:
         It first waits for this client's pushes so far, so they get the old rate and its later ones the new.
         Other workers' pushes get the new rate once their shard has heard of it, usually within a second.
         """
-        self._native = self._connection.native.set_lr(self._native, lr, as_seconds(timeout))
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        self._native = native.set_lr(self._native, lr, left_s)
 
     def assign(
         self,
@@ -169,16 +174,18 @@ class Table:
         rows = as_gradients(rows, len(ids), self.dim, "rows")
         if state is not None:
             rows = np.hstack([rows, as_gradients(state, len(ids), self._native.state_floats, "state")])
-        ack = self._connection.native.edit(self._native, ids, rows, as_seconds(timeout))
-        return Handle(self._connection, ack, lambda: None)
+        return self._edit(ids, rows, timeout)
 
     def delete(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
         It is a push in all else, except that a node at its memory limit accepts it.
         """
-        ack = self._connection.native.edit(self._native, as_ids(ids), None, as_seconds(timeout))
-        return Handle(self._connection, ack, lambda: None)
+        return self._edit(as_ids(ids), None, timeout)
+
+    def _edit(self, ids: Ids, rows: Rows | None, timeout: float) -> Handle[None]:
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        return Handle(self._connection, native.edit(self._native, ids, rows, left_s), lambda: None)
 
     def load(self, weight: Any, ids: ArrayLike | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Assigns a matrix of any size, such as an `nn.Embedding`'s `weight`, and flushes.
@@ -211,7 +218,7 @@ class Pull:
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
-        self.native = connection.native.pull(batches, partial, timeout)
+        self.native = connection.native.pull(batches, partial, False, timeout)
 
     def rows(self) -> dict[Table, Rows]:
         return {table: self.native.rows(nth).reshape(-1, table.dim) for nth, table in enumerate(self._tables)}
@@ -228,8 +235,27 @@ def push(
     for table, (ids, values) in gradients.items():
         native, keys = _native_table(connection, table), as_ids(ids)
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
-    ack, skipped = connection.native.push(batches, partial, timeout)
+    client, left_s = connection.in_order(timeout)
+    ack, skipped = client.push(batches, partial, left_s)
+    if ack.largest_gradient() >= HUGE_GRADIENT:
+        for table, (_, keys, values) in zip(gradients, batches, strict=True):
+            _warn_of_huge(table, keys, values)
     return Handle(connection, ack, lambda: None), skipped
+
+
+def _warn_of_huge(table: Table, ids: Ids, gradients: Rows) -> None:
+    # SGD keeps no memory of a gradient.
+    if table._native.state_floats == 0 or table.optimizer.max_gradient < HUGE_GRADIENT:
+        return
+    hit = np.unique(ids[(np.abs(gradients) >= HUGE_GRADIENT).any(axis=1)])
+    if len(hit):
+        message = (
+            f"{len(hit)} rows of {table.name!r} were pushed a gradient of {HUGE_GRADIENT:g} or more, which "
+            f"the optimizer's state remembers, so they may hardly move again; the first IDs are "
+            f"{hit[:5].tolist()}. table.assign(ids, table.pull(ids)) starts their state anew, and the "
+            "optimizer's max_gradient prevents this"
+        )
+        warnings.warn(HugeGradient(message, table.name, hit.tolist()), stacklevel=4)
 
 
 def _native_table(connection: Connection, table: Table) -> _native.Table:

@@ -112,11 +112,13 @@ impl Client {
         Ok(PyArray1::from_vec(py, py.detach(|| ids.iter().map(|id| map.shard_of(*id).0.into()).collect())))
     }
 
+    /// With `packed`, nobody will ask for the rows in order.
     fn pull(
         &self,
         py: Python,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>)>,
         partial: bool,
+        packed: bool,
         timeout: f64,
     ) -> PyResult<Pull> {
         let keys =
@@ -126,7 +128,7 @@ impl Client {
         let prefetch = self.pull_wait.time(|| py.detach(|| client.prefetch(&keys, skip, seconds(timeout))));
         let floats: Vec<_> = keys.iter().map(|keys| keys.ids.len() * keys.table.spec.dim as usize).collect();
         Ok(Pull::new(
-            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats),
+            Pulling::new(runtime(py)?, prefetch.map_err(exception)?, &floats, packed),
             self.pull_wait.clone(),
             client.losses(),
         ))

@@ -1,7 +1,9 @@
 //! Pulls and pushes under way. Any number of threads may wait for one, and a wait may be given up and resumed.
 
+use std::io::Write;
+
 use embedps_client::{Error, Losses, Rows};
-use numpy::PyArray1;
+use numpy::{PyArray1, PyReadwriteArray1};
 use pyo3::prelude::*;
 
 use crate::errors::exception;
@@ -47,6 +49,32 @@ impl Pull {
         Ok(PyArray1::from_vec(py, py.detach(|| pulling.take(rows, nth))))
     }
 
+    /// For each ID its place among the distinct rows, and how many those are.
+    fn places<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<(Bound<'py, PyArray1<i64>>, i64)> {
+        let rows = self.outcome(py)?;
+        let (places, count) = py.detach(|| {
+            let places: Vec<_> = rows.packed_places(nth).map(|place| place as i64).collect();
+            let count = places.iter().max().map_or(0, |last| last + 1);
+            (places, count)
+        });
+        Ok((PyArray1::from_vec(py, places), count))
+    }
+
+    /// The distinct rows as they came, and then so many zeros. Like `rows`, it reuses pages.
+    fn packed<'py>(&self, py: Python<'py>, nth: usize, zeros: usize) -> PyResult<Bound<'py, PyArray1<u8>>> {
+        let (rows, zeros) = (self.outcome(py)?, vec![0; zeros]);
+        Ok(PyArray1::from_vec(
+            py,
+            py.detach(|| rows.packed(nth).chain([&*zeros]).collect::<Vec<_>>().concat()),
+        ))
+    }
+
+    /// As `packed`, into the caller's buffer.
+    fn write_packed(&self, py: Python, nth: usize, mut out: PyReadwriteArray1<u8>) -> PyResult<()> {
+        let (rows, mut out) = (self.outcome(py)?, out.as_slice_mut()?);
+        Ok(py.detach(|| rows.packed(nth).try_for_each(|part| out.write_all(part)).map(|()| out.fill(0)))?)
+    }
+
     fn available<'py>(&self, py: Python<'py>, nth: usize) -> PyResult<Bound<'py, PyArray1<bool>>> {
         Ok(PyArray1::from_vec(py, self.outcome(py)?.available(nth)))
     }
@@ -67,6 +95,10 @@ impl Ack {
 
 #[pymethods]
 impl Ack {
+    fn largest_gradient(&self) -> PyResult<f32> {
+        Ok(self.ack.get()?.largest_gradient())
+    }
+
     /// Says whether it has ended.
     fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
         self.waited.time(|| ends_within(py, timeout, self.ack.get()?.wait()))

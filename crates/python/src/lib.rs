@@ -24,6 +24,8 @@ mod _native {
     use crate::handles::{Ack, Pull};
     #[pymodule_export]
     use crate::table::Table;
+    #[pymodule_export]
+    use crate::waits::enter_background;
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

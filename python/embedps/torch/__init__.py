@@ -8,8 +8,18 @@
 [[-1.0, -1.0], [-0.5, -0.5]]
 """
 
-from embedps.torch._collection import EmbeddingBagCollection, KeyedTensor
+from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection, KeyedTensor
 from embedps.torch._loop import accumulate, prefetch
 from embedps.torch._modules import Embedding, EmbeddingBag
+from embedps.torch._optimizer import attach
 
-__all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "KeyedTensor", "accumulate", "prefetch"]
+__all__ = [
+    "Embedding",
+    "EmbeddingBag",
+    "EmbeddingBagCollection",
+    "EmbeddingCollection",
+    "KeyedTensor",
+    "accumulate",
+    "attach",
+    "prefetch",
+]

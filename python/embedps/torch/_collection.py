@@ -3,16 +3,23 @@
 It reads TorchRec's `KeyedJaggedTensor` through its public methods alone, so TorchRec need not be installed.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
+from embedps._client import Client
+from embedps._definitions import Uniform
 from embedps._table import Table
+from embedps.torch._devices import to_device
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule, check_mode, flat_ids, pool
+from embedps.torch._pulling import Lookup
 
 
 class KeyedTensor:
@@ -45,7 +52,104 @@ class _Bags(NamedTuple):
     weights: Tensor | None = None
 
 
-class EmbeddingBagCollection(RemoteModule):
+@dataclass
+class TableConfig:
+    """What models read of TorchRec's `EmbeddingBagConfig` and `EmbeddingConfig`."""
+
+    name: str
+    embedding_dim: int
+    feature_names: list[str]
+
+    def num_features(self) -> int:
+        return len(self.feature_names)
+
+
+class _Collection(RemoteModule):
+    def __init__(self, tables: Mapping[str, Table], gradient_scale: float | None, timeout: float) -> None:
+        super().__init__(Link(tables.values(), gradient_scale, timeout))
+        # For each key of the output, the feature that it is made from.
+        self._features = {key: key for key in tables}
+        self._configs: list[Any] = [
+            TableConfig(table.name, table.dim, keys) for table, keys in self._keys_by_table().items()
+        ]
+
+    @property
+    def tables(self) -> dict[str, Table]:
+        """Each feature's table."""
+        return dict(zip(self._features, self._link.tables, strict=True))
+
+    def extra_repr(self) -> str:
+        return "\n".join(f"{key}: {table.name!r}, {table.dim}" for key, table in self.tables.items())
+
+    def _keys_by_table(self) -> dict[Table, list[str]]:
+        groups: dict[Table, list[str]] = {}
+        for key, table in self.tables.items():
+            groups.setdefault(table, []).append(key)
+        return groups
+
+    def _inputs(self, features: Any) -> dict[str, Any]:
+        if not isinstance(features, Mapping) and not hasattr(features, "to_dict"):
+            raise TypeError(f"expected a KeyedJaggedTensor or a mapping, not {type(features).__name__}")
+        given = features if isinstance(features, Mapping) else features.to_dict()
+        if missing := [feature for feature in self._features.values() if feature not in given]:
+            raise ValueError(f"the input lacks the features {missing}; it has {list(given)}")
+        return {key: given[feature] for key, feature in self._features.items()}
+
+    def _lookups(self, input: Any) -> list[Lookup]:
+        return self._join({key: _ids_of(value) for key, value in self._inputs(input).items()})
+
+    def _join(self, ids: Mapping[str, Tensor]) -> list[Lookup]:
+        lookups = []
+        for table, keys in self._keys_by_table().items():
+            parts = [flat_ids(ids[key]) for key in keys]
+            lookups.append(self._lookup(table, parts[0] if len(parts) == 1 else torch.cat(parts)))
+        return lookups
+
+    def _rows(self, inputs: Mapping[str, Any]) -> dict[str, tuple[Tensor, Tensor]]:
+        """For each key, its IDs' places among the rows, and the rows."""
+        ids, rows = {key: _ids_of(value) for key, value in inputs.items()}, {}
+        for keys, found in zip(self._keys_by_table().values(), self._find(self._join(ids)), strict=True):
+            for key, places in zip(keys, found.places.split([ids[key].numel() for key in keys]), strict=True):
+                rows[key] = places.view(ids[key].shape), found.rows
+        return {key: rows[key] for key in inputs}
+
+
+def _ids_of(value: Any) -> Tensor:
+    if isinstance(value, Tensor):
+        return value
+    # A DataLoader turns tuples into lists.
+    return value[0] if isinstance(value, tuple | list) else value.values()
+
+
+class _Output(NamedTuple):
+    feature: str
+    table: Table
+    config: Any
+
+
+def _open(client: Client, configs: list[Any], definition: Mapping[str, Any]) -> dict[str, _Output]:
+    """By the keys that TorchRec gives them: "feature@table" for a feature that several tables read."""
+    for config in configs:
+        config.feature_names = config.feature_names or [config.name]
+    features = [feature for config in configs for feature in config.feature_names]
+    outputs = {}
+    for config in configs:
+        init = {} if "init" in definition else {"init": _init_of(config)}
+        table = client.table(config.name, config.embedding_dim, **init, **definition)
+        for feature in config.feature_names:
+            key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"
+            outputs[key] = _Output(feature, table, config)
+    return outputs
+
+
+def _init_of(config: Any) -> Uniform:
+    init = config.init_fn
+    if not (isinstance(init, partial) and init.func is torch.nn.init.uniform_ and not init.args):
+        raise ValueError(f"the servers cannot run the init_fn of {config.name!r}; give init= instead")
+    return Uniform(init.keywords.get("a", 0.0), init.keywords.get("b", 1.0))
+
+
+class EmbeddingBagCollection(_Collection):
     """An `EmbeddingBag` for each feature, for the price of one: a step makes one pull and one push.
 
     It takes a `KeyedJaggedTensor`, or a mapping from each feature to what `EmbeddingBag` takes: IDs
@@ -80,67 +184,116 @@ class EmbeddingBagCollection(RemoteModule):
         gradient_scale: float | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        super().__init__(Link(tables.values(), gradient_scale, timeout))
+        super().__init__(tables, gradient_scale, timeout)
         modes = dict.fromkeys(tables, mode) if isinstance(mode, str) else mode
         if set(modes) != set(tables):
             raise ValueError(f"mode must name the features {list(tables)}, not {list(modes)}")
         self.modes = {feature: check_mode(modes[feature]) for feature in tables}
         self.is_weighted = is_weighted
 
-    @property
-    def tables(self) -> dict[str, Table]:
-        """Each feature's table."""
-        return dict(zip(self.modes, self._link.tables, strict=True))
+    @classmethod
+    def from_configs(
+        cls,
+        client: Client,
+        configs: Iterable[Any],
+        *,
+        is_weighted: bool = False,
+        gradient_scale: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        **definition: Any,
+    ) -> "EmbeddingBagCollection":
+        """Creates or opens a table for each of TorchRec's `EmbeddingBagConfig`s.
 
-    def extra_repr(self) -> str:
-        tables = self.tables.items()
-        return "\n".join(f"{key}: {table.name!r}, {table.dim}, {self.modes[key]}" for key, table in tables)
+        It takes their names, dimensions, features, pooling and initial values. `num_embeddings` sets only the
+        range of those values, and `data_type` is ignored.
+
+        Args:
+            definition: For `Client.table`, such as `optimizer=`.
+        """
+        configs = list(configs)
+        outputs = _open(client, configs, definition)
+        tables = {key: output.table for key, output in outputs.items()}
+        modes = {key: output.config.pooling.name.lower() for key, output in outputs.items()}
+        new = cls(tables, modes, is_weighted=is_weighted, gradient_scale=gradient_scale, timeout=timeout)
+        new._features, new._configs = {key: output.feature for key, output in outputs.items()}, configs
+        return new
+
+    def embedding_bag_configs(self) -> list[Any]:
+        """For each table, at least its `name`, `embedding_dim` and `feature_names`, as in TorchRec."""
+        return self._configs
 
     @torch.compiler.disable
     def forward(self, features: Any) -> KeyedTensor:
-        bags, by_table = self._bags(features), self._features_by_table()
-        distinct, places = {}, {}
-        for table, ids in self._join(bags).items():
-            distinct[table], joined = torch.unique(ids, return_inverse=True)
-            sizes = [bags[feature].ids.numel() for feature in by_table[table]]
-            places.update(
-                {key: (table, part) for key, part in zip(by_table[table], joined.split(sizes), strict=True)}
-            )
-        rows = self._link.pull(distinct, self.training)
-        pooled = {}
-        for feature, (ids, offsets, weights) in bags.items():
-            table, part = places[feature]
-            pooled[feature] = pool(part.view(ids.shape), rows[table], offsets, weights, self.modes[feature])
+        inputs, pooled = self._inputs(features), {}
+        bags = {key: self._read(value) for key, value in inputs.items()}
+        for key, (places, rows) in self._rows(inputs).items():
+            _, offsets, weights = bags[key]
+            pooled[key] = pool(places, rows, offsets, weights, self.modes[key]).to(self.stand_in.dtype)
         return KeyedTensor(pooled)
-
-    def _ids_by_table(self, ids: Any) -> dict[Table, Tensor]:
-        return self._join(self._bags(ids))
-
-    def _join(self, bags: Mapping[str, _Bags]) -> dict[Table, Tensor]:
-        groups = self._features_by_table().items()
-        return {table: torch.cat([flat_ids(bags[key].ids) for key in keys]) for table, keys in groups}
-
-    def _features_by_table(self) -> dict[Table, list[str]]:
-        groups: dict[Table, list[str]] = {}
-        for feature, table in self.tables.items():
-            groups.setdefault(table, []).append(feature)
-        return groups
-
-    def _bags(self, features: Any) -> dict[str, _Bags]:
-        if not isinstance(features, Mapping) and not hasattr(features, "to_dict"):
-            raise TypeError(f"expected a KeyedJaggedTensor or a mapping, not {type(features).__name__}")
-        given = features if isinstance(features, Mapping) else features.to_dict()
-        if missing := [feature for feature in self.modes if feature not in given]:
-            raise ValueError(f"the input lacks the features {missing}; it has {list(given)}")
-        return {feature: self._read(given[feature]) for feature in self.modes}
 
     def _read(self, value: Any) -> _Bags:
         if isinstance(value, Tensor):
             return _Bags(value)
-        # A DataLoader turns tuples into lists.
         if isinstance(value, tuple | list):
             return _Bags(*value)
         weights = value.weights_or_none() if self.is_weighted else None
         if self.is_weighted and weights is None:
             raise ValueError("is_weighted is set, but the KeyedJaggedTensor has no weights")
         return _Bags(value.values(), value.offsets()[:-1], weights)
+
+
+class EmbeddingCollection(_Collection):
+    """An `Embedding` for each feature, for sequences: it pools nothing. A step makes one pull and one push.
+
+    It takes what `EmbeddingBagCollection` takes, and returns a dict. A `KeyedJaggedTensor`'s feature gives a
+    `JaggedTensor` of rows, as in TorchRec, and one whose IDs are a tensor gives `[*shape, dim]`.
+
+    Examples:
+        >>> import torch, embedps.torch
+        >>> videos = client.table("videos", dim=8)
+        >>> sequences = embedps.torch.EmbeddingCollection({"shown": videos, "watched": videos})
+        >>> sequences({"shown": torch.tensor([7]), "watched": torch.tensor([[42, 8, 9]])})["watched"].shape
+        torch.Size([1, 3, 8])
+    """
+
+    def __init__(
+        self,
+        tables: Mapping[str, Table],
+        *,
+        gradient_scale: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        super().__init__(tables, gradient_scale, timeout)
+
+    @classmethod
+    def from_configs(
+        cls,
+        client: Client,
+        configs: Iterable[Any],
+        *,
+        gradient_scale: float | None = None,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        **definition: Any,
+    ) -> "EmbeddingCollection":
+        """As `EmbeddingBagCollection.from_configs`, for TorchRec's `EmbeddingConfig`s."""
+        configs = list(configs)
+        outputs = _open(client, configs, definition)
+        tables = {key: output.table for key, output in outputs.items()}
+        new = cls(tables, gradient_scale=gradient_scale, timeout=timeout)
+        new._features, new._configs = {key: output.feature for key, output in outputs.items()}, configs
+        return new
+
+    def embedding_configs(self) -> list[Any]:
+        """As `EmbeddingBagCollection.embedding_bag_configs`."""
+        return self._configs
+
+    @torch.compiler.disable
+    def forward(self, features: Any) -> dict[str, Any]:
+        inputs, outputs = self._inputs(features), {}
+        for key, (places, rows) in self._rows(inputs).items():
+            given, values = inputs[key], functional.embedding(places, rows).to(self.stand_in.dtype)
+            if isinstance(given, Tensor | tuple | list):
+                outputs[key] = values
+            else:
+                outputs[key] = type(given)(values=values, lengths=to_device(given.lengths(), values.device))
+        return outputs

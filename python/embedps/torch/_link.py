@@ -1,62 +1,26 @@
-"""Joins a module to the servers: rows come in as leaves of the autograd graph, and their gradients go out.
+"""Joins a module to the servers: rows enter the autograd graph, and their gradients leave it.
 
-A backward pass makes one push for each client, when it ends. So a row takes one optimizer step with the sum
-of its gradients however often the model looked it up, and a pass that fails half way pushes nothing.
+Unless something holds them back, a backward pass makes one push for each client, when it ends. So a row takes
+one optimizer step with the sum of its gradients however often the model looked it up, and a pass that fails
+half way pushes nothing.
 """
 
-import os
 import warnings
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, MutableMapping
-from dataclasses import dataclass
+from collections.abc import Iterable, MutableMapping, Sequence
 from typing import Any, ClassVar, NoReturn
 
-import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch import Tensor
 
-from embedps import _native
-from embedps._arguments import Rows, as_seconds
-from embedps._client import Client
-from embedps._connection import Connection
-from embedps._handles import Handle
+from embedps._arguments import as_seconds
 from embedps._table import Table
-
-SignedIds = NDArray[np.int64]
-
-
-@dataclass
-class Gradient:
-    """For some distinct IDs of one table."""
-
-    link: "Link"
-    table: Table
-    ids: SignedIds
-    values: Rows
-
-
-@dataclass
-class Prefetched:
-    """A pull started for a batch. Each table's IDs are distinct and sorted."""
-
-    ids: dict[Table, SignedIds]
-    handle: Handle[dict[Table, Rows]]
-
-    def rows(self, wanted: Mapping[Table, SignedIds]) -> dict[Table, Rows] | None:
-        """Returns nothing unless every ID was prefetched."""
-        places: dict[Table, slice | NDArray[np.intp]] = {}
-        for table, ids in wanted.items():
-            held = self.ids.get(table, ids[:0])
-            if np.array_equal(held, ids):
-                places[table] = slice(None)
-            elif np.isin(ids, held, assume_unique=True).all():
-                places[table] = np.searchsorted(held, ids)
-            else:
-                return None
-        rows = self.handle.result()
-        return {table: rows[table][place] for table, place in places.items()}
+from embedps.torch._devices import Download, adopt, has_streams
+from embedps.torch._habits import Habits, refuse_grad_scaler
+from embedps.torch._held import Held
+from embedps.torch._pulling import Found, Lookup, Prefetched, pull
+from embedps.torch._pushing import Gradient, push, raise_failed_push
 
 
 class Link:
@@ -73,9 +37,12 @@ class Link:
         self.connection = connections.pop()
         self.gradient_scale = gradient_scale
         self.timeout = as_seconds(timeout)
-        # Set by `prefetch` and by `accumulate`.
+        self.habits = Habits()
+        # Set by `prefetch`, by `accumulate` and by `attach`. The optimizer owns what is held for it.
         self.prefetched: Prefetched | None = None
-        self.held: list[Gradient] | None = None
+        self.accumulated: list[Gradient] | None = None
+        self.attached: weakref.ref[Held] | None = None
+        self._watched: weakref.ref[Tensor] | None = None
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "Link":
         return Link(self.tables, self.gradient_scale, self.timeout)
@@ -86,32 +53,48 @@ class Link:
             "save the model's state_dict(), and build the model anew in each process"
         )
 
-    def pull(self, ids: Mapping[Table, Tensor], training: bool) -> dict[Table, Tensor]:
-        """Returns the rows of distinct, sorted IDs, each on the device of its IDs."""
-        _raise_failed_push(self.connection)
-        on_host = {table: keys.cpu().numpy() for table, keys in ids.items()}
-        pulled = self.prefetched.rows(on_host) if self.prefetched else None
-        if pulled is None:
-            pulled = Client(self.connection).pull_many(on_host, self.timeout)
-        rows = {table: torch.from_numpy(pulled[table]).to(keys.device) for table, keys in ids.items()}
-        if training and torch.is_grad_enabled():
-            for table, leaf in rows.items():
-                self._watch(table, on_host[table], leaf)
-        return rows
+    @property
+    def held(self) -> Held | None:
+        return None if self.attached is None else self.attached()
 
-    def _watch(self, table: Table, ids: SignedIds, leaf: Tensor) -> None:
-        scale = self._scale()
+    def look_up(self, lookups: Sequence[Lookup], stand_in: Tensor | None) -> list[Found]:
+        """Given the module's stand-in, the rows are pushed whenever that gets a gradient."""
+        raise_failed_push(self.connection)
+        found = self._find(lookups)
+        if stand_in is None:
+            return found
+        self._watch(stand_in)
+        rows = _Rows.apply(stand_in, self, lookups, found)
+        return [Found(each.ids, tracked, each.places) for each, tracked in zip(found, rows, strict=True)]
 
-        def take_gradient(leaf: Tensor) -> None:
-            gradient, leaf.grad = leaf.grad, None
-            if gradient is not None:
-                scaled = gradient if scale == 1 else gradient * scale
-                _BackwardPass.current().found.append((self, table, ids, scaled.detach()))
+    def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
+        ids = Download([lookup.ids for lookup in lookups]).wait()
+        if self.prefetched is not None:
+            early = [self.prefetched.find(lookup, given) for lookup, given in zip(lookups, ids, strict=True)]
+            missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
+            if not missed:
+                return [each for each in early if each is not None]
+            warnings.warn(
+                f"a lookup in {missed[0]!r} has IDs that were not prefetched, so it waits for a pull of its "
+                "own; have the function that you give to prefetch name all that the module looks up",
+                stacklevel=1,
+            )
+        # Otherwise the rows could lack one push more than `max_unacknowledged` allows.
+        _, left_s = self.connection.in_order(self.timeout)
+        found = pull(self.connection, lookups, ids, left_s)
+        for each in found:
+            adopt(each.rows)
+            adopt(each.places)
+        return found
 
-        # Unlike the `backward` of a custom function, this runs only where a parameter would get a `.grad`.
-        leaf.requires_grad_().register_post_accumulate_grad_hook(take_gradient)
+    def _watch(self, stand_in: Tensor) -> None:
+        # Copying a module, or moving it to some devices, makes a new parameter that has no hooks.
+        if self._watched is None or self._watched() is not stand_in:
+            self._watched, link = weakref.ref(stand_in), weakref.ref(self)
+            # Unlike the `backward` of a custom function, this does not run for `torch.autograd.grad`.
+            stand_in.register_post_accumulate_grad_hook(lambda it: _BackwardPass.current().reach(link(), it))
 
-    def _scale(self) -> float:
+    def scale(self) -> float:
         if self.gradient_scale is not None:
             return self.gradient_scale
         distributed = torch.distributed
@@ -124,13 +107,41 @@ class Link:
         return 1.0
 
 
+class _Rows(torch.autograd.Function):
+    """Makes pulled rows depend on the stand-in, so they get a gradient exactly when a parameter would."""
+
+    @staticmethod
+    def forward(
+        context: Any, stand_in: Tensor, link: Link, lookups: Sequence[Lookup], found: list[Found]
+    ) -> tuple[Tensor, ...]:
+        context.set_materialize_grads(False)
+        context.stand_in, context.link, context.scale = stand_in, link, link.scale()
+        context.was_prefetched = link.prefetched is not None
+        context.keys = [(lookup.table, each.ids) for lookup, each in zip(lookups, found, strict=True)]
+        return tuple(each.rows.detach() for each in found)
+
+    @staticmethod
+    def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
+        link = context.link
+        if link.held is not None:
+            link.held.before_pass(context.stand_in.grad)
+        for (table, ids), grad in zip(context.keys, grads, strict=True):
+            if grad is not None:
+                values = grad.detach()[: len(ids)]
+                in_background = context.was_prefetched or has_streams(grad.device)
+                gradient = Gradient(table, ids, values, link.timeout, in_background, context.scale)
+                _BackwardPass.current().computed[link].append(gradient)
+        return torch.zeros_like(context.stand_in), None, None, None
+
+
 class _BackwardPass:
     """Autograd holds the only lasting reference to one, and drops it when the pass ends or fails."""
 
     _running: ClassVar[MutableMapping[int, "_BackwardPass"]] = weakref.WeakValueDictionary()
 
     def __init__(self) -> None:
-        self.found: list[tuple[Link, Table, SignedIds, Tensor]] = []
+        self.computed: dict[Link, list[Gradient]] = defaultdict(list)
+        self._reached: dict[Link, Tensor] = {}
 
     @classmethod
     def current(cls) -> "_BackwardPass":
@@ -138,46 +149,29 @@ class _BackwardPass:
         new = cls()
         current = cls._running.setdefault(torch._C._current_graph_task_id(), new)
         if current is new:
-            torch.autograd.Variable._execution_engine.queue_callback(new._end)
+            # Queued twice, it comes after DistributedDataParallel's, which writes the averaged gradients.
+            queue = torch.autograd.Variable._execution_engine.queue_callback
+            queue(lambda: queue(new._end))
         return current
 
+    def reach(self, link: Link | None, stand_in: Tensor) -> None:
+        """All of the module's gradients are computed."""
+        if link is not None and link in self.computed:
+            self._reached[link] = stand_in
+            if link.held is not None:
+                link.held.add(self.computed.pop(link), stand_in.grad)
+
     def _end(self) -> None:
-        due: list[Gradient] = []
-        for link, table, ids, values in self.found:
-            (due if link.held is None else link.held).append(Gradient(link, table, ids, values.cpu().numpy()))
-        push(due)
-
-
-# Pushes that nobody has seen end, each with the process that made it. The client's windows bound them.
-# A native handle does not keep its connection open, as a `Handle` would.
-_unchecked: MutableMapping[Connection, dict[_native.Ack | _native.Pull, int]] = weakref.WeakKeyDictionary()
-
-
-def push(gradients: Iterable[Gradient]) -> None:
-    """Makes one push for each client, which sums the gradients of an ID that comes more than once."""
-    # By name, since a table that was opened twice is still one table.
-    by_client: dict[Connection, dict[str, list[Gradient]]] = defaultdict(lambda: defaultdict(list))
-    for gradient in gradients:
-        by_client[gradient.link.connection][gradient.table.name].append(gradient)
-    for connection, by_table in by_client.items():
-        batches = {parts[0].table: _join(parts) for parts in by_table.values()}
-        timeout = max(part.link.timeout for parts in by_table.values() for part in parts)
-        ack = Client(connection).push_many(batches, timeout)
-        _unchecked.setdefault(connection, {})[ack._native] = os.getpid()
-
-
-def _join(parts: list[Gradient]) -> tuple[SignedIds, Rows]:
-    if len(parts) == 1:
-        return parts[0].ids, parts[0].values
-    return np.concatenate([part.ids for part in parts]), np.concatenate([part.values for part in parts])
-
-
-def _raise_failed_push(connection: Connection) -> None:
-    """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
-    acks = _unchecked.get(connection, {})
-    for ack, process in acks.copy().items():
-        if process != os.getpid():
-            acks.pop(ack, None)
-        # Of two threads that see it end, one raises.
-        elif ack.wait(0.0) and acks.pop(ack, None) is not None:
-            ack.check()
+        due: dict[Link, Tensor] = {}
+        for link, stand_in in self._reached.items():
+            if link.held is not None:
+                link.held.after_pass(stand_in.grad)
+            elif link.accumulated is not None:
+                link.accumulated += self.computed[link]
+            else:
+                due[link] = stand_in
+        if not all(link.habits.is_checked for link in due):
+            refuse_grad_scaler()
+        for link, stand_in in due.items():
+            link.habits.on_push(stand_in.grad)
+        push(gradient for link in due for gradient in self.computed[link])

@@ -1,34 +1,36 @@
 """For the training loop: pull a step early, and push less often than once a backward pass."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import replace
 from typing import Any, TypeVar
 
-import numpy as np
-import torch
-from torch import Tensor, nn
+from torch import nn
 
-from embedps._client import Client
-from embedps._table import Table
-from embedps.torch._link import Gradient, Link, Prefetched, push
+from embedps._connection import Connection
+from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule
+from embedps.torch._pulling import Lookup, Prefetched
+from embedps.torch._pushing import Gradient, push
 
 Batch = TypeVar("Batch")
 
 
-def prefetch(batches: Iterable[Batch], ids: Callable[[Batch], Mapping[Any, Any]]) -> Iterator[Batch]:
+def prefetch(
+    batches: Iterable[Batch], ids: Callable[[Batch], Mapping[Any, Any]], *, depth: int = 1
+) -> Iterator[Batch]:
     """Yields the batches unchanged, and pulls the next one's rows while you train on this one.
 
     That pull starts before this batch's push, so the rows lack it: they are one step older than without
-    `prefetch`. Lookups find them by ID, so a batch may be moved to another device or split up. A lookup of
-    an ID that `ids` did not name pulls as usual.
+    `prefetch`. Another thread brings them to the module's device, and their gradients are pushed from another
+    thread too. Lookups find them by ID, so a batch may be moved to another device or, more slowly, split up.
+    A lookup of an ID that `ids` did not name warns, and pulls as usual.
 
     Args:
         batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch.
-        ids: Given a batch, says what each module will look up: a tensor of IDs or a list of such tensors,
-            and for a collection its input.
+        ids: Given a batch, says what each module will look up: its IDs, or for a collection its input.
+            For a module that is called several times, give a list with one of those for each call.
+        depth: How many batches ahead to pull. Raise it if a pull takes longer than a step.
 
     Examples:
         >>> import torch, embedps.torch
@@ -37,31 +39,31 @@ def prefetch(batches: Iterable[Batch], ids: Callable[[Batch], Mapping[Any, Any]]
         >>> for batch in embedps.torch.prefetch(loader, lambda batch: {users: batch}):
         ...     users(batch).sum().backward()
     """
-    ahead = None
+    if depth < 1:
+        raise ValueError(f"depth must be at least 1, not {depth}")
+    ahead: deque[tuple[Batch, dict[Link, Prefetched]]] = deque()
     for batch in batches:
-        current, ahead = ahead, (batch, _start_pulls(ids(batch)))
-        if current is not None:
-            yield from _serve(*current)
-    if ahead is not None:
-        yield from _serve(*ahead)
+        ahead.append((batch, _start_pulls(ids(batch))))
+        if len(ahead) > depth:
+            yield from _serve(*ahead.popleft())
+    while ahead:
+        yield from _serve(*ahead.popleft())
 
 
 def _start_pulls(ids: Mapping[Any, Any]) -> dict[Link, Prefetched]:
     """Makes one pull for each client."""
-    links: dict[Any, list[Link]] = defaultdict(list)
-    parts: dict[Table, list[Tensor]] = defaultdict(list)
+    links: dict[Connection, list[Link]] = defaultdict(list)
+    lookups: dict[Connection, list[Lookup]] = defaultdict(list)
     for module, given in ids.items():
         if not isinstance(module, RemoteModule):
             raise TypeError(f"prefetch needs modules of embedps.torch as keys, not {type(module).__name__}")
         links[module._link.connection].append(module._link)
-        for table, flat in module._ids_by_table(given).items():
-            parts[table].append(flat)
+        for call in given if isinstance(given, list | tuple) else [given]:
+            lookups[module._link.connection] += module._lookups(call)
     pulls = {}
     for connection, group in links.items():
-        tables = dict.fromkeys(table for link in group for table in link.tables)
-        distinct = {table: torch.unique(torch.cat(parts[table])).cpu().numpy() for table in tables}
-        handle = Client(connection).prefetch_many(distinct, max(link.timeout for link in group))
-        pulls.update(dict.fromkeys(group, Prefetched(distinct, handle)))
+        prefetched = Prefetched(connection, lookups[connection], max(link.timeout for link in group))
+        pulls.update(dict.fromkeys(group, prefetched))
     return pulls
 
 
@@ -82,6 +84,7 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
     """Holds back the gradients of the `backward()` calls in the block, and pushes their sum when it ends.
 
     Without it each `backward()` is an optimizer step on the servers. If the block raises, nothing is pushed.
+    It is for a loop without `attach`, and leaves attached modules to their optimizer.
 
     Args:
         model: It holds back the gradients of every embedps module in here.
@@ -102,19 +105,19 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
     links = [module._link for module in model.modules() if isinstance(module, RemoteModule)]
     if not links:
         raise ValueError("the model has no module of embedps.torch")
-    if any(link.held is not None for link in links):
+    if any(link.accumulated is not None for link in links):
         raise ValueError("the model is in an accumulate block already")
     held: list[Gradient] = []
     for link in links:
-        link.held = held
+        link.accumulated = held
     try:
         yield
     finally:
         for link in links:
-            link.held = None
+            link.accumulated = None
     if scaler is not None and scaler.is_enabled():
-        if not all(np.isfinite(gradient.values).all() for gradient in held):
+        if not all(gradient.values.isfinite().all() for gradient in held):
             return
         scale = scaler.get_scale()
-        held = [replace(gradient, values=gradient.values / scale) for gradient in held]
+        held = [gradient.times(1 / scale) for gradient in held]
     push(held)

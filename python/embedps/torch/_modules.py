@@ -1,10 +1,12 @@
 """`Embedding` and `EmbeddingBag`. Each pulls a batch's distinct rows, and runs PyTorch's own kernel on them.
 
-So IDs are made distinct, rows are expanded and gradients are summed on the input's device, and each distinct
-row crosses the bus and the network once each way.
+So rows are expanded and gradients are summed on the device, and each distinct row crosses the bus and the
+network once each way.
 """
 
 import operator
+import warnings
+from collections.abc import Sequence
 from typing import Any
 
 import torch
@@ -13,7 +15,10 @@ from torch.nn import functional
 
 from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._table import Table
+from embedps.torch._devices import to_device
 from embedps.torch._link import Link
+from embedps.torch._optimizer import register
+from embedps.torch._pulling import Found, Lookup
 
 MODES = ("sum", "mean", "max")
 
@@ -35,20 +40,59 @@ def pool(
     places: Tensor, rows: Tensor, offsets: Tensor | None, weights: Tensor | None, mode: str, **options: Any
 ) -> Tensor:
     # Under autocast a layer that computes the weights returns 16-bit floats, which the kernel refuses.
-    weights = None if weights is None else weights.float()
+    weights = None if weights is None else to_device(weights.float(), rows.device)
+    offsets = None if offsets is None else to_device(offsets, rows.device)
     return functional.embedding_bag(places, rows, offsets, mode=mode, per_sample_weights=weights, **options)
 
 
 class RemoteModule(nn.Module):
-    """A module whose rows are on the servers. It has no parameters, and nothing in its `state_dict`."""
+    """A module whose rows are on the servers.
+
+    Its one parameter stands in for them, so that `requires_grad_`, `to` and an optimizer have something to
+    act on. Its value means nothing, and it is not in the `state_dict`.
+    """
 
     def __init__(self, link: Link) -> None:
         super().__init__()
         self._link = link
+        zero = torch.zeros(1)
+        # No checkpoint would bring it back from the meta device.
+        self.stand_in = nn.Parameter(torch.zeros(1, device="cpu") if zero.is_meta else zero)
+        register(self)
 
-    def _ids_by_table(self, ids: Any) -> dict[Table, Tensor]:
-        """The flat IDs that `prefetch` must pull, given what its caller says this module will look up."""
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        register(self)
+
+    def _save_to_state_dict(self, *_: Any) -> None:
+        pass
+
+    def _load_from_state_dict(
+        self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any
+    ) -> None:
+        super()._load_from_state_dict(state, prefix, metadata, strict, missing, *rest)
+        missing[:] = [key for key in missing if key != f"{prefix}stand_in"]
+        warnings.warn(
+            "load_state_dict restores no rows of embedps: they are on the servers, as the last push left "
+            "them; to take them back too, use `embedps export` and `embedps import`, or table.load(weight)",
+            stacklevel=1,
+        )
+
+    def _lookups(self, input: Any) -> list[Lookup]:
+        """What a call with this input looks up."""
         raise NotImplementedError
+
+    def _lookup(self, table: Table, ids: Tensor, padding: int | None = None) -> Lookup:
+        if torch.jit.is_tracing():
+            raise RuntimeError(
+                "torch.jit.trace would bake this batch's rows into the trace; call the embedps module "
+                "outside it, and trace the layers that take its output"
+            )
+        return Lookup(table, ids, padding, self.stand_in.device if ids.device.type == "cpu" else ids.device)
+
+    def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
+        trains = self.training and torch.is_grad_enabled() and self.stand_in.requires_grad
+        return self._link.look_up(lookups, self.stand_in if trains else None)
 
 
 class _OneTable(RemoteModule):
@@ -70,29 +114,22 @@ class _OneTable(RemoteModule):
         padding = "" if self.padding_idx is None else f", padding_idx={self.padding_idx}"
         return f"{self.table.name!r}, {self.embedding_dim}{padding}"
 
-    def _ids_by_table(self, ids: Tensor | list[Tensor] | tuple[Tensor, ...]) -> dict[Table, Tensor]:
-        flat = torch.cat([flat_ids(part) for part in ids]) if isinstance(ids, list | tuple) else flat_ids(ids)
-        return {self.table: flat if self.padding_idx is None else flat[_is_real(flat, self.padding_idx)]}
+    def _lookups(self, input: Tensor) -> list[Lookup]:
+        signed = None if self.padding_idx is None else (self.padding_idx + 2**63) % 2**64 - 2**63
+        return [self._lookup(self.table, flat_ids(input), signed)]
 
-    def _look_up(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
+    def _rows(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
         """Returns each ID's place among the rows, the rows, and the place that stands for padding."""
-        distinct, places = torch.unique(self._ids_by_table(ids)[self.table], return_inverse=True)
-        rows = self._link.pull({self.table: distinct}, self.training)[self.table]
-        if self.padding_idx is None:
-            return places.view(ids.shape), rows, None
-        real = _is_real(flat_ids(ids), self.padding_idx)
-        places = places.new_full(real.shape, len(rows)).masked_scatter_(real, places)
-        return places.view(ids.shape), functional.pad(rows, (0, 0, 0, 1)), len(rows)
-
-
-def _is_real(ids: Tensor, padding: int) -> Tensor:
-    return ids != (padding if padding < 2**63 else padding - 2**64)
+        (found,) = self._find(self._lookups(ids))
+        return found.places.view(ids.shape), found.rows, None if self.padding_idx is None else len(found.ids)
 
 
 class Embedding(_OneTable):
-    """Like `torch.nn.Embedding`: takes IDs of any shape, and returns float32 `[*shape, dim]` on their device.
+    """Like `torch.nn.Embedding`: takes IDs of any shape, and returns `[*shape, dim]`.
 
-    `backward()` pushes the gradients, unless the lookup was made in `eval()` mode or under `no_grad()`.
+    The rows are returned in the module's dtype, and on the device of the IDs. If those are on the CPU, they
+    are returned on the module's device. `backward()` pushes the gradients, or after `attach` the optimizer's
+    `step()`. Nothing is pushed after `requires_grad_(False)`, in `eval()` mode or under `no_grad()`.
 
     Args:
         padding_idx: An ID that reads as zeros, and is neither pulled nor pushed. -1 is the ID -1.
@@ -120,12 +157,12 @@ class Embedding(_OneTable):
 
     @torch.compiler.disable
     def forward(self, input: Tensor) -> Tensor:
-        places, rows, padding = self._look_up(input)
-        return functional.embedding(places, rows, padding)
+        places, rows, padding = self._rows(input)
+        return functional.embedding(places, rows, padding).to(self.stand_in.dtype)
 
 
 class EmbeddingBag(_OneTable):
-    """Like `torch.nn.EmbeddingBag`: pools the rows of each bag of IDs into float32 `[bags, dim]`.
+    """Like `torch.nn.EmbeddingBag`: pools the rows of each bag of IDs into `[bags, dim]`.
 
     It takes IDs `[bags, length]`, or flat IDs and the offsets at which the bags start. An empty bag gives
     zeros. The other arguments, and when it pushes, are as for `Embedding`.
@@ -162,6 +199,6 @@ class EmbeddingBag(_OneTable):
     def forward(
         self, input: Tensor, offsets: Tensor | None = None, per_sample_weights: Tensor | None = None
     ) -> Tensor:
-        places, rows, padding = self._look_up(input)
+        places, rows, padding = self._rows(input)
         options = {"include_last_offset": self.include_last_offset, "padding_idx": padding}
-        return pool(places, rows, offsets, per_sample_weights, self.mode, **options)
+        return pool(places, rows, offsets, per_sample_weights, self.mode, **options).to(self.stand_in.dtype)

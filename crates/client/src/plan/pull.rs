@@ -156,6 +156,25 @@ impl Rows {
         });
     }
 
+    /// The rows of the distinct IDs as they came, in the table's [`embedps_table::Wire`] form, shard after shard.
+    /// Missing shards are left out.
+    pub fn packed(&self, nth_keys: usize) -> impl Iterator<Item = &[u8]> {
+        self.plan.splits[nth_keys].shards.iter().filter_map(|section| section.rows.as_deref())
+    }
+
+    /// For each ID, which of the [`Rows::packed`] rows is its own, provided that no shard is missing.
+    pub fn packed_places(&self, nth_keys: usize) -> impl Iterator<Item = usize> {
+        let Split { places, shards } = &self.plan.splits[nth_keys];
+        let ends = shards.iter().scan(0, |end, section| {
+            *end += section.count;
+            Some(*end)
+        });
+        let starts: Vec<_> = [0].into_iter().chain(ends).collect();
+        places.iter().map(move |&Place { shard, turn }| {
+            starts[shard as usize] + shards[shard as usize].ranks[turn as usize] as usize
+        })
+    }
+
     /// For each ID, whether its shard answered.
     pub fn available(&self, nth_keys: usize) -> Vec<bool> {
         let Split { places, shards } = &self.plan.splits[nth_keys];

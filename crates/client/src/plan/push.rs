@@ -29,6 +29,8 @@ pub struct Gradients<'a> {
 pub struct PushPlan {
     pub(crate) tables: Vec<Table>,
     pub(crate) parts: Vec<(ShardId, Bytes)>,
+    /// The magnitude of its largest gradient.
+    pub(crate) largest: f32,
 }
 
 impl PushPlan {
@@ -52,35 +54,43 @@ impl PushPlan {
         }
         let bytes = gradients.iter().map(|it| size_of_val(it.values)).sum();
         let batches = threads::for_shards(bytes, map.shards.len(), |shard| batch(gradients, &deals, shard));
-        let parts = parts(batches.into_iter().collect::<Result<_, _>>()?).collect();
-        Ok(Self { tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(), parts })
+        let (batches, largest): (_, Vec<_>) = batches.into_iter().collect::<Result<_, _>>()?;
+        Ok(Self {
+            tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(),
+            parts: parts(batches).collect(),
+            largest: largest.into_iter().fold(0.0, f32::max),
+        })
     }
 }
 
-fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<Vec<u8>, Error> {
+/// Also returns the largest magnitude among the shard's gradients.
+fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<(Vec<u8>, f32), Error> {
     let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
     let sections = gradients.iter().zip(deals).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
     let sizes = sections
         .clone()
         .map(|((gradients, _), it)| section_bytes(it.ids.len(), gradients.table.spec.wire_words()));
     let mut batch = Vec::with_capacity(check_size(shard, sizes.sum())?);
+    let mut largest = 0.0;
     for ((gradients, deal), distinct) in sections {
         let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
         batch.extend(batch::header(table.id, table.spec.wire_words(), distinct.ids.len() as u32));
         batch.extend_from_slice(cast_slice(&distinct.ids));
-        if !vectorized(
+        let magnitude = vectorized(
             #[inline(always)]
             || append_sums(gradients, &repeats, &mut batch),
-        ) {
+        );
+        if !magnitude.is_finite() {
             return Err(not_finite(gradients));
         }
+        largest = magnitude.max(largest);
     }
-    Ok(batch)
+    Ok((batch, largest))
 }
 
-/// Appends a row for each group of positions. Says whether all their gradients were finite.
+/// Appends a row for each group of positions. Returns the largest magnitude, which is finite only if all are.
 #[inline(always)]
-fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> bool {
+fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> f32 {
     let (dim, wire) = (gradients.table.spec.dim as usize, gradients.table.spec.wire);
     let row = |position: &u32| &gradients.values[*position as usize * dim..][..dim];
     let (mut sum, mut largest) = (vec![0.0; dim], 0);
@@ -103,7 +113,7 @@ fn append_sums(gradients: &Gradients, repeats: &Groups, batch: &mut Vec<u8>) -> 
         let values = if end > first + 1 { &sum } else { row(&repeats.members[first]) };
         wire.pack(values, batch);
     }
-    largest < f32::INFINITY.to_bits()
+    f32::from_bits(largest)
 }
 
 fn not_finite(Gradients { table, ids, values }: &Gradients) -> Error {

@@ -53,11 +53,17 @@ struct Progress {
     saved: Mutex<Vec<(ShardId, Instant)>>,
     end: OnceLock<(PushReport, Instant)>,
     ended: Notify,
+    largest_gradient: f32,
 }
 
 impl Ack {
-    pub(super) fn new() -> Self {
-        Self(Arc::default())
+    pub(super) fn new(largest_gradient: f32) -> Self {
+        Self(Arc::new(Progress { largest_gradient, ..Progress::default() }))
+    }
+
+    /// The largest magnitude among the gradients as they were given. A huge one can freeze a row.
+    pub fn largest_gradient(&self) -> f32 {
+        self.0.largest_gradient
     }
 
     /// Waits until every shard has given its last word, or the client is closed.

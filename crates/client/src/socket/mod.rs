@@ -247,7 +247,7 @@ impl Client {
             if is_late { skip_when_late } else { skip },
         ) {
             Ok((call, skipped)) => {
-                let ack = Ack::new();
+                let ack = Ack::new(plan.largest);
                 state.waiters.insert(call, Waiter::Push(ack.clone()));
                 state.last_push = call;
                 Some(Ok((ack, skipped)))

@@ -1,0 +1,91 @@
+"""Work that a client does on threads of its own, so that a training thread need not.
+
+At most one push is in the background, so pushes keep their order. If it fails it has sent nothing, and the
+next call that waits for it raises the error, once. A thread lasts for one job, so a fork finds nothing to
+break, and the interpreter waits for it before it exits.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from typing import TypeVar
+
+from embedps import _native
+
+T = TypeVar("T")
+
+_this_thread = threading.local()
+
+
+def _spawn(job: Callable[[], T]) -> Future[T]:
+    future: Future[T] = Future()
+
+    def run() -> None:
+        _this_thread.is_background = True
+        _native.enter_background()
+        try:
+            future.set_result(job())
+        except BaseException as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="embedps-background", daemon=False).start()
+    return future
+
+
+class Background:
+    """One client's, in one process."""
+
+    def __init__(self) -> None:
+        # For how long callers have waited for these threads.
+        self.pull_wait_s = self.push_wait_s = 0.0
+        self._push: Future[None] | None = None
+        self._lock = threading.Lock()
+
+    def is_sending(self) -> bool:
+        push = self._push
+        return push is not None and not push.done()
+
+    def push(self, job: Callable[[], None]) -> None:
+        """Starts it once the last has ended, which that one's timeout bounds. If that failed, this raises."""
+        while True:
+            self.wait_for_push(threading.TIMEOUT_MAX)
+            with self._lock:
+                if self._push is None:
+                    self._push = _spawn(job)
+                    return
+
+    def wait_for_push(self, timeout: float) -> float | None:
+        """Returns the seconds left, or nothing if they did not suffice."""
+        push = self._push
+        if push is None or getattr(_this_thread, "is_background", False):
+            return timeout
+        began = time.monotonic()
+        ended = bool(wait([push], min(timeout, threading.TIMEOUT_MAX)).done)
+        waited_s = time.monotonic() - began
+        with self._lock:
+            self.push_wait_s += waited_s
+            is_first = ended and self._push is push
+            if is_first:
+                self._push = None
+        if is_first:
+            push.result()
+        return max(0.0, timeout - waited_s) if ended else None
+
+    def pull(self, job: Callable[[], T]) -> Future[T]:
+        """Starts it after the push so far, so that `max_unacknowledged` still bounds what the rows lack."""
+        earlier = [] if (push := self._push) is None else [push]
+
+        def in_order() -> T:
+            wait(earlier)
+            return job()
+
+        return _spawn(in_order)
+
+    def wait_for_pull(self, pull: Future[T]) -> T:
+        began = time.monotonic()
+        try:
+            return pull.result()
+        finally:
+            with self._lock:
+                self.pull_wait_s += time.monotonic() - began

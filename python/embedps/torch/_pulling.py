@@ -1,0 +1,137 @@
+"""From a lookup's IDs to its distinct rows on a device, and each ID's place among them.
+
+The client finds the distinct IDs anyway, to ask for each once, so nothing here looks for them again. Rows
+stay in the form in which they crossed the network until they are on the device.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.nn import functional
+
+from embedps import _native
+from embedps._arguments import as_ids
+from embedps._connection import Connection
+from embedps._table import Table
+from embedps.torch._devices import Download, adopt, has_streams, to_device, uploading
+
+SignedIds = NDArray[np.int64]
+
+
+class Lookup(NamedTuple):
+    table: Table
+    # Flat int64, on any device.
+    ids: Tensor
+    # The ID that reads as zeros, as an int64.
+    padding: int | None
+    # Where the rows are wanted.
+    device: torch.device
+
+
+@dataclass
+class Found:
+    """The answer to a lookup. If that has padding, its place is a last row of zeros, which has no ID."""
+
+    ids: SignedIds
+    rows: Tensor
+    places: Tensor
+
+
+def pull(
+    connection: Connection, lookups: Sequence[Lookup], ids: Sequence[SignedIds], timeout: float
+) -> list[Found]:
+    """`ids` are those of the lookups, on the host."""
+    real = [_without(given, lookup.padding) for lookup, given in zip(lookups, ids, strict=True)]
+    batches = [(lookup.table._native, as_ids(keys)) for lookup, keys in zip(lookups, real, strict=True)]
+    native = connection.native.pull(batches, False, True, timeout)
+    found = {}
+    for device in {lookup.device for lookup in lookups}:
+        with uploading(device):
+            for nth, lookup in enumerate(lookups):
+                if lookup.device == device:
+                    places, count = native.places(nth)
+                    distinct = np.empty(count, np.int64)
+                    distinct[places] = real[nth]
+                    rows = _rows(native, nth, lookup, count)
+                    found[nth] = Found(distinct, rows, _places(lookup, ids[nth], places, count))
+    return [found[nth] for nth in range(len(lookups))]
+
+
+def _without(ids: SignedIds, padding: int | None) -> SignedIds:
+    return ids if padding is None else ids[ids != padding]
+
+
+def _places(lookup: Lookup, ids: SignedIds, real_places: NDArray[np.int64], count: int) -> Tensor:
+    places = real_places
+    if lookup.padding is not None:
+        places = np.full(len(ids), count)
+        places[ids != lookup.padding] = real_places
+    return to_device(torch.from_numpy(places), lookup.device)
+
+
+def _rows(native: _native.Pull, nth: int, lookup: Lookup, count: int) -> Tensor:
+    dim, wire = lookup.table.dim, lookup.table.wire
+    row_bytes = 4 * {"float32": dim, "bfloat16": (dim + 1) // 2, "int8": 1 + (dim + 3) // 4}[wire]
+    # Zero bytes are zeros in every form.
+    zero_rows = int(lookup.padding is not None)
+    if count + zero_rows == 0:
+        native.check()
+        return torch.empty((0, dim), dtype=torch.float32, device=lookup.device)
+    if has_streams(lookup.device):
+        packed = torch.empty(
+            (count + zero_rows) * row_bytes, dtype=torch.uint8, device="cpu", pin_memory=True
+        )
+        native.write_packed(nth, packed.numpy())
+    else:
+        packed = torch.from_numpy(native.packed(nth, zero_rows * row_bytes))
+    packed = packed.to(lookup.device, non_blocking=has_streams(lookup.device)).view(-1, row_bytes)
+    if wire == "int8":
+        return packed.view(torch.int8)[:, 4 : 4 + dim] * packed.view(torch.float32)[:, :1]
+    return packed.view(getattr(torch, wire))[:, :dim].float()
+
+
+class Prefetched:
+    """One client's rows for a batch. Another thread brings them all the way to their devices."""
+
+    def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
+        self._background, self._lookups = connection.background, lookups
+        download = Download([lookup.ids for lookup in lookups])
+
+        def job() -> tuple[list[SignedIds], list[Found]]:
+            # Copies, so that IDs that are changed in place later are not taken for these.
+            ids = [given.copy() for given in download.wait()]
+            return ids, pull(connection, lookups, ids, timeout)
+
+        self._pull = self._background.pull(job)
+
+    def find(self, lookup: Lookup, ids: SignedIds) -> Found | None:
+        """Returns nothing unless every ID was prefetched."""
+        same_table = []
+        for mine, given, found in zip(
+            self._lookups, *self._background.wait_for_pull(self._pull), strict=True
+        ):
+            if mine.table is lookup.table:
+                adopt(found.rows)
+                adopt(found.places)
+                if mine.padding == lookup.padding and np.array_equal(given, ids):
+                    return Found(found.ids, found.rows.to(lookup.device), found.places.to(lookup.device))
+                same_table.append(found)
+        return _select(same_table, lookup, ids) if same_table else None
+
+
+def _select(held: list[Found], lookup: Lookup, ids: SignedIds) -> Found | None:
+    """For a batch that was split or joined. It leaves other rows out, or they would get gradients of zero."""
+    distinct, places = np.unique(_without(ids, lookup.padding), return_inverse=True)
+    held_ids = np.concatenate([found.ids for found in held])
+    common, _, at = np.intersect1d(distinct, held_ids, return_indices=True)
+    if len(common) < len(distinct):
+        return None
+    rows = torch.cat([found.rows[: len(found.ids)].to(lookup.device) for found in held])
+    rows = rows[torch.from_numpy(at).to(lookup.device)]
+    rows = rows if lookup.padding is None else functional.pad(rows, (0, 0, 0, 1))
+    return Found(distinct, rows, _places(lookup, ids, places, len(distinct)))

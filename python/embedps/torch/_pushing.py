@@ -1,0 +1,122 @@
+"""From gradients on a device to one push for each client. No failure of a push goes unreported."""
+
+import os
+import weakref
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, MutableMapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from embedps import _native
+from embedps._client import Client
+from embedps._connection import Connection
+from embedps._table import Table
+from embedps.torch._devices import Download, has_streams, to_device
+from embedps.torch._pulling import SignedIds
+
+
+@dataclass
+class Gradient:
+    """For some distinct IDs of one table. Nothing else uses `values`."""
+
+    table: Table
+    ids: SignedIds
+    values: Tensor
+    timeout: float
+    # Whoever prefetches or has a GPU does not want to wait for the push either.
+    in_background: bool
+    # What `values` have yet to be multiplied by. A tensor has one element.
+    factor: float | Tensor
+
+    def times(self, factor: float | Tensor) -> "Gradient":
+        return replace(self, factor=self.factor * factor)
+
+
+def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
+    """Sums them, so that no row comes twice. They must have the same factor."""
+    merged: dict[str, Gradient] = {}
+    for new in gradients:
+        old = merged.setdefault(new.table.name, new)
+        if old is not new:
+            both = torch.from_numpy(np.concatenate([old.ids, new.ids])).to(new.values.device)
+            ids, places = torch.unique(both, return_inverse=True)
+            values = new.values.new_zeros(len(ids), new.table.dim)
+            values.index_add_(0, places[: len(old.ids)], old.values.to(values.device))
+            values.index_add_(0, places[len(old.ids) :], new.values)
+            merged[new.table.name] = replace(new, ids=ids.cpu().numpy(), values=values)
+    return list(merged.values())
+
+
+# Pushes that nobody has seen end, each with the process that made it. The client's windows bound them.
+# A native handle does not keep its connection open, as a `Handle` would.
+_unchecked: MutableMapping[Connection, dict[_native.Ack | _native.Pull, int]] = weakref.WeakKeyDictionary()
+
+
+def push(gradients: Iterable[Gradient], rates: Mapping[Table, float] | None = None) -> None:
+    """Makes one push for each client. It first sets the learning `rates` of that client's tables."""
+    by_client: dict[Connection, list[Gradient]] = defaultdict(list)
+    for gradient in gradients:
+        by_client[gradient.table._connection].append(gradient)
+    for connection, group in by_client.items():
+        own_rates = {table: lr for table, lr in (rates or {}).items() if table._connection is connection}
+        _push(connection, group, own_rates)
+
+
+def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[Table, float]) -> None:
+    # Whichever is not the training thread multiplies: the GPU, or else the thread that sends.
+    factors = []
+    for gradient in gradients:
+        factor, device = gradient.factor, gradient.values.device
+        if not has_streams(device):
+            factors.append(float(factor))
+            continue
+        factors.append(1.0)
+        if isinstance(factor, Tensor):
+            gradient.values.mul_(to_device(factor, device))
+        elif factor != 1:
+            gradient.values.mul_(factor)
+    download = Download([gradient.values for gradient in gradients])
+    timeout = max(gradient.timeout for gradient in gradients)
+
+    def send() -> None:
+        # By name, since a table that was opened twice is still one table.
+        parts: dict[str, list[tuple[Gradient, NDArray[Any]]]] = defaultdict(list)
+        for gradient, values, factor in zip(gradients, download.wait(), factors, strict=True):
+            if factor != 1:
+                with np.errstate(all="ignore"):
+                    values *= factor
+            parts[gradient.table.name].append((gradient, values))
+        batches = {
+            same[0][0].table: (_join([part.ids for part, _ in same]), _join([values for _, values in same]))
+            for same in parts.values()
+        }
+        for table, lr in rates.items():
+            table.set_lr(lr, timeout)
+        ack = Client(connection).push_many(batches, timeout)
+        _unchecked.setdefault(connection, {})[ack._native] = os.getpid()
+
+    if any(gradient.in_background for gradient in gradients):
+        connection.background.push(send)
+    else:
+        send()
+
+
+def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+def raise_failed_push(connection: Connection) -> None:
+    """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
+    connection.background.wait_for_push(0.0)
+    acks = _unchecked.get(connection, {})
+    for ack, process in acks.copy().items():
+        if process != os.getpid():
+            acks.pop(ack, None)
+        # Of two threads that see it end, one raises.
+        elif ack.wait(0.0) and acks.pop(ack, None) is not None:
+            ack.check()

@@ -1,0 +1,169 @@
+"""With prefetch or a GPU, other threads and streams do the work, and nothing is lost or mixed up for it."""
+
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import Cluster, StartCluster
+
+pytest.importorskip("torch")
+
+import torch
+from torch import Tensor
+
+from embedps.torch import Embedding, EmbeddingBagCollection, attach, prefetch
+from test_torch import device as device
+from test_torch_loop import counter as counter
+from test_torch_loop import ids as ids
+from test_torch_loop import saved
+
+
+def one_step(module: Embedding, ids: Tensor, gradient: float = 1.0) -> None:
+    for batch in prefetch([ids], lambda batch: {module: batch}):
+        (module(batch) * gradient).sum().backward()
+
+
+@pytest.fixture
+def late_pushes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    push_many, threads = embedps.Client.push_many, []
+
+    def late(*args: Any, **options: Any) -> Any:
+        threads.append(threading.current_thread())
+        time.sleep(0.2)
+        return push_many(*args, **options)
+
+    monkeypatch.setattr(embedps.Client, "push_many", late)
+    yield
+    assert threads and threading.current_thread() not in threads
+
+
+@pytest.mark.usefixtures("late_pushes")
+def test_nothing_overtakes_a_push(cluster: Cluster, client: embedps.Client, name: str, ids: Tensor) -> None:
+    with cluster.connect() as worker:
+        module = Embedding(worker.table(name, 1))
+        one_step(module, ids)
+        assert saved(worker, module) == -1
+        one_step(module, ids)
+        module.table.assign([7], np.full((1, 1), 10, np.float32))
+        one_step(module, ids)
+        module.table.set_lr(2.0)
+        one_step(module, ids)
+    assert saved(client, Embedding(client.table(name))) == 7
+
+
+def test_a_process_that_just_ends_has_pushed(cluster: Cluster, counter: Embedding, name: str) -> None:
+    script = f"""if True:
+        import time, torch, embedps
+        push_many = embedps.Client.push_many
+        embedps.Client.push_many = lambda *args: time.sleep(0.5) or push_many(*args)
+        module = embedps.torch.Embedding(embedps.connect({cluster.address!r}).table({name!r}))
+        for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
+            module(batch).backward()
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+    time.sleep(0.2)
+    assert counter.table.pull([7]).item() == -1
+
+
+def test_a_gradient_that_is_not_finite_raises_later_and_is_not_sent(
+    cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, ids: Tensor
+) -> None:
+    for next_call in (client.flush, lambda: counter(ids), lambda: one_step(counter, ids)):
+        one_step(counter, ids, torch.nan)
+        with pytest.raises(ValueError, match="NaN"):
+            next_call()
+    with pytest.raises(ValueError, match="NaN"), cluster.connect() as worker:
+        one_step(Embedding(worker.table(name)), ids, torch.inf)
+    assert (saved(client, counter), client.stats()["pushes"]) == (0, 0)
+
+
+def test_a_push_that_waits_for_room_is_reported(start_cluster: StartCluster, ids: Tensor) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    worker = embedps.connect(cluster.address, max_unacknowledged=1)
+    module = Embedding(worker.table("t", 1), timeout=250)
+    for batch in prefetch([ids], lambda batch: {module: batch}):
+        losses = [module(batch), module(batch)]
+        cluster.nodes[0].pause()
+        for loss in losses:
+            loss.backward()
+    assert worker.stats()["unacknowledged_pushes"] == 2
+    with pytest.raises(embedps.ShardUnavailable) as raised:
+        worker.flush(0.1)
+    assert raised.value.shards == [0]
+    with pytest.raises(embedps.PushError):
+        worker.close(0.1)
+    cluster.nodes[0].resume()
+
+
+@pytest.mark.parametrize("wire", ["float32", "bfloat16", "int8"])
+def test_packed_rows_read_as_pulled_ones(client: embedps.Client, name: str, device: str, wire: Any) -> None:
+    table = client.table(name, 5, init=embedps.Normal(), wire=wire)
+    module, batch = Embedding(table, padding_idx=3).to(device), torch.randint(50, (200,))
+    expected = torch.from_numpy(table.pull(batch.numpy())).masked_fill((batch == 3)[:, None], 0).to(device)
+    assert torch.equal(module(batch), expected)
+    for _ in prefetch([batch], lambda batch: {module: batch}):
+        assert torch.equal(module(batch), expected)
+
+
+def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(
+    client: embedps.Client, name: str, device: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    table = client.table(name, 1)
+    bags = EmbeddingBagCollection({"a": table, "b": table}).to(device)
+    optimizer = attach(torch.optim.SGD(bags.parameters(), 1.0))
+    for library in (torch, np):
+        monkeypatch.delattr(library, "unique")
+    batches = [{"a": torch.tensor([[7, 7]]), "b": torch.tensor([[7, 8]])}] * 3
+    for batch in prefetch(batches, lambda batch: {bags: batch}, depth=2):
+        bags(batch).values().sum().backward()
+        optimizer.step()
+    client.flush()
+    assert table.pull([7, 8]).tolist() == [[-9], [-3]]
+
+
+def test_a_part_of_a_batch_pushes_its_own_rows_alone(client: embedps.Client, name: str, ids: Tensor) -> None:
+    module = Embedding(client.table(name, 1, optimizer=embedps.SGD(1.0, weight_decay=1.0)))
+    module.table.load(np.ones((9, 1)))
+    for batch in prefetch([torch.cat([ids, ids + 1])], lambda batch: {module: batch}):
+        module(batch[:1]).backward()
+    client.flush()
+    assert module.table.pull([7, 8]).tolist() == [[-1], [1]]
+
+
+@pytest.mark.parametrize("own_stream", [False, True])
+@pytest.mark.parametrize("attached", [False, True])
+def test_a_device_that_lags_behind_its_thread(
+    client: embedps.Client, name: str, device: str, own_stream: bool, attached: bool
+) -> None:
+    """On a GPU it fails if a copy does not wait for its data, or if memory is reused too early."""
+    steps, size, dim = 12, 50_000, 16
+    table = client.table(name, dim, init=embedps.Normal())
+    before = torch.from_numpy(table.pull(np.arange(steps * size)))
+    module = Embedding(table, gradient_scale=0.5).to(device)
+    optimizer = attach(torch.optim.SGD(module.parameters(), 1.0)) if attached else None
+
+    def lag(*_: Any) -> None:
+        if device == "cuda":
+            torch.cuda._sleep(50_000_000)
+
+    batches = torch.randperm(steps * size).split(size)
+    with torch.cuda.stream(torch.cuda.Stream() if own_stream and device == "cuda" else None):
+        for batch in prefetch(batches, lambda batch: {module: batch}, depth=2):
+            lag()
+            rows = module(batch)
+            rows.register_hook(lag)
+            (rows.square().sum() / 2).backward()
+            if optimizer:
+                optimizer.step()
+                optimizer.zero_grad()
+            del rows
+            torch.full((size, dim), torch.nan, device=device)
+    client.flush()
+    assert torch.equal(torch.from_numpy(table.pull(np.arange(steps * size))), before / 2)

@@ -65,3 +65,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
 - [059: A worker's lag is counted in pushes](059-bounded-lag.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
+- [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)

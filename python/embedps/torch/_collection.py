@@ -134,7 +134,7 @@ def _open(client: Client, configs: list[Any], definition: Mapping[str, Any]) -> 
     features = [feature for config in configs for feature in config.feature_names]
     outputs = {}
     for config in configs:
-        init = {} if "init" in definition else {"init": _init_of(config)}
+        init: dict[str, Any] = {} if "init" in definition else {"init": _init_of(config)}
         table = client.table(config.name, config.embedding_dim, **init, **definition)
         for feature in config.feature_names:
             key = feature if features.count(feature) == 1 else f"{feature}@{config.name}"

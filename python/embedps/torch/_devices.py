@@ -1,11 +1,12 @@
 """Moves tensors between the host and a device, without holding up the stream that computes.
 
-CUDA copies go through pinned memory on a side stream, one for each direction. PyTorch's allocator of pinned
-memory reuses the buffers, and keeps each until the copies that use it have ended. A tensor that crosses
-streams is recorded with the other one, so that its memory is not reused too early. Other devices get plain
-copies.
+With EMBEDPS_CUDA_STREAMS=1, CUDA copies go through pinned memory on a side stream, one for each direction.
+PyTorch's allocator of pinned memory reuses the buffers, and keeps each until the copies that use it have
+ended. A tensor that crosses streams is recorded with the other one, so that its memory is not reused too
+early. Otherwise the copies are plain ones.
 """
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cache
@@ -17,7 +18,8 @@ from torch import Tensor
 
 
 def has_streams(device: torch.device) -> bool:
-    return bool(device.type == "cuda")
+    # A mistake with streams corrupts gradients without a word, and this code has yet to run on a GPU.
+    return device.type == "cuda" and os.environ.get("EMBEDPS_CUDA_STREAMS") == "1"
 
 
 @cache
@@ -39,6 +41,8 @@ def uploading(device: torch.device) -> Iterator[None]:
     """What the block makes on the device is complete when it ends. Call `adopt` on it before use."""
     if not has_streams(device):
         yield
+        if device.type == "cuda":
+            torch.cuda.current_stream(device).synchronize()
         return
     with torch.cuda.stream(_side_stream(device, "up")):
         yield
@@ -48,7 +52,7 @@ def uploading(device: torch.device) -> Iterator[None]:
 
 
 def adopt(tensor: Tensor) -> None:
-    if has_streams(tensor.device):
+    if tensor.is_cuda:
         tensor.record_stream(torch.cuda.current_stream(tensor.device))
 
 

@@ -50,7 +50,10 @@ def _warn(what: str) -> None:
 def _is_called_by_scaler() -> bool:
     # Unscaling leaves no trace on a gradient that is zero, not even in its count of changes.
     frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_globals.get("__name__") == torch.amp.GradScaler.__module__ for frame, _ in frames)
+    inside = (
+        frame for frame, _ in frames if frame.f_globals.get("__name__") == torch.amp.GradScaler.__module__
+    )
+    return any(frame.f_locals["self"].is_enabled() for frame in inside)
 
 
 def refuse_grad_scaler() -> None:

@@ -31,6 +31,15 @@ a claim), and the rule for the first push.
   narrow links. The stories stayed. A reign is now 32 bits and counts only with its term, random IDs are no longer varints, and the
   catalog's entries take the urgent lane.
 
+**What the independent check found** (141 scenarios on real processes, 9 failed, for four causes):
+
+- `recover` kept the branch that held the entry for which the shard had halted. That can be the rolled-back side's first
+  entry, so it erased the sound replica (6 of 14 runs). The state now counts its pushes, and the branch with the most is kept.
+- A push under a claim that no secret could check any more was declined for ever. The client now ends it.
+- Former members that returned together with their old catalog were checked against that, and served for a second. A catalog
+  that has just started now first hears its node's seeds, for at most 2 s.
+- In memory mode, a replica gave up its stop file as soon as it started, so a crash while alone lost it. It now waits for a majority.
+
 **Wrong guess.** That a removed replica may delete itself on a leader's invitation. That leader may be the one that lost the
 entries, so the replica now shows its claim first.
 

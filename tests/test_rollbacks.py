@@ -1,5 +1,6 @@
 """A majority goes back to old disks. Whoever knows halts the shard, and `recover` accepts the loss."""
 
+import shutil
 import urllib.request
 import warnings
 from collections.abc import Callable, Sequence
@@ -186,3 +187,33 @@ def test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one(
             add(other.table("new", dim=1, timeout=PATIENCE_S), ids, 3)
         with pytest.raises((embedps.ShardUnavailable, embedps.TableNotFound)):
             forgotten.pull(ids, timeout=3)
+
+
+def test_recover_keeps_the_replica_that_has_the_pushes(start_cluster: StartCluster) -> None:
+    """Two return with their marks and elect a leader, whose later term must not outrank the third's pushes."""
+    cluster = start_cluster(shards=1)
+    *two, third = cluster.nodes
+    with cluster.connect() as client:
+        table, ids = counter(client)
+        add(table, ids, 5)
+        marks = {}
+        for node in two:
+            node.kill()
+            marks[node] = shutil.copytree(node.marks, node.marks.with_name(f"{node.marks.name}-saved"))
+        disks = save(two)
+        add(table, ids, 20)
+    cluster.verify()
+    third.pause()
+    for node in two:
+        node.restore_disk(disks[node])
+        shutil.rmtree(node.marks)
+        marks[node].rename(node.marks)
+    for node in two:
+        node.start()
+    eventually(lambda: cluster.status()["shards"][0]["leader"], "the two to elect")
+    third.resume()
+
+    eventually(lambda: cluster.status()["shards"][0]["halted"], "a halt")
+    assert f"from the replica on {third}" in cluster.run("recover", "--yes").stdout
+    with cluster.connect() as client:
+        assert counter(client)[0].pull(ids, timeout=PATIENCE_S).item() == 25

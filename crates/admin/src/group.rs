@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Halted, History, Member, Membership, NodeState, Phase, Relic, ReplicaReport,
-    Settings, ShardId,
+    Address, ClusterMap, History, Loss, Member, Membership, NodeState, Phase, Relic, ReplicaReport, Settings,
+    ShardId,
 };
 
 use crate::Reports;
@@ -98,9 +98,28 @@ impl<'a> Group<'a> {
     }
 
     /// The replicas that have halted for a loss which no `recover` has accepted.
-    pub(crate) fn halted(&self) -> impl Iterator<Item = (&'a Address, &'a Halted)> {
+    pub(crate) fn halted(&self) -> impl Iterator<Item = (&'a Address, &'a Loss)> {
         let current = self.replicas.iter().filter(|(_, it)| !self.is_replaced(&it.members.history));
         current.filter_map(|&(node, replica)| Some((node, replica.halted.as_ref()?)))
+    }
+
+    /// The whole replica that `recover` would start from: of the map's history, and the furthest there. After a
+    /// rollback there may be two branches, and the one with the later term need not be the one with more in it.
+    pub(crate) fn best(&self) -> Option<(&'a Address, &'a ReplicaReport)> {
+        let has_halted = self.halted().next().is_some();
+        self.replicas.iter().copied().filter(|(_, replica)| replica.whole).max_by_key(|(_, replica)| {
+            let history = &replica.members.history;
+            let rank = (!self.is_replaced(history), history.id == self.members.history.id);
+            (rank, has_halted.then_some(replica.updates), replica.last, replica.applied)
+        })
+    }
+
+    /// The nodes whose replicas may hold pushes that the [best](Self::best) lacks, as they are of another reign.
+    pub(crate) fn other_branches(&self) -> Vec<&'a Address> {
+        let reign = self.best().map(|(_, best)| best.last.reign);
+        let current =
+            self.replicas.iter().filter(|(_, it)| it.whole && !self.is_replaced(&it.members.history));
+        sorted(current.filter(|(_, it)| Some(it.last.reign) != reign).map(|(node, _)| *node))
     }
 
     /// Whether `recover` has put another history in the place of this one.

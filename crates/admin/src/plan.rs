@@ -71,7 +71,7 @@ pub struct Restart {
     pub forgetful: Vec<Address>,
     /// Whether it has halted, because it lacks an entry that it once committed.
     pub halted: bool,
-    /// Whether the source has that entry, and so another history than the replicas that lack it.
+    /// Whether it has, and other replicas may have gone another way than the source.
     pub forked: bool,
     /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
     pub alone: bool,
@@ -149,7 +149,7 @@ impl Restart {
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
-                 LOSES: acknowledged pushes that are only in the other history."
+                 LOSES: acknowledged pushes that it lacks, even if they are in another history on another node."
             ),
             Source::Replica(_) if self.halted => format!(
                 "start anew from the replica on {node}.\n    \
@@ -213,16 +213,9 @@ fn is_stuck(group: &Group, history: &[&Group], reports: &Reports) -> bool {
 
 /// `None` if no node is left to start on.
 fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
-    let whole = group.replicas.iter().filter(|(_, replica)| replica.whole);
-    // Of two histories the map's is kept, and within one the branch that has what the group halted for.
-    let best_replica = whole.max_by_key(|(_, replica)| {
-        let history = &replica.members.history;
-        let rank = (!group.is_replaced(history), history.id == group.members.history.id);
-        (rank, replica.halted.as_ref().is_some_and(|it| it.holds_it), replica.last, replica.applied)
-    });
     let best_relic = group.relics.iter().max_by_key(|(_, relic)| relic.position);
-    let (node, source) = match (best_replica, best_relic) {
-        (Some(&(node, replica)), _) => (node, Source::Replica(replica.last)),
+    let (node, source) = match (group.best(), best_relic) {
+        (Some((node, replica)), _) => (node, Source::Replica(replica.last)),
         (None, Some(&(node, relic))) => (node, Source::Relic(relic.position)),
         (None, None) => {
             let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
@@ -232,7 +225,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
     };
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));
     let relics = group.relics.iter().map(|(_, relic)| relic.position.index);
-    let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.loss.claim));
+    let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.claim));
     let known =
         group.memberships().map(|members| members.index).chain(losses.clone().map(|it| it.position.index));
     let histories = group.memberships().flat_map(|members| members.history.ids());
@@ -251,8 +244,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         halted: group.halted().next().is_some(),
-        forked: group.halted().any(|(_, it)| it.holds_it)
-            || group.memberships().any(|it| !group.members.history.includes(it.history.id)),
+        forked: group.halted().next().is_some() && !group.other_branches().is_empty(),
         alone: group.is_too_small_to_prove(),
     })
 }

@@ -75,23 +75,19 @@ fn silent(
 fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
-    if let Some((_, halted)) = group.halted().next() {
-        let holders = sorted(group.halted().filter(|(_, it)| it.holds_it).map(|(node, _)| node));
-        let remedy = if holders.is_empty() {
-            "Put newer disks back if there are any, and run `embedps recover`, which keeps the best and accepts the loss".into()
-        } else {
-            let others = sorted(group.halted().filter(|(_, it)| !it.holds_it).map(|(node, _)| node));
-            format!(
-                "There are two histories, one on {} and one on {}, and each may hold acknowledged pushes. Save the \
-                 folders and run `embedps recover`, which keeps the first; to keep the other, stop the first's nodes",
-                listed(&holders),
-                if others.is_empty() { "nodes that are down".into() } else { listed(&others) },
-            )
+    if let Some((_, loss)) = group.halted().next() {
+        let remedy = match (group.best(), &group.other_branches()[..]) {
+            (Some((best, _)), others @ [_, ..]) => format!(
+                "There may be two histories. Save the folders and run `embedps recover`, which keeps the one with the \
+                 most, on {best}; to keep that on {}, first stop the other nodes",
+                listed(others)
+            ),
+            _ => "Put newer disks back if there are any, and accept the loss with `embedps recover`".into(),
         };
         let what = if group.id == ShardId::CATALOG { "changes to the map" } else { "acknowledged pushes" };
-        let holder = &halted.loss.holder;
+        let holder = &loss.holder;
         return format!(
-            "HALTED: {holder} knows of {what} that are missing, so disks were rolled back. {remedy}"
+            "HALTED: {holder} has shown that disks were rolled back, and {what} may be missing. {remedy}"
         );
     }
     let forgetful = group.forgetful();

@@ -24,7 +24,7 @@ pub use map::{
     Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
-pub use report::{Counters, Gauges, Halted, NodeReport, Phase, Relic, ReplicaReport};
+pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
 pub use time::Time;

@@ -102,7 +102,10 @@ pub struct ReplicaReport {
     pub awaited: Vec<Member>,
     /// Whether its disk is known to lack writes that were synced, while that keeps it from voting.
     pub rolled_back: bool,
-    pub halted: Option<Halted>,
+    /// Once it knows that its group has lost committed entries.
+    pub halted: Option<Loss>,
+    /// The pushes, or in the catalog the changes to the map, that its state holds.
+    pub updates: u64,
     /// Of each table that has any.
     pub rows: Vec<(TableId, u64)>,
     pub row_bytes: u64,
@@ -110,15 +113,6 @@ pub struct ReplicaReport {
     /// Completed since the node started.
     pub checkpoints: u64,
     pub gauges: Gauges,
-}
-
-/// A replica of a group that has lost committed entries.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Halted {
-    /// What showed that.
-    pub loss: Loss,
-    /// Whether this replica has the entry that others lack.
-    pub holds_it: bool,
 }
 
 /// How far a replica is behind, and what waits in it.

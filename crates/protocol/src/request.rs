@@ -216,9 +216,10 @@ pub enum Decline {
     Gap,
     #[error("the node is stopping")]
     Stopping,
-    /// Only from a leader. If the claim is genuine and the leader is not deposed, the shard is about to halt.
+    /// From a leader that cannot check the claim's signature, and so does not halt. No retry will help.
     #[error(
-        "the shard lacks a push that it acknowledged to this client; its disks may have been rolled back"
+        "the shard lacks a push that it acknowledged to this client, under a secret since withdrawn, so its disks were \
+         rolled back; connect anew to go on without that push"
     )]
     LacksPush,
     #[error("{HALTED}")]

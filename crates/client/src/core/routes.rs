@@ -146,12 +146,16 @@ impl Context {
         }
     }
 
-    /// The last time at which the shard is known to have refused everybody, because it has lost pushes.
+    /// The last time at which the shard is known to have refused this client for good, because it has lost pushes.
     ///
     /// One replica's word is not enough: it may not have heard yet that `embedps recover` has replaced it.
     pub(super) fn halted_as_of(&mut self, shard: ShardId) -> Option<Time> {
-        let mut as_of =
-            self.routes.get(&shard)?.declines.iter().rfind(|(.., why)| *why == Decline::Halted)?.1;
+        let is_final = |why: &Decline| matches!(why, Decline::Halted | Decline::LacksPush);
+        let (_, mut as_of, why) =
+            self.routes.get(&shard)?.declines.iter().rfind(|(.., why)| is_final(why))?.clone();
+        if why == Decline::LacksPush {
+            return Some(as_of);
+        }
         let is_no_help =
             |why: &Decline| matches!(why, Decline::Halted | Decline::NotHere | Decline::Uninitialized);
         for node in self.replicas(shard) {

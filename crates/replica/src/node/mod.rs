@@ -106,6 +106,7 @@ impl Node {
         self.set_time(now);
         if self.screen(&frame) {
             self.ask_for_newer_map(&frame);
+            self.note_map_version(&frame);
             self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
             let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory };
             for note in frame.notes {

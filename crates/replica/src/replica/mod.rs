@@ -237,6 +237,7 @@ impl Replica {
         self.watch_leader(cx);
         self.tick_raft(cx);
         self.tick_halted(cx);
+        self.call_for_majority(cx);
         if self.is_probe_due(cx) {
             self.probe(cx);
         }

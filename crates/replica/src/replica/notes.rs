@@ -116,7 +116,7 @@ impl Replica {
     }
 
     /// Answers one who expects this replica to be in the group.
-    fn excuse(&self, cx: &mut Context, to: ReplicaId) {
+    pub(super) fn excuse(&self, cx: &mut Context, to: ReplicaId) {
         let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
         self.send(cx, to, Body::Away { stuck });
     }

@@ -15,8 +15,8 @@
 use bytes::Bytes;
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Address, Claim, ClaimFate, Command, Decline, Halted, History, Holder, Loss, Position, Progress,
-    ReplicaId, SignedClaim, Verdict,
+    Address, Claim, ClaimFate, Command, Decline, History, Holder, Loss, Position, Progress, ReplicaId,
+    SignedClaim, Verdict,
 };
 
 use super::state::MAX_REIGNS;
@@ -86,8 +86,10 @@ impl Replica {
                 _ if self.leader.is_some() && self.lacks_entry(claim) => {
                     if cx.is_genuine(self.shard, signed) {
                         self.challenge(cx, Loss { claim: *claim, holder: Holder::Client });
+                    } else if self.is_fresh(cx.now) {
+                        return Err(Decline::LacksPush);
                     }
-                    return Err(Decline::LacksPush);
+                    return Err(Decline::Behind);
                 }
                 Verdict::Held | Verdict::Ahead | Verdict::Contradicted => continue,
             };
@@ -191,12 +193,6 @@ impl Replica {
         {
             self.send(cx, to, Body::Halted(loss.clone()));
         }
-    }
-
-    pub(super) fn halted(&self) -> Option<Halted> {
-        let loss = self.meta.halted.clone()?;
-        let is_held = self.holds(&loss.claim) || self.log().holds(loss.claim.position);
-        Some(Halted { loss, holds_it: is_held })
     }
 
     /// The catalog's answer to a report.

@@ -26,6 +26,8 @@ pub(super) const MAX_REIGNS: usize = 1024;
 pub(super) struct State {
     pub(super) members: Membership,
     pub(super) lineage: Lineage,
+    /// Pushes applied, or changes to the map. Where two branches of a log exist, `recover` keeps that with more.
+    pub(super) updates: u64,
     pub(super) sessions: Sessions,
     pub(super) tables: TableSet,
     /// See [`super::aging`].
@@ -126,6 +128,7 @@ impl Replica {
         match self.state.sessions.judge(index, tag, intent) {
             Verdict::Apply => {
                 cx.counters.pushes += 1;
+                self.state.updates += 1;
                 let rows = batch::sections(&entry.payload)
                     .flatten()
                     .map(|section| section.ids.len() as u64)
@@ -174,6 +177,7 @@ impl Replica {
         let Some(map) = &mut self.state.map else { return Answer::Done };
         let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
         Arc::make_mut(map).apply(&delta);
+        self.state.updates += 1;
         cx.deltas.push(delta);
         let created =
             if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };

@@ -7,13 +7,16 @@
 //! The next start finds it like any replica on disk, under the same rules for old disks ([`super::recovery`],
 //! [`super::lives`]). It stays on disk while it loads and waits for the others, so that a crash costs nothing then.
 //! In its group it would promise what the disk does not hold. So it enters only once its record has been cleared,
-//! and that has been synced.
+//! and that has been synced. It clears it only when it hears a majority: alone it could do nothing but lose it.
 
 use embedps_protocol::{Durability, ShardId};
 
+use super::peers::Peer;
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
 use crate::disk::Origin;
+
+const CALL_TICKS: u64 = 4;
 
 /// Whether the shard's replicas keep their logs in memory alone, while they are in their group.
 pub(super) fn is_in_memory(cx: &Context, shard: ShardId) -> bool {
@@ -49,11 +52,29 @@ impl Replica {
             return true;
         }
         if self.durable && !cx.saving {
+            if !self.hears_majority(cx) {
+                return false;
+            }
             cx.cover("replica on the disk moves to memory");
             self.durable = false;
             self.close_journal(cx);
         }
         !cx.saving && self.is_meta_synced(cx)
+    }
+
+    fn hears_majority(&self, cx: &Context) -> bool {
+        let is_there = |peer: &Peer| !peer.absent && peer.heard_within(cx.election_timeout(), cx.now);
+        self.meta.members.is_majority(|id| id == self.meta.id || self.peers.get(id).is_some_and(is_there))
+    }
+
+    /// Nobody else speaks first while all are out of their group.
+    pub(super) fn call_for_majority(&self, cx: &mut Context) {
+        let is_waiting = self.durable && is_in_memory(cx, self.shard) && matches!(self.stage, Stage::Whole);
+        if is_waiting && !cx.stopping && self.takeover.is_none() && cx.ticks.is_multiple_of(CALL_TICKS) {
+            for voter in self.meta.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
+                self.excuse(cx, voter.id);
+            }
+        }
     }
 
     /// Another replica takes this one's place, and in memory mode will write nothing over its record.

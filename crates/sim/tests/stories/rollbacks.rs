@@ -213,3 +213,32 @@ fn what_given_up_nodes_acknowledge_halts_nothing_and_its_worker_is_told() {
         },
     );
 }
+
+/// The whole cluster has moved to new nodes, and the old ones return with a catalog of their own.
+#[test]
+fn former_members_hear_their_seeds_before_they_serve() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let left = [1, 2].map(|node| world.save_with_mark(node));
+            (0..2).for_each(|_| _ = world.add_node());
+            [1, 2].into_iter().for_each(|node| world.drain(node));
+            world.settle();
+            world.await_service(&[SHARD]);
+            world.expect_rollback(false);
+            [1, 2].into_iter().for_each(|node| world.crash(node));
+            for (former, present) in
+                [1, 2].into_iter().flat_map(|former| [0, 3, 4].map(|present| (former, present)))
+            {
+                world.delay(former, present, ms(250));
+            }
+            [1, 2].into_iter().zip(&left).for_each(|(node, left)| world.move_back(node, left));
+            for _ in 0..100 {
+                world.run_for(ms(20));
+                assert!(!world.read_from(1, SHARD) && !world.read_from(2, SHARD), "an old state is served");
+            }
+            world.mend_all();
+            world.see_rollback_through();
+        },
+    );
+}

@@ -128,6 +128,18 @@ fn a_crash_while_waiting_for_the_others_loses_nothing() {
 }
 
 #[test]
+fn a_crash_of_each_node_while_it_is_alone_loses_nothing() {
+    tell(in_memory, |world| {
+        stop(world, &[0, 1, 2]);
+        for node in 0..3 {
+            world.start(node);
+            world.run_for(ms(2000));
+            world.crash(node);
+        }
+    });
+}
+
+#[test]
 fn a_stop_that_is_cut_short_counts_as_a_crash() {
     tell(in_memory, |world| {
         let [_, b, c] = cast(world);

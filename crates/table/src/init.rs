@@ -3,7 +3,6 @@
 //! Such rows are not stored, so these bits are part of the format and can never change. They come from
 //! operations that IEEE 754 defines exactly; the platform's `ln` and `sin` differ between machines.
 
-use std::array::from_fn;
 use std::f32::consts::{FRAC_1_SQRT_2, LN_2, PI};
 
 use crate::cpu::vectorized;
@@ -28,11 +27,11 @@ fn fill(spec: &TableSpec, id: u64, out: &mut [f32]) {
     // Keyed unlike the row order, in case a table and its cluster have one seed.
     let mut counter = mix(id ^ mix(spec.seed.wrapping_sub(STEP)));
     for out in out.chunks_mut(2 * DRAWS) {
-        let draws: [u64; DRAWS] = from_fn(|_| {
+        let (mut lows, mut highs) = ([0; DRAWS], [0; DRAWS]);
+        for i in 0..DRAWS {
             counter = counter.wrapping_add(STEP);
-            mix(counter)
-        });
-        let (lows, highs) = (draws.map(|draw| draw as u32), draws.map(|draw| (draw >> 32) as u32));
+            (lows[i], highs[i]) = (mix(counter) as u32, (mix(counter) >> 32) as u32);
+        }
         let mut values = [0.0; 2 * DRAWS];
         match spec.init {
             Init::Zeros => {}

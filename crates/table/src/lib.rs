@@ -4,6 +4,8 @@
 //! replicas identical.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+// Loops over a row count. The compiler may leave a `zip` as a call, and then neither knows the length nor unrolls.
+#![allow(clippy::needless_range_loop)]
 
 #[cfg(target_endian = "big")]
 compile_error!("rows are sent and saved as they lie in memory, which must be little-endian");

@@ -62,7 +62,8 @@ fn update(
     state: &mut f32,
     gradient: &[[u8; 4]],
 ) {
-    let pairs = weights.iter_mut().zip(gradient.iter().map(|value| f32::from_le_bytes(*value)));
+    let (dim, g) = (gradient.len(), |at: usize| f32::from_le_bytes(gradient[at]));
+    let weights = &mut weights[..dim];
     let rate = match *optimizer {
         Optimizer::Sgd { lr } => lr,
         Optimizer::RowwiseAdagrad { lr, eps } => {
@@ -71,7 +72,9 @@ fn update(
             saturate(lr / (state.sqrt() + eps))
         }
         Optimizer::Adagrad { lr, eps, decay } => {
-            for ((w, g), s) in pairs.zip(columns) {
+            let squares = &mut columns[..dim];
+            for at in 0..dim {
+                let (w, g, s) = (&mut weights[at], g(at), &mut squares[at]);
                 *s = saturate(decay * *s + g * g);
                 *w = saturate(*w - lr * saturate(g / (s.sqrt() + eps)));
             }
@@ -82,8 +85,9 @@ fn update(
             *state += 1.0;
             let rate = saturate(lr / one_minus_power(beta1, *state as u32));
             let scale = 1.0 / one_minus_power(beta2, *state as u32).sqrt();
-            let (means, squares) = columns.split_at_mut(gradient.len());
-            for (((w, g), m), v) in pairs.zip(means).zip(squares) {
+            let (means, squares) = columns[..2 * dim].split_at_mut(dim);
+            for at in 0..dim {
+                let (w, g, m, v) = (&mut weights[at], g(at), &mut means[at], &mut squares[at]);
                 *m = saturate(beta1 * *m + (1.0 - beta1) * g);
                 *v = saturate(beta2 * *v + (1.0 - beta2) * g * g);
                 *w = saturate(*w - rate * saturate(*m / (v.sqrt() * scale + eps)));
@@ -91,8 +95,9 @@ fn update(
             return;
         }
         Optimizer::Ftrl { lr, beta, l1, l2 } => {
-            let (sums, squares) = columns.split_at_mut(gradient.len());
-            for (((w, g), z), n) in pairs.zip(sums).zip(squares) {
+            let (sums, squares) = columns[..2 * dim].split_at_mut(dim);
+            for at in 0..dim {
+                let (w, g, z, n) = (&mut weights[at], g(at), &mut sums[at], &mut squares[at]);
                 let old_root = n.sqrt();
                 *n = saturate(*n + g * g);
                 *z = saturate(*z + g - saturate((n.sqrt() - old_root) / lr) * *w);
@@ -102,7 +107,8 @@ fn update(
             return;
         }
     };
-    for (w, g) in pairs {
+    for at in 0..dim {
+        let (w, g) = (&mut weights[at], g(at));
         *w = saturate(*w - rate * g);
     }
 }

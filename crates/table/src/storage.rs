@@ -106,9 +106,9 @@ impl std::str::FromStr for Storage {
 #[inline(always)]
 pub(crate) fn widen_row<'a>(record: &[f32], dim: usize, buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
     buffer.resize(dim, 0.0);
-    let weights = &mut buffer[..dim];
-    for (weight, half) in weights.iter_mut().zip(&cast_slice::<_, u16>(record)[..dim]) {
-        *weight = widen(*half);
+    let (weights, halves) = (&mut buffer[..dim], &cast_slice::<_, u16>(record)[..dim]);
+    for column in 0..dim {
+        weights[column] = widen(halves[column]);
     }
     weights
 }
@@ -121,10 +121,10 @@ pub(crate) fn narrow_row(weights: &[f32], record: &mut [f32], index: u64, id: u6
     let key = mix(mix(id).wrapping_add(index.wrapping_mul(STEP)));
     let (first, step) = (key as u32, (key >> 32) as u32 | 1);
     let halves = &mut cast_slice_mut::<_, u16>(record)[..weights.len()];
-    for (column, (half, weight)) in halves.iter_mut().zip(weights).enumerate() {
+    for column in 0..weights.len() {
         let counter = first.wrapping_add(step.wrapping_mul(column as u32));
         let noise = (counter ^ counter >> 16).wrapping_mul(0x7feb_352d) >> (u32::BITS - DROPPED_BITS);
-        *half = round_with(*weight, noise);
+        halves[column] = round_with(weights[column], noise);
     }
 }
 

@@ -27,9 +27,9 @@ impl Striping {
     /// For one thread.
     pub const NONE: Self = Self { stripes: 1, min_rows: usize::MAX };
 
-    /// With more stripes than threads, so that a thread seldom finds its next one taken.
+    /// Sockets keep some of the threads busy, so more stripes than threads would only cost their overhead.
     pub fn for_threads(threads: usize) -> Self {
-        if threads > 1 { Self { stripes: 2 * threads, min_rows: 16 << 10 } } else { Self::NONE }
+        Self { stripes: threads, min_rows: 16 << 10 }
     }
 
     fn bits(self) -> u32 {

@@ -59,17 +59,19 @@ impl Wire {
         if self == Self::Float32 {
             out.copy_from_slice(cast_slice(row));
         } else if self == Self::Bfloat16 {
-            for (packed, value) in out.as_chunks_mut().0.iter_mut().zip(row) {
-                let bits = within(*value, MAX_BFLOAT16).to_bits();
-                *packed = (((bits + 0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
+            let halves = &mut out.as_chunks_mut().0[..row.len()];
+            for at in 0..row.len() {
+                let bits = within(row[at], MAX_BFLOAT16).to_bits();
+                halves[at] = (((bits + 0x7fff + (bits >> 16 & 1)) >> 16) as u16).to_le_bytes();
             }
         } else {
             let largest = f32::from_bits(row.iter().fold(0, |most, value| value.abs().to_bits().max(most)));
             let step = at_most(largest / 127.0, MAX_STEP).max(f32::MIN_POSITIVE);
             let (scale, (head, bytes)) = (1.0 / step, out.split_at_mut(4));
             head.copy_from_slice(&step.to_le_bytes());
-            for (byte, value) in bytes.iter_mut().zip(row) {
-                *byte = (within(value * scale, 127.0) + ROUNDER).to_bits() as u8;
+            let bytes = &mut bytes[..row.len()];
+            for at in 0..row.len() {
+                bytes[at] = (within(row[at] * scale, 127.0) + ROUNDER).to_bits() as u8;
             }
         }
     }
@@ -80,19 +82,21 @@ impl Wire {
         let dim = row.len();
         match self {
             Self::Float32 => {
-                for (value, word) in row.iter_mut().zip(&packed[..dim]) {
-                    *value = wrap(f32::from_le_bytes(*word));
+                let words = &packed[..dim];
+                for at in 0..dim {
+                    row[at] = wrap(f32::from_le_bytes(words[at]));
                 }
             }
             Self::Bfloat16 => {
-                for (value, half) in row.iter_mut().zip(&packed.as_flattened().as_chunks().0[..dim]) {
-                    *value = wrap(f32::from_bits(u32::from(u16::from_le_bytes(*half)) << 16));
+                let halves = &packed.as_flattened().as_chunks().0[..dim];
+                for at in 0..dim {
+                    row[at] = wrap(f32::from_bits(u32::from(u16::from_le_bytes(halves[at])) << 16));
                 }
             }
             Self::Int8 => {
-                let step = f32::from_le_bytes(packed[0]);
-                for (value, byte) in row.iter_mut().zip(&packed[1..].as_flattened()[..dim]) {
-                    *value = wrap(f32::from(byte.cast_signed()) * step);
+                let (step, bytes) = (f32::from_le_bytes(packed[0]), &packed[1..].as_flattened()[..dim]);
+                for at in 0..dim {
+                    row[at] = wrap(f32::from(bytes[at].cast_signed()) * step);
                 }
             }
         }

@@ -11,14 +11,16 @@ mod removal;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::cpu::{Spot, prefetch};
+use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch};
 use crate::hash::Order;
 use crate::slab::Slab;
 
 /// Looked up together: few enough that their slots are still cached when their records are reached.
 pub(crate) const BLOCK_IDS: usize = 256;
-/// A search most likely ends within this many slots.
-const LIKELY_SLOTS: usize = 5;
+/// A search starts at the first of the slots that share a cache line, and most likely ends among them.
+const LINE_SLOTS: usize = CACHE_LINE_BYTES / size_of::<Slot>();
+/// Marks an entry of the directory whose hashes go on into further segments. Only then is the list looked at.
+const SHARED: u32 = 1 << 31;
 /// The only segment of a small table starts with this many slots, and doubles.
 const MIN_SEGMENT_SLOTS: usize = 8;
 /// Large enough that the directory and the list of segments stay in the cache between two batches.
@@ -118,7 +120,7 @@ impl Index {
     #[inline(always)]
     fn home(&self, id: u64) -> Place {
         let hash = self.order.hash(id);
-        Place { segment: self.segment_of(hash), slot: hash as u32 & (self.slots.width() as u32 - 1) }
+        Place { segment: self.segment_of(hash), slot: home_slot(hash, self.slots.width()) as u32 }
     }
 
     /// The slot that has this ID, or else the empty one where it belongs.
@@ -138,9 +140,25 @@ impl Index {
             let slots = self.slots.get(home.segment as usize);
             (*search, *spot) = ((slots, home), Spot::of(slots, home.slot as usize));
         }
-        prefetch(&spots[..ids.len()], LIKELY_SLOTS * size_of::<Slot>());
+        prefetch(&spots[..ids.len()], CACHE_LINE_BYTES);
+        // Which slot of a line has an ID is a coin's toss, so nothing branches on that. Searches that go beyond
+        // their line are put off, until the next one has been fetched.
+        let (mut later, mut count) = ([0; BLOCK_IDS], 0);
         for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
-            if let Ok(place) = probe(slots, *id, *home) {
+            let line = &slots[home.slot as usize..][..LINE_SLOTS];
+            let matches = (0..LINE_SLOTS).fold(0u32, |bits, nth| bits | u32::from(line[nth].id == *id) << nth);
+            let nth = matches.trailing_zeros() as usize % LINE_SLOTS;
+            if matches != 0 && line[nth].is_used() {
+                found(at, Place { slot: home.slot + nth as u32, ..*home }, line[nth].row());
+            } else {
+                prefetch(&[Spot::of(slots, home.slot as usize + LINE_SLOTS)], CACHE_LINE_BYTES);
+                later[count] = at as u16;
+                count += 1;
+            }
+        }
+        for at in later[..count].iter().map(|at| usize::from(*at)) {
+            let (slots, home) = searches[at];
+            if let Ok(place) = probe(slots, ids[at], home) {
                 found(at, place, slots[place.slot as usize].row());
             }
         }
@@ -187,8 +205,9 @@ impl Index {
 
     #[inline(always)]
     fn segment_of(&self, hash: u64) -> u32 {
-        let mut segment = self.directory[(hash >> self.directory_shift()) as usize];
-        while hash > self.segments[segment as usize].last_hash {
+        let entry = self.directory[(hash >> self.directory_shift()) as usize];
+        let mut segment = entry & !SHARED;
+        while entry & SHARED != 0 && hash > self.segments[segment as usize].last_hash {
             segment = self.segments[segment as usize].next;
         }
         segment
@@ -240,6 +259,7 @@ impl Index {
         self.segments[segment as usize] = Segment { last_hash: middle, next: upper, ..whole };
         self.segments.push(Segment { first_hash: middle + 1, ..whole });
         if self.segments.len() * 2 <= self.directory.len() {
+            self.enter_in_directory(segment);
             self.enter_in_directory(upper);
         } else {
             self.directory = vec![0; self.directory.len() * 2];
@@ -250,8 +270,16 @@ impl Index {
     fn enter_in_directory(&mut self, segment: u32) {
         let (range, shift) = (self.segments[segment as usize], self.directory_shift());
         let entries = range.first_hash.div_ceil(1 << shift) as usize..(range.last_hash >> shift) as usize + 1;
-        self.directory[entries].fill(segment);
+        self.directory[entries.clone()].fill(segment);
+        if let Some(last) = self.directory[entries].last_mut().filter(|_| range.last_hash.trailing_ones() < shift) {
+            *last |= SHARED;
+        }
     }
+}
+
+#[inline(always)]
+fn home_slot(hash: u64, segment_slots: usize) -> usize {
+    (hash as usize).wrapping_mul(LINE_SLOTS) & (segment_slots - 1)
 }
 
 #[inline(always)]

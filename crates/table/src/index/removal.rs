@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{Index, MAX_SEGMENT_SLOTS, Slot};
+use super::{Index, MAX_SEGMENT_SLOTS, Slot, home_slot};
 
 /// Two neighbours become one segment when they have this few rows, well short of splitting again.
 const MAX_MERGED_SLOTS: u32 = MAX_SEGMENT_SLOTS as u32 / 2;
@@ -16,7 +16,7 @@ impl Index {
         let (row, mut at) = (slots[hole].row(), (hole + 1) & mask);
         // A search stops at the first empty slot, so later slots move back, as far as their homes allow.
         while slots[at].is_used() {
-            let from_home = at.wrapping_sub(self.order.hash(slots[at].id) as usize) & mask;
+            let from_home = at.wrapping_sub(home_slot(self.order.hash(slots[at].id), slots.len())) & mask;
             if from_home >= at.wrapping_sub(hole) & mask {
                 (slots[hole], hole) = (slots[at], at);
             }

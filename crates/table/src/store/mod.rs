@@ -157,9 +157,10 @@ impl Store {
         at: Moment,
         scratch: &mut Scratch,
     ) {
+        let words = section.dim as usize;
         for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
             if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
-                prefetch_unaligned(section.row(*ahead));
+                prefetch(&[Spot::of(section.values, *ahead as usize * words)], 4 * dim);
             }
             prefetch_near(block.records[(nth + NEAR_ROWS) % BLOCK_IDS], 4 * self.spec.storage.words(dim));
             if let Some(found) = found {

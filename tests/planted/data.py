@@ -3,6 +3,7 @@
 from planted.bug import REPLICA, Bug, Edit, RustTest, story
 
 AGING = f"{REPLICA}/aging.rs"
+SCREENING = "crates/replica/src/push/screening.rs"
 PUBLISH = "crates/export/src/publish.rs"
 CREDENTIALS = "crates/net/src/credentials.rs"
 SOURCES = "crates/net/src/sources.rs"
@@ -31,8 +32,14 @@ BUGS = [
     Bug(
         "stores-foreign-ids",
         "A shard takes a client's word that an ID is its own.",
-        [Edit(f"{REPLICA}/vetting.rs", "map.shard_of(*id) == self.shard", "@ || true")],
+        [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],
         RustTest("crates/cli/tests/hostile.rs", "a_node_refuses_what_the_client_would_have_caught", "Saved"),
+    ),
+    Bug(
+        "trusts-any-screening",
+        "A push that was found harmless to one table counts as harmless to another of the same ID.",
+        [Edit(SCREENING, "known.spec == table.spec", "@ || true")],
+        RustTest(SCREENING, "a_screening_spares_no_check_that_it_has_not_made", "left == right"),
     ),
     Bug(
         "late-export-publishes",

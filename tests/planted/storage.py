@@ -4,6 +4,7 @@ from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
+LINE = "crates/node/src/rows/line.rs"
 TABLE = "crates/table/src"
 
 BUGS = [
@@ -77,6 +78,12 @@ BUGS = [
             "rows_stay_finite_and_are_the_same_with_and_without_wide_vectors",
             r"left == right",
         ),
+    ),
+    Bug(
+        "stripes-out-of-order",
+        "A push visits a stripe before an earlier one has.",
+        [Edit(LINE, "begun.stripes & !taken", "begun.stripes")],
+        RustTest(LINE, "the_results_are_those_of_one_thread_without_stripes", "the results differ"),
     ),
     Bug(
         "state-saved-apart",

@@ -67,6 +67,7 @@ impl Driver {
                 self.node.set_claim_keys(self.credentials.claim_keys());
             }
             self.poll()?;
+            inputs.follow_map(self.node.map());
             if self.node.is_stopped() {
                 return Ok(());
             }
@@ -150,10 +151,10 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Request(id, request, _room) => {
+            FromClient::Request(id, request, screened, _room) => {
                 let now = now();
                 self.watch.request(now, id, &request);
-                self.node.handle_request(now, id, request);
+                self.node.handle_screened_request(now, id, request, screened);
             }
             FromClient::Closed(id) => self.clients.close(id),
         }

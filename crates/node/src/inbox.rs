@@ -8,12 +8,12 @@
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, Identity, Request, ShardId, codec};
+use embedps_protocol::{Address, ClusterMap, Identity, Request, ShardId, codec};
 use embedps_replica::disk::Ticket;
-use embedps_replica::{ConnectionId, RowResult};
+use embedps_replica::{ConnectionId, RowResult, Screened};
 use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::clients::Outlet;
 use crate::http::Snapshot;
@@ -36,7 +36,7 @@ pub(crate) enum Urgent {
 /// In the order in which it happened on each connection.
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
-    Request(ConnectionId, Request, Room),
+    Request(ConnectionId, Request, Option<Screened>, Room),
     Closed(ConnectionId),
 }
 
@@ -53,6 +53,7 @@ pub(crate) struct Inbox {
     bulk_room: Arc<Semaphore>,
     client_room: Arc<Semaphore>,
     bound_bytes: u32,
+    map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
 /// The driver's side.
@@ -60,12 +61,23 @@ pub(crate) struct Inputs {
     pub(crate) urgent: UnboundedReceiver<Urgent>,
     pub(crate) bulk: UnboundedReceiver<(Frame, Room)>,
     pub(crate) clients: UnboundedReceiver<FromClient>,
+    map: watch::Sender<Option<Arc<ClusterMap>>>,
+}
+
+impl Inputs {
+    /// Has pushes screened by this map from now on.
+    pub(crate) fn follow_map(&self, map: Option<&Arc<ClusterMap>>) {
+        if self.map.borrow().as_ref().map(Arc::as_ptr) != map.map(Arc::as_ptr) {
+            self.map.send_replace(map.cloned());
+        }
+    }
 }
 
 /// Each queue holds at most `bound_bytes`, or one message that is larger.
 pub(crate) fn new(bound_bytes: u32) -> (Inbox, Inputs) {
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
+    let map = watch::channel(None);
     let inbox = Inbox {
         urgent: urgent.0,
         bulk: bulk.0,
@@ -74,8 +86,9 @@ pub(crate) fn new(bound_bytes: u32) -> (Inbox, Inputs) {
         bulk_room: room(),
         client_room: room(),
         bound_bytes,
+        map: map.1,
     };
-    (inbox, Inputs { urgent: urgent.1, bulk: bulk.1, clients: clients.1 })
+    (inbox, Inputs { urgent: urgent.1, bulk: bulk.1, clients: clients.1, map: map.0 })
 }
 
 impl Inbox {
@@ -101,8 +114,11 @@ impl Inbox {
         self.room(&self.client_room, encoded.len() + swelling_bytes).await
     }
 
+    /// The caller's task reads a push's payload, so that the driver need not.
     pub(crate) fn request(&self, id: ConnectionId, request: Request, room: Room) {
-        let _ = self.clients.send(FromClient::Request(id, request, room));
+        let map = self.map.borrow().clone();
+        let screened = map.and_then(|map| Screened::new(&request.op, map));
+        let _ = self.clients.send(FromClient::Request(id, request, screened, room));
     }
 
     pub(crate) fn closed(&self, id: ConnectionId) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, ClusterMap, Identity, NodeReport, Request, Response, ShardId};
 use embedps_replica::disk::{DiskEvent, Ticket};
-use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker};
+use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowJob, RowResult, RowWorker, Screened};
 use embedps_table::Striping;
 
 use crate::cpu::Cpu;
@@ -213,7 +213,8 @@ impl World {
                 Input::Request(from, request) => {
                     self.witness.saw_request(self.now, node, from, &request);
                     let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
-                    process.node.handle_request(now, from, request);
+                    let screened = process.node.map().and_then(|map| Screened::new(&request.op, map.clone()));
+                    process.node.handle_screened_request(now, from, request, screened);
                 }
                 Input::Frame(frame) => process.node.handle_frame(now, frame),
                 Input::Seed(seed, nodes) => process.node.handle_seed(now, &seed, nodes),

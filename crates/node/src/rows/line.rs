@@ -180,7 +180,7 @@ mod tests {
     }
 
     #[test]
-    fn however_threads_take_turns_the_results_are_those_of_one_thread_without_stripes() {
+    fn the_results_are_those_of_one_thread_without_stripes() {
         let mut most_at_once = 0;
         for seed in 0..40 {
             let mut plain = RowWorker::default();

@@ -23,7 +23,7 @@ impl Node {
             return self.cx.respond(asker, None, Err(Decline::NotHere));
         }
         match (self.next_stop(asker, shard), push) {
-            (Some(leader), Proposal::Push { tag, claims, tables_version, batch }) => {
+            (Some(leader), Proposal::Push { tag, claims, tables_version, batch, .. }) => {
                 self.relay(asker, &leader, Op::Push { shard, tag, claims, tables_version, batch });
             }
             (_, push) => self.with(shard, |replica, cx| replica.submit(cx, asker, push)),
@@ -53,7 +53,7 @@ impl Node {
             self.cx.relays.insert(process, from.clone());
         }
         let asker = Asker { connection: ConnectionId(connection), id, route: Route::Relay { process } };
-        if let Some(result) = self.route(&map, asker, op) {
+        if let Some(result) = self.route(&map, asker, op, None) {
             self.cx.respond(asker, None, result);
         }
     }

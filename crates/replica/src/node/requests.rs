@@ -11,9 +11,9 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
-use crate::ConnectionId;
 use crate::context::{Asker, Route};
 use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted, opening};
+use crate::{ConnectionId, Screened};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
@@ -25,6 +25,17 @@ const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; 
 impl Node {
     /// A client's request has arrived.
     pub fn handle_request(&mut self, now: Time, from: ConnectionId, request: Request) {
+        self.handle_screened_request(now, from, request, None);
+    }
+
+    /// As [`Node::handle_request`], with what another task has found by reading its payload.
+    pub fn handle_screened_request(
+        &mut self,
+        now: Time,
+        from: ConnectionId,
+        request: Request,
+        screened: Option<Screened>,
+    ) {
         self.set_time(now);
         let route = if request.relay { Route::Gathered } else { Route::Direct };
         let asker = Asker { connection: from, id: request.id, route };
@@ -35,7 +46,7 @@ impl Node {
             (_, Op::Inspect) => Some(Ok(Answer::Report(Box::new(self.report(now))))),
             (_, Op::Init { cluster, nodes, settings }) => Some(self.init(cluster, nodes, settings)),
             (None, _) => Some(Err(Decline::Uninitialized)),
-            (Some(map), op) => self.route(&map, asker, op),
+            (Some(map), op) => self.route(&map, asker, op, screened),
         };
         if let Some(result) = result {
             self.cx.respond(asker, None, result);
@@ -48,6 +59,7 @@ impl Node {
         map: &Arc<ClusterMap>,
         asker: Asker,
         op: Op,
+        screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
         // Pushes are paced first.
         if !matches!(op, Op::Push { .. })
@@ -98,7 +110,7 @@ impl Node {
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, claims, tables_version, batch } => {
-                self.pace(asker, shard, Proposal::Push { tag, claims, tables_version, batch });
+                self.pace(asker, shard, Proposal::Push { tag, claims, tables_version, batch, screened });
                 return None;
             }
             Op::OpenSession { shard, key } => {

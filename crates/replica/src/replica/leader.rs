@@ -21,6 +21,7 @@ use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
 use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
 use super::turns::Turns;
+use crate::Screened;
 use crate::context::{Asker, Context};
 use crate::reserve::Loan;
 use crate::spare;
@@ -28,7 +29,7 @@ use crate::trust::Probation;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
-    Push { tag: PushTag, claims: Claims, tables_version: u64, batch: Bytes },
+    Push { tag: PushTag, claims: Claims, tables_version: u64, batch: Bytes, screened: Option<Screened> },
     Command(Command),
 }
 
@@ -257,8 +258,8 @@ impl Replica {
             let tag = proposal.tag();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
-                Proposal::Push { tag, tables_version, batch, .. } => {
-                    self.vet_push(cx, tag, tables_version, batch)
+                Proposal::Push { tag, tables_version, batch, screened, .. } => {
+                    self.vet_push(cx, tag, tables_version, batch, screened)
                 }
             };
             match (tag, &entry) {

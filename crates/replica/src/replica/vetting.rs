@@ -4,12 +4,13 @@
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`super::sessions`]).
 
 use bytes::Bytes;
-use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
+use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId};
 use embedps_table::{TableSet, batch};
 
 use super::Replica;
 use crate::context::Context;
+use crate::push::screening::{self, Screened};
 
 impl Replica {
     /// A push is checked against the tables, so a change to them enters the log first.
@@ -35,6 +36,7 @@ impl Replica {
         tag: PushTag,
         tables_version: u64,
         batch: Bytes,
+        screened: Option<Screened>,
     ) -> Result<(Command, Bytes), Decline> {
         let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
         match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
@@ -51,9 +53,10 @@ impl Replica {
         if tables_version > self.tables_at_end().version {
             return Err(Decline::Behind);
         }
+        let map = cx.map.clone().ok_or(Decline::Uninitialized)?;
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
         self.leader_mut().throttle.count_pusher(tag.session);
-        let verdict = check(&batch, self.tables_at_end()).and_then(|()| self.check_ids(cx, &batch));
+        let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
         match verdict.and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),
             Err(refusal) => {
@@ -62,16 +65,6 @@ impl Replica {
                 let batch = if batch.len() <= MAX_PAYLOAD_BYTES { &batch[..] } else { &[] };
                 Ok((Command::Refuse(tag, refusal), batch::keeping(batch, self.tables_at_end()).into()))
             }
-        }
-    }
-
-    /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
-    fn check_ids(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
-        let is_ours = |id: &u64| cx.map.as_ref().is_some_and(|map| map.shard_of(*id) == self.shard);
-        let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
-        match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
-            Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to shard {}", self.shard))),
-            None => Ok(()),
         }
     }
 
@@ -84,40 +77,4 @@ impl Replica {
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
         if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
     }
-}
-
-/// The server trusts no client: a batch enters the log only if applying it is harmless.
-fn check(gradients: &[u8], tables: &TableSet) -> Result<(), Refusal> {
-    let invalid = |why: String| Err(Refusal::Invalid(why));
-    if let Some(max_bytes) = codec::left_out(gradients) {
-        return Err(Refusal::TooLarge { max_bytes });
-    }
-    if gradients.len() > MAX_PAYLOAD_BYTES {
-        return invalid(format!(
-            "{} bytes are too many for one push to one shard; split it",
-            gradients.len()
-        ));
-    }
-    for section in batch::sections(gradients) {
-        let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
-        if !section.fits(&table.spec) {
-            return invalid(format!(
-                "table {:?} has {} columns, not {}",
-                table.name,
-                table.spec.wire_words(),
-                section.dim
-            ));
-        }
-        if !section.is_finite(&table.spec) {
-            return invalid(format!("a value for table {:?} is NaN or infinite", table.name));
-        }
-        if !section.has_sound_state(&table.spec) {
-            return invalid(format!(
-                "optimizer state for table {:?} has a negative sum of squares or count",
-                table.name
-            ));
-        }
-    }
-    Ok(())
 }

@@ -146,7 +146,8 @@ impl Index {
         let (mut later, mut count) = ([0; BLOCK_IDS], 0);
         for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
             let line = &slots[home.slot as usize..][..LINE_SLOTS];
-            let matches = (0..LINE_SLOTS).fold(0u32, |bits, nth| bits | u32::from(line[nth].id == *id) << nth);
+            let matches =
+                (0..LINE_SLOTS).fold(0u32, |bits, nth| bits | u32::from(line[nth].id == *id) << nth);
             let nth = matches.trailing_zeros() as usize % LINE_SLOTS;
             if matches != 0 && line[nth].is_used() {
                 found(at, Place { slot: home.slot + nth as u32, ..*home }, line[nth].row());
@@ -271,7 +272,9 @@ impl Index {
         let (range, shift) = (self.segments[segment as usize], self.directory_shift());
         let entries = range.first_hash.div_ceil(1 << shift) as usize..(range.last_hash >> shift) as usize + 1;
         self.directory[entries.clone()].fill(segment);
-        if let Some(last) = self.directory[entries].last_mut().filter(|_| range.last_hash.trailing_ones() < shift) {
+        if let Some(last) =
+            self.directory[entries].last_mut().filter(|_| range.last_hash.trailing_ones() < shift)
+        {
             *last |= SHARED;
         }
     }

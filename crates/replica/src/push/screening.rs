@@ -1,0 +1,150 @@
+//! Reads every ID and value of a push. The server trusts no client: a batch enters the log only if it is harmless.
+//!
+//! The task that has received a push [screens](Screened) it, against whatever map it has, while the bytes are in its
+//! cache. The task that decides then reads only the sections' headers. Where the screening does not cover a batch
+//! exactly, because it found a flaw or knew other tables, that task reads it all, and the verdict is the same.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
+use embedps_protocol::{ClusterMap, Op, Refusal, ShardId};
+use embedps_table::{Table, TableSet, batch};
+
+/// Proof that one batch is harmless to one shard, by one map.
+pub struct Screened {
+    map: Arc<ClusterMap>,
+    shard: ShardId,
+    batch: Bytes,
+}
+
+impl Screened {
+    /// `None` unless this is a push, and a harmless one.
+    pub fn new(op: &Op, map: Arc<ClusterMap>) -> Option<Self> {
+        let Op::Push { shard, batch, .. } = op else { return None };
+        check(batch, *shard, &map, &map.tables, None).ok()?;
+        Some(Self { map, shard: *shard, batch: batch.clone() })
+    }
+
+    fn covers(&self, batch: &[u8], shard: ShardId, map: &ClusterMap) -> bool {
+        let sharding = |map: &ClusterMap| (map.seed, map.shards.len());
+        std::ptr::eq(batch, &*self.batch) && shard == self.shard && sharding(map) == sharding(&self.map)
+    }
+
+    /// After a rollback of the catalog, an ID may stand for another table.
+    fn knew(&self, table: &Table) -> bool {
+        self.map.tables.get(table.id).is_some_and(|known| known.spec == table.spec)
+    }
+}
+
+/// `tables` are those that the batch would be applied to. Of the map, only its division into shards counts.
+pub(crate) fn check(
+    batch: &[u8],
+    shard: ShardId,
+    map: &ClusterMap,
+    tables: &TableSet,
+    screened: Option<&Screened>,
+) -> Result<(), Refusal> {
+    let invalid = |why: String| Err(Refusal::Invalid(why));
+    if let Some(max_bytes) = codec::left_out(batch) {
+        return Err(Refusal::TooLarge { max_bytes });
+    }
+    if batch.len() > MAX_PAYLOAD_BYTES {
+        return invalid(format!("{} bytes are too many for one push to one shard; split it", batch.len()));
+    }
+    let screened = screened.filter(|screened| screened.covers(batch, shard, map));
+    for section in batch::sections(batch) {
+        let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
+        let (name, spec) = (&table.name, &table.spec);
+        if screened.is_some_and(|screened| screened.knew(table)) {
+            continue;
+        } else if !section.fits(spec) {
+            return invalid(format!("table {name:?} has {} columns, not {}", spec.wire_words(), section.dim));
+        } else if !section.is_finite(spec) {
+            return invalid(format!("a value for table {name:?} is NaN or infinite"));
+        } else if !section.has_sound_state(spec) {
+            return invalid(format!(
+                "optimizer state for table {name:?} has a negative sum of squares or count"
+            ));
+        }
+    }
+    if screened.is_some() { Ok(()) } else { check_ids(batch, shard, map) }
+}
+
+/// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
+fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refusal> {
+    let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
+    let is_ours = |id: &u64| map.shard_of(*id) == shard;
+    match ids.map(|id| u64::from_le_bytes(*id)).find(|id| !is_ours(id)) {
+        Some(id) => Err(Refusal::Invalid(format!("ID {id} does not belong to shard {shard}"))),
+        None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings};
+    use embedps_table::{Init, Optimizer, TableId, TableSpec, Wire};
+
+    use super::*;
+
+    const OURS: ShardId = ShardId(0);
+
+    /// Of two shards, and one table whose gradients take one word.
+    fn map(seed: u64, dim: u32, wire: Wire) -> Arc<ClusterMap> {
+        let spec = TableSpec { wire, ..TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
+        let placement = Placement { members: Default::default(), target: Vec::new() };
+        Arc::new(ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            lineage: Default::default(),
+            seed,
+            settings: Settings {
+                shards: 2,
+                replicas: 1,
+                durability: Durability::Disk,
+                grace: Settings::DEFAULT_GRACE,
+            },
+            nodes: Default::default(),
+            shards: vec![placement.clone(); 2],
+            catalog: placement,
+            tables: TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] },
+        })
+    }
+
+    fn batch(id: u64, word: u32) -> Bytes {
+        [&batch::header(TableId(1), 1, 1)[..], &id.to_le_bytes(), &word.to_le_bytes()].concat().into()
+    }
+
+    fn screen(batch: &Bytes, map: &Arc<ClusterMap>) -> Option<Screened> {
+        let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
+        let op = Op::Push { shard: OURS, tag, claims: [].into(), tables_version: 1, batch: batch.clone() };
+        Screened::new(&op, map.clone())
+    }
+
+    #[test]
+    fn a_screening_spares_no_check_that_it_has_not_made() {
+        let (known, reseeded) = (map(1, 1, Wire::Float32), map(2, 1, Wire::Float32));
+        let id = (0..).find(|id| known.shard_of(*id) == OURS && reseeded.shard_of(*id) != OURS).unwrap();
+        let foreign_id = (0..).find(|id| known.shard_of(*id) != OURS).unwrap();
+        // It is a tiny float32, but its lower half is NaN as bfloat16.
+        let sound = batch(id, 0x7fc0);
+        let screened = screen(&sound, &known);
+        assert!(screened.is_some());
+        let passes = |batch: &Bytes, shard, map: &ClusterMap, tables: &TableSet| {
+            let verdict = check(batch, shard, map, tables, screened.as_ref());
+            assert_eq!(verdict, check(batch, shard, map, tables, None));
+            verdict.is_ok()
+        };
+
+        assert!(passes(&sound, OURS, &known, &known.tables));
+        assert!(!passes(&sound, ShardId(1), &known, &known.tables));
+        assert!(!passes(&sound, OURS, &reseeded, &known.tables));
+        assert!(!passes(&sound, OURS, &known, &TableSet::default()));
+        assert!(!passes(&sound, OURS, &known, &map(1, 2, Wire::Bfloat16).tables));
+        for flawed in [batch(id, f32::NAN.to_bits()), batch(foreign_id, 0)] {
+            assert!(screen(&flawed, &known).is_none() && !passes(&flawed, OURS, &known, &known.tables));
+        }
+    }
+}

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use embedps_net::Credentials;
 use embedps_protocol::Address;
-use embedps_replica::{Config, Node};
+use embedps_replica::{Config, Limits, Node};
 use embedps_store::{OpenError, Store};
 use tokio::runtime;
 use tokio::task::LocalSet;
@@ -176,7 +176,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         }
     };
 
-    let limits = budget.limits(log_bytes);
+    let limits = Limits { threads, ..budget.limits(log_bytes) };
     let config = Config { address: address.clone(), zone: options.zone, join: options.join, limits };
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);

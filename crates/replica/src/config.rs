@@ -44,6 +44,9 @@ pub struct Limits {
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
+    /// How many work on the node's rows at once. A shard that has several to itself gets as many times the
+    /// [`Self::apply_bytes`].
+    pub threads: usize,
     /// The memory that rows, sessions and tables may take before the node's shards refuse pushes.
     pub row_bytes: u64,
     /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
@@ -98,6 +101,7 @@ impl Default for Limits {
             slow_memory: Duration::from_secs(30),
             crowd: 4,
             hot_rows_per_s: 50_000,
+            threads: 1,
             row_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             reserve_bytes: usize::MAX,

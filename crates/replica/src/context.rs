@@ -176,6 +176,11 @@ impl Context {
         at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
     }
 
+    /// The threads that each shard can count on. One of the replicas may be the catalog's, which needs none.
+    pub(crate) fn threads_per_shard(&self) -> usize {
+        (self.limits.threads / self.replicas.saturating_sub(1).max(1)).max(1)
+    }
+
     /// The period of each node's announcements in a cluster of this size. It grows with the cluster, so that
     /// the catalog's leader, which has shards to serve too, is not buried in them.
     pub(crate) fn announce_period(&self, nodes: usize) -> Duration {

@@ -147,7 +147,8 @@ impl Replica {
             (self.log(), pull.claims.iter().map(|it| it.claim.position.index).max().unwrap_or(0));
         let backlog_bytes = log.cached_bytes_between(self.applied, index);
         let is_close = index <= log.last().index
-            && (backlog_bytes <= 2 * cx.limits.apply_bytes || index <= self.applied + 2);
+            && (backlog_bytes <= 2 * cx.limits.apply_bytes * cx.threads_per_shard()
+                || index <= self.applied + 2);
         is_close && cx.now - pull.arrived < cx.limits.pull_wait
     }
 

@@ -62,7 +62,7 @@ impl Replica {
     /// Applies committed entries, as far as the rows keep up.
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         while self.applied < self.meta.commit
-            && self.row_work.applying_bytes < cx.limits.apply_bytes
+            && self.row_work.applying_bytes < cx.limits.apply_bytes * cx.threads_per_shard()
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;

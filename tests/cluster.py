@@ -57,6 +57,7 @@ class Node:
         self.marks.mkdir(parents=True)
         self.log.touch()
         self.arguments = list(cluster.serve_arguments)
+        self.threads = 2
         self.wrapper: list[str] = []
         # Where they differ from its own address, and from the cluster's.
         self.listen: str | None = None
@@ -72,7 +73,7 @@ class Node:
         serve = ["serve", "--listen", self.listen or self.address, "--data", str(self.data)]
         serve += ["--join", self.join or self.cluster.address]
         serve += ["--advertise", self.address] if self.listen else []
-        return [*self.wrapper, PROGRAM, *serve, "--threads", "2", *self.arguments]
+        return [*self.wrapper, PROGRAM, *serve, "--threads", str(self.threads), *self.arguments]
 
     def is_running(self) -> bool:
         return self.process is not None and self.process.poll() is None

@@ -64,5 +64,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [054: Docs for users, and a site that checks its links](054-docs.md)
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
 - [059: A worker's lag is counted in pushes](059-bounded-lag.md)
+- [062: One measure of a node's health](062-delay.md)
+- [063: Voters stand by rank](063-elections-by-rank.md)
+- [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)

@@ -31,7 +31,7 @@ const PARTING_BYTES: u64 = 4096;
 pub enum Purpose {
     /// Requests from the caller, and responses to it.
     Client,
-    /// Frames from the caller, and nothing back.
+    /// Frames between two nodes, both ways.
     Peer(Lane),
 }
 

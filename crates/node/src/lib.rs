@@ -44,7 +44,7 @@ use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
-use crate::peers::Peers;
+use crate::peers::{Exchange, Peers};
 use crate::rows::Rows;
 use crate::seeds::Seeds;
 pub use crate::watch::EventRing;
@@ -181,12 +181,15 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let node = Node::new(config, found, embedps_net::random(), embedps_net::now());
     let express = Express::new(threads);
     let own = OwnIdentity::new(address.clone(), &node);
+    let exchange =
+        Exchange::new(own.clone(), options.credentials.clone(), inbox.clone(), budget.lane_bytes());
     listener::spawn(
         port.listen()?,
         own.clone(),
         options.credentials.clone(),
         &budget,
         inbox.clone(),
+        exchange.clone(),
         express.clone(),
     )
     .map_err(|error| Error::System("start the listener", error))?;
@@ -204,7 +207,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         clients,
         credentials: options.credentials.clone(),
         seeds: Seeds::new(options.credentials.clone(), inbox.clone()),
-        peers: Peers::new(own.clone(), options.credentials, express, budget.lane_bytes()),
+        peers: Peers::new(exchange, express),
         own,
         rows: Rows::new(threads, inbox),
     };

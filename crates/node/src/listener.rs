@@ -8,8 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_net::{Connection, Credentials, Error, Purpose, Reader};
-use embedps_protocol::codec::decode;
+use embedps_net::{Connection, Credentials, Error, Purpose};
 use embedps_protocol::peer::Lane;
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
@@ -21,6 +20,7 @@ use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
 use crate::limits::Budget;
 use crate::lobby::{self, complain};
+use crate::peers::Exchange;
 use crate::quota::Quotas;
 
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
@@ -30,6 +30,7 @@ struct Door {
     credentials: Credentials,
     quotas: Quotas,
     inbox: Inbox,
+    exchange: Arc<Exchange>,
     /// Where those who are let in are served.
     workers: Handle,
     express: Express,
@@ -42,6 +43,7 @@ pub(crate) fn spawn(
     credentials: Credentials,
     budget: &Budget,
     inbox: Inbox,
+    exchange: Arc<Exchange>,
     express: Express,
 ) -> io::Result<()> {
     if credentials.has_files() {
@@ -54,6 +56,7 @@ pub(crate) fn spawn(
         credentials,
         quotas: budget.quotas(),
         inbox,
+        exchange,
         workers: Handle::current(),
         express,
     });
@@ -88,7 +91,7 @@ impl Door {
         let Connection { reader, writer, pass, .. } = connection;
         let serving = async {
             match purpose {
-                Purpose::Peer(lane) => read_frames(lane, reader, &self.inbox).await,
+                Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
                 Purpose::Client => match self.quotas.admit(pass.role) {
                     Some(guest) => clients::serve(id, reader, writer, guest, &self.inbox).await,
                     None => Ok(()),
@@ -96,14 +99,6 @@ impl Door {
             }
         };
         self.credentials.unless_withdrawn(&pass, serving).await
-    }
-}
-
-async fn read_frames(lane: Lane, mut reader: Reader, inbox: &Inbox) -> Result<(), Error> {
-    loop {
-        let bytes = reader.read_bytes().await?;
-        let size = bytes.len();
-        inbox.frame(lane, decode(bytes)?, size).await;
     }
 }
 

@@ -3,17 +3,27 @@
 //! Sending never waits. A frame is dropped if its node cannot be reached or its lane is full, and the
 //! protocol sends again what still matters. A name that leads to another node counts as out of reach, and is
 //! looked up again.
+//!
+//! Frames go both ways on one connection, so that TCP's acknowledgements ride on them. It is the one that the node
+//! with the lesser name has made. The other node still makes its own, to check whom the name leads to, and uses the
+//! shared one only while both have the same process at their far end. So nobody gets a node's frames by claiming its name.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::mem::{Discriminant, discriminant};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_net::{Callee, Connection, Credentials, Error, Outbox, Purpose, now};
-use embedps_protocol::peer::{Frame, Lane};
+use embedps_net::{Callee, Connection, Credentials, Error, Outbox, Purpose, Reader, Writer, now};
+use embedps_protocol::codec::decode;
+use embedps_protocol::peer::{Frame, Hello, Lane};
 use embedps_protocol::{Address, Time};
+use tokio::time::timeout;
 
 use crate::express::Express;
 use crate::identity::OwnIdentity;
+use crate::inbox::Inbox;
 
 /// A connection that has carried nothing for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
@@ -24,6 +34,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(160);
 const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 /// Nodes never start at quite the same moment, so a shorter silence is not worth a line in the log.
 const WARN_AFTER: Duration = Duration::from_secs(2);
+const HELLO_PATIENCE: Duration = Duration::from_secs(5);
+/// In the place of a process.
+const NOBODY: u64 = 0;
 
 /// The bulk of a frame is shared with the log's cache and with the frames to other followers.
 fn bound_bytes(lane: Lane) -> usize {
@@ -34,43 +47,129 @@ fn bound_bytes(lane: Lane) -> usize {
     }
 }
 
-pub(crate) struct Peers {
+/// What the tasks of all connections between nodes share.
+pub(crate) struct Exchange {
     own: OwnIdentity,
+    hello: Hello,
     credentials: Credentials,
-    express: Express,
+    inbox: Inbox,
     max_lane_bytes: usize,
-    /// Each with whether it was used since the last sweep.
-    links: BTreeMap<(Address, Lane), (Outbox, bool)>,
+    /// The connections that nodes with lesser names have made, each with its caller's process.
+    accepted: Mutex<BTreeMap<(Address, Lane), (u64, Outbox)>>,
+}
+
+impl Exchange {
+    pub(crate) fn new(
+        own: OwnIdentity,
+        credentials: Credentials,
+        inbox: Inbox,
+        max_lane_bytes: usize,
+    ) -> Arc<Self> {
+        let hello = Hello { from: own.get().name, process: embedps_net::random().max(NOBODY + 1) };
+        Arc::new(Self { own, hello, credentials, inbox, max_lane_bytes, accepted: Mutex::default() })
+    }
+
+    /// Serves a connection that another node has made, until it ends.
+    pub(crate) async fn answer(
+        &self,
+        lane: Lane,
+        mut reader: Reader,
+        mut writer: Writer,
+    ) -> Result<(), Error> {
+        let Hello { from, process } = reader.read().await?;
+        writer.write(self.hello.clone()).await?;
+        let offer = Offer { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
+        if offer.key.0 < self.hello.from {
+            self.accepted().insert(offer.key.clone(), (process, offer.outbox.clone()));
+        }
+        self.carry(lane, reader, writer, &offer.outbox).await
+    }
+
+    async fn carry(
+        &self,
+        lane: Lane,
+        mut reader: Reader,
+        mut writer: Writer,
+        outbox: &Outbox,
+    ) -> Result<(), Error> {
+        let reading = async {
+            loop {
+                let bytes = reader.read_bytes().await?;
+                let size = bytes.len();
+                self.inbox.frame(lane, decode(bytes)?, size).await;
+            }
+        };
+        tokio::select! {
+            result = writer.drain(outbox) => result,
+            result = reading => result,
+        }
+    }
+
+    fn outbox(&self, lane: Lane) -> Outbox {
+        Outbox::new(bound_bytes(lane).min(self.max_lane_bytes))
+    }
+
+    fn accepted(&self) -> MutexGuard<'_, BTreeMap<(Address, Lane), (u64, Outbox)>> {
+        self.accepted.lock().expect("a panic aborts the process")
+    }
+}
+
+/// Withdraws an accepted connection when it ends, even if its task was cancelled.
+struct Offer<'a> {
+    exchange: &'a Exchange,
+    key: (Address, Lane),
+    outbox: Outbox,
+}
+
+impl Drop for Offer<'_> {
+    fn drop(&mut self) {
+        self.outbox.close();
+        // A newer connection may have taken its place.
+        if let Entry::Occupied(offered) = self.exchange.accepted().entry(self.key.clone())
+            && offered.get().1.is_closed()
+        {
+            offered.remove();
+        }
+    }
+}
+
+/// This node's own connection to another, on one lane.
+struct Call {
+    outbox: Outbox,
+    /// The process that the name led to, while the connection lasts.
+    reached: Arc<AtomicU64>,
+    /// Since the last sweep.
+    was_used: bool,
+}
+
+pub(crate) struct Peers {
+    exchange: Arc<Exchange>,
+    express: Express,
+    calls: BTreeMap<(Address, Lane), Call>,
     next_sweep: Time,
 }
 
 impl Peers {
-    pub(crate) fn new(
-        own: OwnIdentity,
-        credentials: Credentials,
-        express: Express,
-        max_lane_bytes: usize,
-    ) -> Self {
-        Self {
-            own,
-            credentials,
-            express,
-            max_lane_bytes,
-            links: BTreeMap::new(),
-            next_sweep: now() + IDLE_AFTER,
-        }
+    pub(crate) fn new(exchange: Arc<Exchange>, express: Express) -> Self {
+        Self { exchange, express, calls: BTreeMap::new(), next_sweep: now() + IDLE_AFTER }
     }
 
     pub(crate) fn send(&mut self, to: Address, lane: Lane, frame: Frame) {
-        let (outbox, used) = self.links.entry((to, lane)).or_insert_with_key(|(to, _)| {
-            let outbox = Outbox::new(bound_bytes(lane).min(self.max_lane_bytes));
-            let link =
-                keep_link(to.clone(), lane, outbox.clone(), self.own.clone(), self.credentials.clone());
-            self.express.spawn(lane == Lane::Control, link);
-            (outbox, true)
+        let key = (to, lane);
+        let accepted = self.exchange.accepted().get(&key).cloned();
+        let call = self.calls.entry(key).or_insert_with_key(|(to, _)| {
+            let (outbox, reached) = (self.exchange.outbox(lane), Arc::new(AtomicU64::new(NOBODY)));
+            let calling =
+                keep_calling(self.exchange.clone(), to.clone(), lane, outbox.clone(), reached.clone());
+            self.express.spawn(lane == Lane::Control, calling);
+            Call { outbox, reached, was_used: true }
         });
-        *used = true;
-        let _ = outbox.send(frame);
+        call.was_used = true;
+        // It must not overtake what still waits for this node's own connection.
+        let shared = accepted.filter(|(process, _)| {
+            *process != NOBODY && *process == call.reached.load(Relaxed) && call.outbox.queued_bytes() == 0
+        });
+        let _ = shared.as_ref().map_or(&call.outbox, |(_, outbox)| outbox).send(frame);
         if now() >= self.next_sweep {
             self.sweep();
         }
@@ -78,20 +177,25 @@ impl Peers {
 
     fn sweep(&mut self) {
         self.next_sweep = now() + IDLE_AFTER;
-        self.links.retain(|_, (outbox, used)| {
-            if !*used {
-                outbox.close();
+        self.calls.retain(|_, call| {
+            if !call.was_used {
+                call.outbox.close();
             }
-            std::mem::take(used)
+            std::mem::take(&mut call.was_used)
         });
     }
 
+    fn outboxes(&self) -> Vec<Outbox> {
+        let own = self.calls.values().map(|call| &call.outbox);
+        own.chain(self.exchange.accepted().values().map(|(_, outbox)| outbox)).cloned().collect()
+    }
+
     pub(crate) fn queued_bytes(&self) -> usize {
-        self.links.values().map(|(outbox, _)| outbox.queued_bytes()).sum()
+        self.outboxes().iter().map(Outbox::queued_bytes).sum()
     }
 
     pub(crate) async fn flush(self) {
-        for (outbox, _) in self.links.values() {
+        for outbox in self.outboxes() {
             outbox.drained_to(0).await;
         }
     }
@@ -129,23 +233,33 @@ impl Trouble {
     }
 }
 
-async fn keep_link(to: Address, lane: Lane, outbox: Outbox, own: OwnIdentity, credentials: Credentials) {
+async fn keep_calling(
+    exchange: Arc<Exchange>,
+    to: Address,
+    lane: Lane,
+    outbox: Outbox,
+    reached: Arc<AtomicU64>,
+) {
     let (mut backoff, mut trouble) = (MIN_BACKOFF, Trouble::new(to.to_string()));
     loop {
         outbox.filled().await;
         if outbox.is_closed() {
             return;
         }
-        let callee = Callee::Member(own.get().cluster);
-        let error = match embedps_net::connect(&to, callee, Purpose::Peer(lane), &credentials).await {
-            Ok(connection) => {
-                trouble.ended();
-                backoff = MIN_BACKOFF;
-                let Err(error) = carry(connection, &outbox, &credentials).await else { return };
-                error
-            }
-            Err(error) => error,
+        let calling = async {
+            let (callee, credentials) = (Callee::Member(exchange.own.get().cluster), &exchange.credentials);
+            let Connection { mut reader, mut writer, pass, .. } =
+                embedps_net::connect(&to, callee, Purpose::Peer(lane), credentials).await?;
+            writer.write(exchange.hello.clone()).await?;
+            let theirs: Hello =
+                timeout(HELLO_PATIENCE, reader.read()).await.map_err(|_| Error::TimedOut)??;
+            reached.store(theirs.process, Relaxed);
+            trouble.ended();
+            backoff = MIN_BACKOFF;
+            credentials.unless_withdrawn(&pass, exchange.carry(lane, reader, writer, &outbox)).await
         };
+        let Err(error) = calling.await else { return };
+        reached.store(NOBODY, Relaxed);
         outbox.clear();
 
         if lane == Lane::Control {
@@ -153,14 +267,5 @@ async fn keep_link(to: Address, lane: Lane, outbox: Outbox, own: OwnIdentity, cr
         }
         tokio::time::sleep(if error.is_permanent() { REFUSED_BACKOFF } else { backoff }).await;
         backoff = (backoff * 2).min(MAX_BACKOFF);
-    }
-}
-
-async fn carry(connection: Connection, outbox: &Outbox, credentials: &Credentials) -> Result<(), Error> {
-    let Connection { mut reader, mut writer, pass, .. } = connection;
-    tokio::select! {
-        result = credentials.unless_withdrawn(&pass, writer.drain(outbox)) => result,
-        // Nothing comes back. Reading shows the connection's end before a frame is lost to it.
-        result = reader.read_bytes() => result.and(Err(Error::Stranger)),
     }
 }

@@ -23,6 +23,15 @@ pub enum Lane {
     Copy,
 }
 
+/// The first message each way on a connection between nodes. Frames follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The sender's name.
+    pub from: Address,
+    /// Drawn at each start of the sender.
+    pub process: u64,
+}
+
 /// All that one node has to say to another on one lane at one moment, whatever shards it is about.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
@@ -376,6 +385,8 @@ impl Message for Note {
         }
     }
 }
+
+impl Message for Hello {}
 
 impl Message for Frame {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {

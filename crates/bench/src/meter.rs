@@ -25,6 +25,9 @@ pub(crate) struct ServerUse {
     pub(crate) cpu_ns: Vec<u64>,
     /// Of each node: pulled and applied.
     pub(crate) rows: Vec<u64>,
+    /// In and out.
+    pub(crate) packets: u64,
+    pub(crate) log_syncs: u64,
     pub(crate) sent_bytes: u64,
     pub(crate) received_bytes: u64,
     pub(crate) disk_written_bytes: u64,
@@ -109,6 +112,8 @@ impl Meter {
             let grown = |of: fn(&Counters) -> u64| of(&now.counters).saturating_sub(of(&last.counters));
             node.cpu_ns += grown(|counters| counters.cpu.as_nanos() as u64);
             node.rows += grown(|counters| counters.pulled_rows + counters.pushed_rows);
+            total.packets += grown(|counters| counters.packets);
+            total.log_syncs += grown(|counters| counters.log_syncs);
             total.sent_bytes += grown(|counters| counters.sent_bytes);
             total.received_bytes += grown(|counters| counters.received_bytes);
             total.disk_written_bytes += grown(|counters| counters.disk_written_bytes);

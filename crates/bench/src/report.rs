@@ -64,6 +64,9 @@ pub(crate) struct Speed {
     /// Over the mean of the nodes.
     pub(crate) busiest_node_cpu: f64,
     pub(crate) busiest_node_rows: f64,
+    /// Of the mean node: TCP segments in and out, and syncs of its log.
+    pub(crate) node_packets_per_s: f64,
+    pub(crate) node_syncs_per_s: f64,
     pub(crate) fault: Option<FaultFigures>,
     pub(crate) surge: Option<SurgeFigures>,
     pub(crate) worst_wait_ms_per_100_ms: Vec<f64>,
@@ -162,6 +165,7 @@ impl Speed {
         let (completed, rows) = figures::completed(steps, job);
         let per_row = |total: u64| total as f64 / rows as f64;
         let per_stored_row = |total: u64| total as f64 / servers.stored_rows as f64;
+        let per_node_s = |total: u64| total as f64 / servers.cpu_ns.len() as f64 / f64::from(job.seconds);
         let busiest = |loads: &[u64]| {
             loads.iter().max().map_or(0.0, |most| *most as f64) * loads.len() as f64
                 / loads.iter().sum::<u64>() as f64
@@ -196,6 +200,8 @@ impl Speed {
             push_resends: *push_resends,
             busiest_node_cpu: busiest(&servers.cpu_ns),
             busiest_node_rows: busiest(&servers.rows),
+            node_packets_per_s: per_node_s(servers.packets),
+            node_syncs_per_s: per_node_s(servers.log_syncs),
             fault: fault.as_ref().map(|fault| FaultFigures::of(steps, fault, job)),
             surge: job.surge.map(|surge| SurgeFigures::of(steps, &surge, job)),
             worst_wait_ms_per_100_ms: figures::timeline(steps, job),

@@ -202,6 +202,8 @@ impl Report {
         )?;
         let (cpu, rows) = (speed.busiest_node_cpu, speed.busiest_node_rows);
         row!(f, "busiest node", "{cpu:.2} times the mean in CPU, {rows:.2} in rows")?;
+        let (packets, syncs) = (speed.node_packets_per_s, speed.node_syncs_per_s);
+        row!(f, "mean node", "{packets:.0} packets and {syncs:.0} syncs a second")?;
         let (hedged, resends) = (speed.hedged_share * 100.0, speed.push_resends);
         row!(f, "second tries", "{hedged:.2}% of pulls hedged, {resends} pushes resent")?;
         row!(

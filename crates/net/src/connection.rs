@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
+use crate::traffic::Packets;
 use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
@@ -129,17 +130,18 @@ async fn try_each_secret(
     for secret in held.secrets() {
         let mut stream = dial(candidate).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
+        let socket = stream.as_raw_fd();
         let calling = async {
             let Some(connector) = &held.connector else {
                 let pass = handshake::call(&mut stream, purpose, secret, &[]).await?;
                 let reached = identity::hear(&mut stream).await?;
-                return Ok(join(stream.into_split(), pass, reached));
+                return Ok(join(socket, stream.into_split(), pass, reached));
             };
             let mut stream = tls::connect(connector, address, stream).await?;
             let binding = tls::binding(stream.get_ref().1)?;
             let pass = handshake::call(&mut stream, purpose, secret, &binding).await?;
             let reached = identity::hear(&mut stream).await?;
-            Ok(join(split(stream), pass, reached))
+            Ok(join(socket, split(stream), pass, reached))
         };
         match in_time(calling).await {
             Err(Error::WrongSecret) => {}
@@ -156,19 +158,19 @@ pub async fn accept(
     credentials: &Credentials,
 ) -> Result<(Purpose, Connection), Error> {
     tune(&stream, DEAD_AFTER)?;
-    let held = credentials.held();
+    let (held, socket) = (credentials.held(), stream.as_raw_fd());
     in_time(async {
         let Some(acceptor) = &held.acceptor else {
             let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &[]).await?;
             identity::say(&mut stream, &own).await?;
-            return Ok((purpose, join(stream.into_split(), pass, own)));
+            return Ok((purpose, join(socket, stream.into_split(), pass, own)));
         };
         let mut stream = insist_on_tls(acceptor, stream, &handshake::USE_TLS).await?;
         let binding = tls::binding(stream.get_ref().1)?;
         let (purpose, pass) = handshake::answer(&mut stream, held.secrets(), &binding).await?;
         identity::say(&mut stream, &own).await?;
         tls::trust(&mut stream);
-        Ok((purpose, join(split(stream), pass, own)))
+        Ok((purpose, join(socket, split(stream), pass, own)))
     })
     .await
 }
@@ -259,9 +261,13 @@ fn limit_retransmit_wait(stream: &TcpStream) {
 }
 
 fn join(
+    socket: RawFd,
     (input, output): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
     pass: Pass,
     identity: Identity,
 ) -> Connection {
-    Connection { reader: Reader::new(input), writer: Writer::new(output), pass, identity }
+    let (mut reader, mut writer, packets) = (Reader::new(input), Writer::new(output), Packets::of(socket));
+    reader.meter.count_packets(packets.clone());
+    writer.meter.count_packets(packets);
+    Connection { reader, writer, pass, identity }
 }

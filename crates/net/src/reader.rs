@@ -20,7 +20,7 @@ pub struct Reader {
     buffer: BytesMut,
     /// The message under way, and its final length.
     partial: Option<(Vec<u8>, usize)>,
-    meter: Meter,
+    pub(crate) meter: Meter,
 }
 
 impl Reader {

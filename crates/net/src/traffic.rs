@@ -1,9 +1,18 @@
-//! Counts the bytes that the process moves, and keeps one busy connection from holding its thread.
+//! Counts the bytes and packets that the process moves, and keeps one busy connection from holding its thread.
 
+use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use embedps_protocol::Time;
 
 static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
 static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
+static PACKETS: AtomicU64 = AtomicU64::new(0);
+
+/// How often the kernel is asked for the packets of a connection that is in use.
+const PACKETS_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a connection may move before other tasks get a turn: well under a millisecond of copying.
 pub(crate) const TURN_BYTES: usize = 1 << 20;
@@ -14,6 +23,8 @@ pub(crate) const TURN_BYTES: usize = 1 << 20;
 pub struct Traffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// TCP segments, in and out, with handshakes and bare acknowledgements.
+    pub packets: u64,
 }
 
 /// The totals so far.
@@ -21,25 +32,69 @@ pub fn traffic() -> Traffic {
     Traffic {
         sent_bytes: SENT_BYTES.load(Ordering::Relaxed),
         received_bytes: RECEIVED_BYTES.load(Ordering::Relaxed),
+        packets: PACKETS.load(Ordering::Relaxed),
     }
+}
+
+/// Adds a socket's packets to the total. Only its two directions may hold this, since they keep the socket open.
+pub(crate) struct Packets {
+    socket: RawFd,
+    /// When the next reading is due, and the last one.
+    last: Mutex<(Time, u32)>,
+}
+
+impl Packets {
+    pub(crate) fn of(socket: RawFd) -> Arc<Self> {
+        Arc::new(Self { socket, last: Mutex::default() })
+    }
+
+    fn read(&self) {
+        let now = crate::now();
+        let Ok(mut last) = self.last.try_lock() else { return };
+        let (due, counted) = *last;
+        if now >= due {
+            let segments = segments(self.socket).unwrap_or(counted);
+            PACKETS.fetch_add(segments.wrapping_sub(counted).into(), Ordering::Relaxed);
+            *last = (now + PACKETS_PERIOD, segments);
+        }
+    }
+}
+
+/// The sum of `tcpi_segs_out` and `tcpi_segs_in`, which the C libraries' own `tcp_info` may lack.
+#[allow(unsafe_code)]
+fn segments(socket: RawFd) -> Option<u32> {
+    let mut info = [0u32; 36];
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes at `info`, which outlives the call.
+    let result = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
+    };
+    let [.., sent, received] = info;
+    (result == 0).then_some(sent.wrapping_add(received))
 }
 
 /// One direction of one connection.
 pub(crate) struct Meter {
     total: &'static AtomicU64,
     turn_bytes: usize,
+    packets: Option<Arc<Packets>>,
 }
 
 impl Meter {
     pub(crate) fn sending() -> Self {
-        Self { total: &SENT_BYTES, turn_bytes: 0 }
+        Self { total: &SENT_BYTES, turn_bytes: 0, packets: None }
     }
 
     pub(crate) fn receiving() -> Self {
-        Self { total: &RECEIVED_BYTES, turn_bytes: 0 }
+        Self { total: &RECEIVED_BYTES, turn_bytes: 0, packets: None }
+    }
+
+    pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
+        self.packets = Some(packets);
     }
 
     pub(crate) fn count(&mut self, bytes: usize) {
+        self.packets.iter().for_each(|packets| packets.read());
         self.total.fetch_add(bytes as u64, Ordering::Relaxed);
         self.turn_bytes += bytes;
     }

@@ -17,7 +17,7 @@ pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     /// Taken on and not yet written.
     batch: VecDeque<Bytes>,
-    meter: Meter,
+    pub(crate) meter: Meter,
 }
 
 impl Writer {

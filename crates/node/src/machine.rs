@@ -55,6 +55,7 @@ pub(crate) fn descriptor_limit() -> usize {
 pub(crate) fn fill_in(counters: &mut Counters) {
     let traffic = embedps_net::traffic();
     (counters.sent_bytes, counters.received_bytes) = (traffic.sent_bytes, traffic.received_bytes);
+    counters.packets = traffic.packets;
 
     let cpu = clock_gettime(ClockId::ProcessCPUTime);
     counters.cpu = Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32);

@@ -52,10 +52,14 @@ pub struct Counters {
     /// Copies taken from other replicas, to their end.
     pub copies: u64,
     pub checkpoints: u64,
+    /// Batches written to the log. Each takes one sync, unless the disk is so far behind that they share one.
+    pub log_syncs: u64,
     /// To the log and to checkpoints. This and the fields below are filled in by the node's driver.
     pub disk_written_bytes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// TCP segments, in and out.
+    pub packets: u64,
     pub cpu: Duration,
     pub resident_bytes: u64,
     pub peak_resident_bytes: u64,

@@ -251,6 +251,7 @@ impl Context {
 
     pub(crate) fn flush_writes(&mut self) {
         if let Some((ticket, records)) = self.batch.take() {
+            self.counters.log_syncs += 1;
             self.unsynced.push_back((ticket, self.now));
             self.outputs.push(Output::Log(LogOp::Write { ticket, records }));
         }

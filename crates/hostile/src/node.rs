@@ -296,6 +296,7 @@ impl<'a> Attack<'a> {
                 map_version: 0,
                 out_of_memory: false,
                 delay: Default::default(),
+                link: Default::default(),
                 notes,
             },
         ));

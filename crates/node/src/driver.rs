@@ -7,6 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use embedps_net::{Credentials, now};
+use embedps_protocol::peer::Frame;
 use embedps_protocol::{Answer, NodeReport, Time};
 use embedps_replica::{Node, Output};
 use embedps_store::{Store, StoreEvent};
@@ -94,7 +95,7 @@ impl Driver {
                     self.node.begin_stop(now());
                 }
                 Some(input) = inputs.urgent.recv() => self.handle_urgent(input)?,
-                Some((frame, _room)) = inputs.bulk.recv() => self.node.handle_frame(now(), frame),
+                Some((frame, _room)) = inputs.bulk.recv() => self.handle_frame(frame),
                 Some(input) = inputs.clients.recv() => self.handle_client(input),
                 () = &mut timer => timer_is_for = None,
             }
@@ -108,7 +109,7 @@ impl Driver {
         }
         let enough = now() + BATCH_TIME;
         for _ in 0..BATCH_INPUTS {
-            let frame = inputs.bulk.try_recv().map(|(frame, _room)| self.node.handle_frame(now(), frame));
+            let frame = inputs.bulk.try_recv().map(|(frame, _room)| self.handle_frame(frame));
             let request = inputs.clients.try_recv().map(|input| self.handle_client(input));
             if (frame.is_err() && request.is_err()) || now() >= enough {
                 break;
@@ -117,13 +118,16 @@ impl Driver {
         Ok(())
     }
 
+    fn handle_frame(&mut self, frame: Frame) {
+        let now = now();
+        self.watch.frame(now, &frame);
+        self.node.handle_frame(now, frame);
+    }
+
     fn handle_urgent(&mut self, input: Urgent) -> Result<(), Error> {
         let now = now();
         match input {
-            Urgent::Frame(frame, _room) => {
-                self.watch.frame(now, &frame);
-                self.node.handle_frame(now, frame);
-            }
+            Urgent::Frame(frame, _room) => self.handle_frame(frame),
             Urgent::Store(StoreEvent::Disk(event)) => {
                 self.watch.disk(now, &event);
                 self.node.handle_disk(now, event);

@@ -17,7 +17,7 @@ use crate::{
 pub enum Lane {
     /// Small and urgent.
     Control,
-    /// Entries of the log.
+    /// Entries of the log, and small notes while it is clear.
     Log,
     /// Copies of shards, and maps.
     Copy,
@@ -45,6 +45,8 @@ pub struct Frame {
     pub out_of_memory: bool,
     /// How the sender is.
     pub delay: Delay,
+    /// What concerns the two nodes, and no one shard.
+    pub link: LinkHeader,
     /// In order.
     pub notes: Vec<Note>,
 }
@@ -62,6 +64,21 @@ pub struct Delay {
     pub sent_us: u32,
     /// The receiver's newest `sent_us`, plus the time for which the sender has had it.
     pub echo_us: Option<u32>,
+}
+
+/// What every frame says about the link that it crosses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkHeader {
+    /// The sender's newest round, which is the question of all its freshness proofs.
+    pub round: u64,
+    /// The receiver's newest round that the sender has heard of.
+    pub echo: Option<u64>,
+    /// Asks for the receiver's statuses in its next turn.
+    pub hurry: bool,
+    /// On [`Lane::Log`]: all frames up to the end of this batch have gone before.
+    pub batch: Option<u64>,
+    /// The receiver's newest batch that the sender has read.
+    pub heard_batch: Option<u64>,
 }
 
 /// One thing that a node says.
@@ -198,28 +215,7 @@ pub enum Body {
         term: u64,
         position: Position,
     },
-    /// From the leader: your log is committed up to here.
-    Commit {
-        position: Position,
-    },
-    /// Answers `Commit`: this much is committed, and synced here.
-    Knows {
-        index: u64,
-    },
-
-    /// Asks for the commit position, towards a freshness proof.
-    Probe {
-        round: u64,
-    },
-    /// `committed` is `None` while the sender may have forgotten what it knew before a restart.
-    /// It counts towards a proof only once the sender has been `checked` against the catalog.
-    /// `fit` is whether it could take over as leader.
-    Echo {
-        round: u64,
-        committed: Option<Position>,
-        checked: bool,
-        fit: bool,
-    },
+    Status(Status),
 
     /// From a replica that cannot prove its disk current.
     Ask {
@@ -266,6 +262,55 @@ pub struct Complaint {
     pub leader: ReplicaId,
     pub term: u64,
     pub delay: Duration,
+}
+
+/// How a replica is, as of the moment when the frame left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether the sender takes the receiver for a member, and wants to hear from it too.
+    pub asks: bool,
+    /// Between a leader and its follower.
+    pub beat: Option<Beat>,
+    /// This much is committed, and synced at the sender.
+    pub knows: u64,
+    /// Whether the note's `committed` is all that the sender has ever known. After a restart it may not be.
+    pub trusted: bool,
+    /// Whether the sender has been checked against the catalog. Only then does it count towards a proof.
+    pub checked: bool,
+    /// Whether it could take over as leader.
+    pub fit: bool,
+}
+
+/// Raft's heartbeat, or the answer to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Beat {
+    /// The receiver has confirmed its log as far as `commit`, which is committed.
+    Leads { term: u64, commit: Position },
+    /// `has_answered` is whether the answer to every append that the sender has taken has left.
+    Follows { term: u64, has_answered: bool },
+}
+
+impl Beat {
+    /// In Raft's own form.
+    pub fn message(self) -> RaftMessage {
+        let (kind, term, commit) = match self {
+            Self::Leads { term, commit } => (RaftKind::Heartbeat, term, commit),
+            Self::Follows { term, .. } => (RaftKind::HeartbeatResponse, term, Position::default()),
+        };
+        RaftMessage { kind, commit, ..RaftMessage::empty_append(term, Position::default()) }
+    }
+}
+
+impl Body {
+    /// The term of the Raft message that it is or holds.
+    pub fn term(&self) -> Option<u64> {
+        match self {
+            Self::Raft(message) => Some(message.term),
+            Self::Status(status) => status.beat.map(|beat| beat.message().term),
+            _ => None,
+        }
+    }
 }
 
 /// A message of the Raft library, in our own encoding.

@@ -57,6 +57,7 @@ fn frame() -> Frame {
         map_version: 4,
         out_of_memory: true,
         delay: Default::default(),
+        link: Default::default(),
         notes,
     }
 }

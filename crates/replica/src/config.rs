@@ -39,8 +39,10 @@ pub struct Limits {
     pub slow_span: Duration,
     /// For how long a node that was voted out for its delay is expected to be as slow again.
     pub slow_memory: Duration,
-    /// When this many clients push within half a tick, their small pushes wait for each other.
-    pub crowd: usize,
+    /// A busy node syncs its log and sends its frames this often.
+    pub turn: Duration,
+    /// Or sooner, once this much waits in entries.
+    pub turn_bytes: usize,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
@@ -99,7 +101,8 @@ impl Default for Limits {
             slow_margin: Duration::from_millis(75),
             slow_span: Duration::from_millis(250),
             slow_memory: Duration::from_secs(30),
-            crowd: 4,
+            turn: Duration::from_millis(15),
+            turn_bytes: 1 << 20,
             hot_rows_per_s: 50_000,
             threads: 1,
             row_bytes: u64::MAX,

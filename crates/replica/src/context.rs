@@ -15,8 +15,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
-use crate::link::Delays;
-use crate::receipts::Receipts;
+use crate::link::{Delays, Links};
 use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
@@ -26,8 +25,6 @@ const QUEUES_PER_REPLICA: usize = 3;
 const ANNOUNCERS_PER_PERIOD: usize = 32;
 /// It stays short enough for the default grace to hold several.
 const MAX_ANNOUNCE_STRETCH: usize = 10;
-/// How long an acknowledgement waits for a response to travel with.
-const RECEIPT_TICKS: u32 = 2;
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -77,17 +74,17 @@ pub(crate) struct Context {
 
     pub(crate) outputs: Vec<Output>,
     pub(crate) notes: Vec<(Address, Note)>,
-    /// Many clients are pushing, so small pushes and their acknowledgements may wait for company.
-    pub(crate) crowded: bool,
-    pub(crate) receipts: Receipts,
+    pub(crate) links: Links,
     /// For each node that has relayed a push, its process.
     pub(crate) relays: BTreeMap<u64, Address>,
     /// Applied by the node's replica of the catalog, and not yet by the node.
     pub(crate) deltas: Vec<MapDelta>,
 
     last_ticket: u64,
-    /// Records that will go to the disk in one write at the end of this poll.
+    /// Records that will go to the disk in one write when the next turn begins.
     batch: Option<(Ticket, Vec<Record>)>,
+    /// Whether any is not an entry. Those are rare, and an election or a recovery may wait for them.
+    is_batch_urgent: bool,
     unsynced: VecDeque<(Ticket, Time)>,
     synced: Ticket,
     /// How long a write has lately taken to be synced.
@@ -98,12 +95,14 @@ pub(crate) struct Context {
 
 impl Context {
     pub(crate) fn new(config: &Config, seed: u64, log_bytes: u64, now: Time) -> Self {
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
+            links: Links::new(&config.limits, rng.random()),
             now,
             ticks: 0,
             address: config.address.clone(),
             limits: config.limits.clone(),
-            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            rng,
             map: None,
             claim_keys: ClaimKeys::default(),
             stopping: false,
@@ -121,12 +120,11 @@ impl Context {
             coverage: BTreeMap::new(),
             outputs: Vec::new(),
             notes: Vec::new(),
-            crowded: false,
-            receipts: Receipts::default(),
             relays: BTreeMap::new(),
             deltas: Vec::new(),
             last_ticket: 0,
             batch: None,
+            is_batch_urgent: false,
             unsynced: VecDeque::new(),
             synced: Ticket(0),
             sync_time: Duration::ZERO,
@@ -208,13 +206,7 @@ impl Context {
                     self.send(&node, Note::Relayed { process, connection: to.connection.0, response });
                 }
             }
-            Route::Gathered if self.crowded && matches!(response.result, Ok(Answer::Saved { .. })) => {
-                self.receipts.hold(to.connection, response, self.now + self.limits.tick * RECEIPT_TICKS);
-            }
-            Route::Direct | Route::Gathered => {
-                self.receipts.release(to.connection, &mut self.outputs);
-                self.outputs.push(Output::Response(to.connection, response));
-            }
+            Route::Direct | Route::Gathered => self.outputs.push(Output::Response(to.connection, response)),
         }
     }
 
@@ -242,6 +234,7 @@ impl Context {
             Record::Entry(_, entry) => entry.cost_bytes(),
             Record::Map(_) | Record::Meta(..) | Record::Clear(_) => encoded_bytes(&record),
         };
+        self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;
         let (ticket, mut records) = self.batch.take().unwrap_or_else(|| (self.ticket(), Vec::new()));
         records.push(record);
@@ -249,7 +242,17 @@ impl Context {
         ticket
     }
 
+    /// Returns whether a turn has begun, so that the writes must be flushed.
+    pub(crate) fn begin_turn(&mut self) -> bool {
+        self.links.begin_turn(self.now, self.has_writes(), self.is_batch_urgent || self.stopping)
+    }
+
+    pub(crate) fn has_writes(&self) -> bool {
+        self.batch.is_some()
+    }
+
     pub(crate) fn flush_writes(&mut self) {
+        self.is_batch_urgent = false;
         if let Some((ticket, records)) = self.batch.take() {
             self.counters.log_syncs += 1;
             self.unsynced.push_back((ticket, self.now));
@@ -259,6 +262,7 @@ impl Context {
 
     pub(crate) fn handle_synced(&mut self, ticket: Ticket) {
         self.synced = self.synced.max(ticket);
+        self.links.handle_synced(self.now);
         while let Some((_, since)) = self.unsynced.pop_front_if(|(waiting, _)| *waiting <= ticket) {
             self.sync_time = (self.sync_time * 15 + (self.now - since)) / 16;
         }

@@ -15,7 +15,6 @@ mod link;
 mod node;
 mod placement;
 mod push;
-mod receipts;
 mod replica;
 mod reserve;
 pub mod spare;

@@ -34,6 +34,14 @@ impl Agreement {
         }
     }
 
+    pub(crate) fn saw_committed(&mut self, group @ (shard, _): Group, commit: Position) {
+        let term = *self.committed.entry((group, commit.index)).or_insert(commit.term);
+        assert!(
+            term == commit.term,
+            "two entries are committed at one index: shard {shard}, {commit:?} and that of term {term}"
+        );
+    }
+
     pub(crate) fn saw_raft(
         &mut self,
         group @ (shard, _): Group,
@@ -41,11 +49,7 @@ impl Agreement {
         message: &RaftMessage,
     ) {
         let commit = message.commit;
-        let term = *self.committed.entry((group, commit.index)).or_insert(commit.term);
-        assert!(
-            term == commit.term,
-            "two entries are committed at one index: shard {shard}, {commit:?} and that of term {term}"
-        );
+        self.saw_committed(group, commit);
 
         let speakers = self.speakers.entry(group).or_default();
         speakers.insert(from);

@@ -37,6 +37,7 @@ mod names;
 mod nemesis;
 mod network;
 mod operator;
+mod packets;
 mod plan;
 mod regrowth;
 mod rollbacks;

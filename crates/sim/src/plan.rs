@@ -172,7 +172,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         peer_patience: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
         catalog_patience: Limits::default().catalog_patience,
-        crowd: tiny(1, 2, usual.crowd as u64) as usize,
+        turn_bytes: tiny(100, 10_000, usual.turn_bytes as u64) as usize,
         hot_rows_per_s: 1,
         row_bytes: u64::MAX,
         queue_bytes: tiny(1 << 20, 16 << 20, usual.queue_bytes as u64) as usize,

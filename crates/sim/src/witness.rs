@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
+use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage, Status};
 use embedps_protocol::{
     Answer, Command, Durability, MAX_STALENESS, NodeReport, Op, Position, PushTag, ReplicaId, Request,
     Response, SessionId, Settings, ShardId,
@@ -73,8 +73,8 @@ pub(crate) struct Witness {
     synced_lives: BTreeMap<ReplicaId, u64>,
     /// The furthest entry that each node has ever synced in each shard.
     synced_ends: BTreeMap<(usize, ShardId), Position>,
-    /// The runs of round numbers that each replica has used for its freshness proofs.
-    rounds: BTreeMap<ReplicaId, Vec<RangeInclusive<u64>>>,
+    /// The runs of round numbers that each node has used for its freshness proofs.
+    rounds: BTreeMap<usize, Vec<RangeInclusive<u64>>>,
     /// For each shard: when its highest acknowledged index grew, and to what.
     acknowledged: BTreeMap<ShardId, Vec<(Duration, u64)>>,
     /// For each shard: the highest index that the catalog has said it has recorded.
@@ -140,31 +140,28 @@ impl Witness {
     }
 
     pub(crate) fn saw_frame(&mut self, sender: usize, receiver: usize, frame: &Frame) {
+        self.require_new_round(sender, frame.link.round);
         for note in &frame.notes {
             if let Note::Recorded { shards, .. } = note {
                 self.recorded.extend(shards.iter().map(|(shard, claim)| (*shard, claim.position.index)));
             }
-            let Note::Replica { shard, from, to, lives, history, body, .. } = note else { continue };
+            let Note::Replica { shard, from, to, lives, history, committed, body } = note else { continue };
             let group = (*shard, *history);
+            if let Some(committed) = committed.filter(|_| !self.is_rolled_back) {
+                self.agreement.saw_committed(group, committed);
+            }
             let is_synced = lives.of(*from) <= self.synced_lives.get(from).copied().unwrap_or(0);
             assert!(
                 is_synced || !self.is_on_disk(*shard),
                 "a life is spoken of before it is synced: shard {shard}"
             );
             let moment = match body {
-                Body::Raft(message) => {
-                    self.require_synced(sender, *shard, *from, message);
-                    if !self.is_rolled_back {
-                        self.agreement.saw_raft(group, (*from, *to), message);
-                    }
-                    self.saw_raft(group, *from, message)
+                Body::Raft(message) => self.saw_raft(sender, group, (*from, *to), message),
+                Body::Status(Status { beat: Some(beat), .. }) => {
+                    self.saw_raft(sender, group, (*from, *to), &beat.message())
                 }
                 Body::Members(members) => {
                     self.agreement.saw_members(*shard, members);
-                    None
-                }
-                Body::Probe { round } => {
-                    self.require_new_round(*shard, *from, *round);
                     None
                 }
                 Body::Parcel { parcel: Some(_), .. } => Some(Moment::Copying),
@@ -194,13 +191,13 @@ impl Witness {
         assert!(is_synced, "a leader sends an entry before it is synced: shard {shard}, {own:?}");
     }
 
-    fn require_new_round(&mut self, shard: ShardId, from: ReplicaId, round: u64) {
-        let runs = self.rounds.entry(from).or_default();
+    fn require_new_round(&mut self, node: usize, round: u64) {
+        let runs = self.rounds.entry(node).or_default();
         match runs.last_mut() {
-            Some(run) if round.wrapping_sub(*run.end()) <= 1 => *run = *run.start()..=round,
+            Some(run) if round.wrapping_sub(*run.end()) <= u32::MAX.into() => *run = *run.start()..=round,
             _ => {
                 let is_new = runs.iter().all(|run| !run.contains(&round));
-                assert!(is_new, "a round number is used again: shard {shard}, round {round}");
+                assert!(is_new, "a round number is used again: node {node}, round {round}");
                 runs.push(round..=round);
             }
         }
@@ -226,10 +223,15 @@ impl Witness {
 
     fn saw_raft(
         &mut self,
+        node: usize,
         group @ (shard, _): Group,
-        from: ReplicaId,
+        (from, to): (ReplicaId, ReplicaId),
         message: &RaftMessage,
     ) -> Option<Moment> {
+        self.require_synced(node, shard, from, message);
+        if !self.is_rolled_back {
+            self.agreement.saw_raft(group, (from, to), message);
+        }
         match message.kind {
             RaftKind::Append | RaftKind::Heartbeat => {
                 let term = message.term;

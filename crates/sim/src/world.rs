@@ -17,6 +17,7 @@ use crate::ledger::Ledger;
 use crate::machine::{Input, Machine};
 use crate::network::Network;
 use crate::operator::LateFounder;
+use crate::packets::Packets;
 use crate::time::Agenda;
 use crate::witness::Witness;
 use crate::worker::{Signatures, Worker, WorkerEvent};
@@ -56,6 +57,7 @@ pub struct World {
     pub(crate) dice: Dice,
     pub(crate) agenda: Agenda<Event>,
     pub(crate) network: Network,
+    packets: Packets,
     pub(crate) machines: Vec<Machine>,
     pub(crate) numbers: BTreeMap<Address, usize>,
     pub(crate) aliases: BTreeMap<Address, Vec<usize>>,
@@ -95,6 +97,7 @@ impl World {
             dice: Dice::new(mix(plan.seed)),
             agenda: Agenda::default(),
             network: Network::default(),
+            packets: Packets::default(),
             machines: Vec::new(),
             numbers: BTreeMap::new(),
             aliases: BTreeMap::new(),
@@ -126,6 +129,11 @@ impl World {
     /// Of the time of every message so far, and of its bytes if the plan uses the codec.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint
+    }
+
+    /// What the node has sent and received so far, with bare acknowledgements, if the plan uses the codec.
+    pub fn packets(&self, node: usize) -> u64 {
+        self.packets.of(Host::Node(node))
     }
 
     /// Of the simulator and of every process so far.
@@ -201,6 +209,7 @@ impl World {
         self.fingerprint = mix(self.fingerprint ^ arrives.as_nanos() as u64);
         if self.plan.codec {
             let bytes = codec::encode(message).to_bytes();
+            self.packets.send(self.now, route, bytes.len());
             let word = |bytes: &[u8]| bytes.iter().fold(0, |word, byte| word << 8 | u64::from(*byte));
             self.fingerprint = bytes.chunks(8).fold(self.fingerprint, |hash, bytes| mix(hash ^ word(bytes)));
             message = codec::decode(bytes).expect("what was encoded decodes");

@@ -10,7 +10,7 @@ mod round_trips;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Frame, Lane};
+use embedps_protocol::peer::Frame;
 use embedps_protocol::{Activity, Answer, Decline, Load, Op, Request, Response, Settings, ShardId, Time};
 use embedps_replica::disk::{DiskEvent, LogOp, Ticket};
 use embedps_replica::{ConnectionId, Output};
@@ -127,7 +127,7 @@ impl Watch {
         }
     }
 
-    /// A frame has come on the control lane.
+    /// A frame has come.
     pub(crate) fn frame(&mut self, now: Time, frame: &Frame) {
         self.round_trips.received(now, frame);
     }
@@ -143,7 +143,6 @@ impl Watch {
     pub(crate) fn output(&mut self, now: Time, output: &Output) {
         match output {
             Output::Response(to, response) => self.response(now, *to, response),
-            Output::Frame(to, Lane::Control, frame) => self.round_trips.sent(now, to, frame),
             Output::Log(LogOp::Write { ticket, .. }) => drop(self.syncing.get_or_insert((*ticket, now))),
             _ => {}
         }

@@ -5,7 +5,6 @@ mod discovery;
 mod init;
 mod lobby;
 mod maps;
-mod pacing;
 mod relay;
 mod reports;
 mod requests;
@@ -19,27 +18,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::codec::message_bytes;
-use embedps_protocol::peer::{Body, Frame, Lane, Lives, Note};
+use embedps_protocol::peer::{Body, Frame, Lives, Note};
 use embedps_protocol::{
     Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, Relic, ReplicaId, ShardId, Time,
 };
 
 use self::discovery::Discovery;
 use self::maps::Maps;
-use self::pacing::Pacing;
 use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
-use crate::link::Ages;
+use crate::link::{Ages, Outgoing};
 use crate::replica::{Fate, Replica, Sender};
 use crate::{Config, Output, RowResult};
 
-/// A frame takes no more notes once it holds this much, so that one shard's entry, kept in memory, does
-/// not keep a large buffer of other shards' with it.
-const FRAME_BYTES: usize = 1 << 20;
 /// How long a stopping node may take to hand its leaderships over.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -62,7 +56,6 @@ pub struct Node {
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     discovery: Discovery,
     maps: Maps,
-    pacing: Pacing,
     reports: Reports,
     /// For the orders to recover that have yet to be carried out or refused.
     roll_calls: BTreeMap<ShardId, RollCall>,
@@ -94,7 +87,6 @@ impl Node {
             replicas,
             checkpoints: found.checkpoints,
             maps: Maps::default(),
-            pacing: Pacing::default(),
             reports: Reports::default(),
             roll_calls: BTreeMap::new(),
             steward: None,
@@ -108,7 +100,8 @@ impl Node {
             self.ask_for_newer_map(&frame);
             self.note_map_version(&frame);
             self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
-            let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory };
+            let echo = self.cx.links.hear(&frame.from, &frame.link);
+            let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory, echo };
             for note in frame.notes {
                 self.handle_note(&sender, frame.map_version, note);
             }
@@ -245,7 +238,10 @@ impl Node {
 
     /// When [`Node::poll`] must be called, if no input comes first.
     pub fn next_tick(&self) -> Time {
-        self.pacing.deadline().map_or(self.next_tick, |deadline| deadline.min(self.next_tick))
+        self.cx
+            .links
+            .deadline(self.cx.now, self.cx.has_writes())
+            .map_or(self.next_tick, |deadline| deadline.min(self.next_tick))
     }
 
     /// Acts on the inputs so far and on the time, and returns what the driver must do.
@@ -258,7 +254,23 @@ impl Node {
             self.next_tick = if late { now } else { self.next_tick } + self.cx.limits.tick;
             self.tick();
         }
-        self.beat_if_due();
+        self.settle();
+        loop {
+            if self.cx.links.end_turn(self.cx.now) {
+                self.end_turn();
+            } else if self.cx.begin_turn() {
+                self.replicas.values_mut().for_each(|replica| replica.save_commit(&mut self.cx));
+                self.cx.flush_writes();
+            } else {
+                break;
+            }
+        }
+        self.cx.links.take_ready().into_iter().for_each(|frame| self.emit_frame(frame));
+        self.cx.outputs.drain(..)
+    }
+
+    /// Does all that the inputs have made possible, and hands the notes for other nodes to their links.
+    fn settle(&mut self) {
         loop {
             while let Some(shard) = self.touched.pop_first() {
                 self.advance(shard);
@@ -268,18 +280,25 @@ impl Node {
                 break;
             }
             for (node, note) in own {
-                self.handle_note(
-                    &Sender { node: &node, out_of_memory: self.cx.out_of_memory },
-                    self.cx.map_version(),
-                    note,
-                );
+                let sender = Sender { node: &node, out_of_memory: self.cx.out_of_memory, echo: None };
+                self.handle_note(&sender, self.cx.map_version(), note);
             }
         }
-        let horizon = if self.cx.stopping { now + Duration::MAX } else { now };
-        self.cx.receipts.release_due(horizon, &mut self.cx.outputs);
-        self.cx.flush_writes();
-        self.pack_frames();
-        self.cx.outputs.drain(..)
+        self.cx.links.post(self.cx.notes.drain(..));
+    }
+
+    fn end_turn(&mut self) {
+        for (shard, replica) in &mut self.replicas {
+            if replica.send_entries(&mut self.cx) {
+                self.touched.insert(*shard);
+            }
+        }
+        self.settle();
+        self.replicas.values_mut().for_each(|replica| replica.send_statuses(&mut self.cx));
+        let Context { notes, links, address, .. } = &mut self.cx;
+        links.post(notes.extract_if(.., |(to, _)| to != address));
+        links.send();
+        self.settle();
     }
 
     fn measure_delay(&mut self, tick_lateness: Duration) {
@@ -292,6 +311,7 @@ impl Node {
 
     fn tick(&mut self) {
         self.cx.ticks += 1;
+        self.cx.links.tick(self.cx.ticks);
         for (shard, replica) in &mut self.replicas {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);
@@ -329,29 +349,11 @@ impl Node {
         self.cx.checkpoint(shard, CheckpointOp::Delete);
     }
 
-    /// Packs the notes for each node and lane into as few frames as their size allows.
-    fn pack_frames(&mut self) {
-        let mut open: BTreeMap<(Address, Lane), (usize, Vec<Note>)> = BTreeMap::new();
-        for (to, mut note) in std::mem::take(&mut self.cx.notes) {
-            // Decoded, the smallest notes take many times their encoding.
-            let note_bytes = size_of::<Note>() + message_bytes(&mut note);
-            let key = (to, note.lane());
-            if open.get(&key).is_some_and(|(bytes, _)| bytes + note_bytes > FRAME_BYTES) {
-                let (_, notes) = open.remove(&key).expect("just seen");
-                self.emit_frame(key.clone(), notes);
-            }
-            let (bytes, notes) = open.entry(key).or_default();
-            *bytes += note_bytes;
-            notes.push(note);
-        }
-        open.into_iter().for_each(|(key, (_, notes))| self.emit_frame(key, notes));
-    }
-
-    fn emit_frame(&mut self, (to, lane): (Address, Lane), notes: Vec<Note>) {
+    fn emit_frame(&mut self, Outgoing { to, lane, header: link, notes }: Outgoing) {
         let cx = &mut self.cx;
         let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
         let (map_version, delay) = (cx.map_version(), cx.delays.stamp(cx.now, &to));
-        let frame = Frame { from, cluster, map_version, out_of_memory: cx.out_of_memory, delay, notes };
+        let frame = Frame { from, cluster, map_version, out_of_memory: cx.out_of_memory, delay, link, notes };
         cx.outputs.push(Output::Frame(to, lane, frame));
     }
 
@@ -414,6 +416,7 @@ mod tests {
 
     use super::*;
     use crate::Limits;
+    use crate::link::FRAME_BYTES;
 
     #[test]
     fn notes_without_payloads_are_packed_by_their_size_too() {

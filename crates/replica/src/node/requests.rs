@@ -61,7 +61,6 @@ impl Node {
         op: Op,
         screened: Option<Screened>,
     ) -> Option<Result<Answer, Decline>> {
-        // Pushes are paced first.
         if !matches!(op, Op::Push { .. })
             && let Some(leader) = op.relayable_to().and_then(|shard| self.next_stop(asker, shard))
         {
@@ -110,7 +109,11 @@ impl Node {
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, claims, tables_version, batch } => {
-                self.pace(asker, shard, Proposal::Push { tag, claims, tables_version, batch, screened });
+                self.submit_or_relay(
+                    asker,
+                    shard,
+                    Proposal::Push { tag, claims, tables_version, batch, screened },
+                );
                 return None;
             }
             Op::OpenSession { shard, key } => {

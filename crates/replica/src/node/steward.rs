@@ -41,7 +41,7 @@ impl Steward {
     pub(super) fn hear(
         &mut self,
         now: Time,
-        &Sender { node, out_of_memory }: &Sender,
+        &Sender { node, out_of_memory, .. }: &Sender,
         zone: String,
         groups: Vec<(ShardId, Membership)>,
         loads: Vec<(ShardId, u32)>,

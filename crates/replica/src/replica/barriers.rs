@@ -32,7 +32,7 @@ impl Replica {
         } else if waiting.len() * REQUEST_COST_BYTES >= cx.queue_bound(cx.limits.pending_pull_bytes) {
             Decline::Busy
         } else {
-            return waiting.push_back(Barrier { asker, round: self.proofs.next_round(), arrived: cx.now });
+            return waiting.push_back(Barrier { asker, round: cx.links.rounds.next(), arrived: cx.now });
         };
         self.respond(cx, asker, Err(decline));
     }
@@ -40,8 +40,10 @@ impl Replica {
     pub(super) fn serve_barriers(&mut self, cx: &mut Context) {
         while let Some(&Barrier { asker, round, arrived }) = self.barriers.0.front() {
             // One round serves all who wait, and the next is begun only when that is over.
-            if round == self.proofs.next_round() {
-                self.probe(cx);
+            if !self.proofs.has_begun(round) && !self.proofs.has_proven(round) && self.can_prove(cx) {
+                cx.links.rounds.begin();
+                self.join_round(cx);
+                self.hurry_members(cx);
                 self.conclude_proofs();
             }
             let result = if self.leader.is_none() {

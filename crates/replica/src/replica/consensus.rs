@@ -131,10 +131,12 @@ impl Replica {
             {
                 return;
             }
-            RaftKind::AppendResponse | RaftKind::HeartbeatResponse => {
+            RaftKind::AppendResponse => {
                 self.peers.knows(from, message.commit.index);
-                if self.look_for_losses(cx, from, &message) {
-                    return;
+                let is_progress = !message.reject && message.position.index > self.matched(from);
+                if let Some(leader) = self.leader.as_mut().filter(|it| is_progress && it.term == message.term)
+                {
+                    leader.throttle.count_confirmation(from);
                 }
             }
             _ => {}
@@ -221,18 +223,22 @@ impl Replica {
 
     /// Nothing is said about an entry, a term or a vote before it is synced. Heartbeats and appends of
     /// synced entries need not wait for later entries, so a busy disk causes no election.
-    pub(super) fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, mut message: RaftMessage) {
+    pub(super) fn send_raft(&mut self, cx: &mut Context, to: ReplicaId, message: RaftMessage) {
         let about_synced_entries = match message.kind {
-            RaftKind::Heartbeat | RaftKind::TimeoutNow => true,
+            RaftKind::Heartbeat => return,
             RaftKind::HeartbeatResponse => {
-                message.commit = self.log().position(self.known_commit()).unwrap_or_default();
-                true
+                return self
+                    .peers
+                    .get_mut(to)
+                    .into_iter()
+                    .for_each(|it| it.unanswered_beat = Some(message.term));
             }
+            RaftKind::TimeoutNow => true,
             RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
             _ => false,
         };
         if about_synced_entries && self.is_meta_synced(cx) {
-            self.send(cx, to, Body::Raft(message));
+            self.release(cx, to, Body::Raft(message));
         } else {
             self.send_after_sync(cx, to, Body::Raft(message));
         }
@@ -285,11 +291,10 @@ impl Replica {
         );
     }
 
-    /// Tells Raft how far the log is synced and applied, and sends followers what they lack.
+    /// Tells Raft how far the log is synced and applied, and asks for a turn if a follower lacks entries.
     pub(super) fn replicate(&mut self, cx: &mut Context) {
         let synced = self.log().position(self.log().synced).expect("the base is synced");
-        let newest_bytes = self.log().cached_after(synced.index - 1).next().map_or(1, Entry::cost_bytes);
-        let may_stand = self.may_stand(cx);
+        let may_stand = self.stand_in_term.is_some() && self.may_stand(cx);
         let Some(raft) = self.engine.raft_mut() else { return };
         raft.on_persist_entries(synced.index, synced.term);
         raft.raft_log.applied = self.applied;
@@ -298,31 +303,50 @@ impl Replica {
         {
             raft.campaign(raft::CAMPAIGN_TRANSFER);
         }
-        if raft.state == StateRole::Leader {
-            // The library's window counts messages, and an entry is never split.
-            let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
-            for follower in
-                self.state.members.members().map(|member| member.id.0).filter(|id| *id != self.meta.id.0)
+        self.absorb(cx, Vec::new());
+        if self.has_entries_to_send() {
+            cx.links.want_turn();
+        }
+    }
+
+    fn has_entries_to_send(&self) -> bool {
+        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return false };
+        let unsent = raft.store().base().index + 1..=raft.store().synced;
+        let mut followers = self.state.members.members().filter(|member| member.id != self.meta.id);
+        followers.any(|member| {
+            raft.prs().get(member.id.0).is_some_and(|it| unsent.contains(&it.next_idx) && !it.is_paused())
+        })
+    }
+
+    /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
+    pub(crate) fn send_entries(&mut self, cx: &mut Context) -> bool {
+        let synced = self.log().synced;
+        let newest_bytes =
+            self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
+        let Some((leader, raft)) = self.leader.as_ref().zip(self.engine.raft_mut()) else { return false };
+        // The library's window counts messages, and an entry is never split.
+        let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
+        let mut has_sent = false;
+        for follower in self.state.members.members().map(|member| member.id).filter(|id| *id != self.meta.id)
+        {
+            let syncing = if self.durable { leader.throttle.appends_for(follower) } else { window };
+            raft.adjust_max_inflight_msgs(follower.0, window.min(syncing));
+            let mut sent_from = 0;
+            while let Some(progress) = raft.prs().get(follower.0)
+                && (sent_from + 1..=synced).contains(&progress.next_idx)
+                && progress.next_idx > raft.store().base().index
             {
-                let on_disk = self.leader.as_ref().filter(|_| self.durable);
-                let syncing =
-                    on_disk.map_or(window, |leader| leader.throttle.appends_for(ReplicaId(follower)));
-                raft.adjust_max_inflight_msgs(follower, window.min(syncing));
-                let mut sent_from = 0;
-                while let Some(progress) = raft.prs().get(follower)
-                    && (sent_from + 1..=synced.index).contains(&progress.next_idx)
-                    && progress.next_idx > raft.store().base().index
-                {
-                    sent_from = progress.next_idx;
-                    raft.send_append(follower);
-                }
+                sent_from = progress.next_idx;
+                raft.send_append(follower.0);
+                has_sent = true;
             }
         }
         self.absorb(cx, Vec::new());
+        has_sent
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
-        let (voters, is_heartbeat_due) = (self.voters(cx), self.is_heartbeat_due(cx));
+        let voters = self.voters(cx);
         if self.leader.is_none() {
             return self.await_leader(cx, &voters);
         }
@@ -331,11 +355,6 @@ impl Replica {
         let Some(raft) = self.engine.raft_mut() else { return };
         if cx.ticks.is_multiple_of(stretch.ceil() as u64) {
             raft.tick();
-        }
-        // The library would send them at times of its own, each group's in a different frame.
-        raft.msgs.retain(|message| message.msg_type != MessageType::MsgHeartbeat);
-        if is_heartbeat_due {
-            raft.ping();
         }
         self.absorb(cx, Vec::new());
     }

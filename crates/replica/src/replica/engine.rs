@@ -9,7 +9,6 @@ use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Messag
 use raft::{Raft, RaftState};
 
 use super::log::{Log, outline};
-use super::rest::HEARTBEAT_TICKS;
 use crate::Limits;
 use crate::disk::Meta;
 
@@ -76,14 +75,15 @@ impl Engine {
             id: meta.id.0,
             election_tick: limits.election_ticks,
             max_election_tick: 2 * limits.election_ticks + 2,
-            heartbeat_tick: HEARTBEAT_TICKS,
+            // Heartbeats travel in statuses, so those of the library are dropped.
+            heartbeat_tick: limits.election_ticks - 1,
             // A follower takes an append whole, so a small log needs small ones to keep near its bound.
             max_size_per_msg: limits.log_bytes.min(limits.replication_bytes as u64)
                 / MAX_APPENDS_IN_FLIGHT as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             check_quorum: true,
             pre_vote: true,
-            // Followers learn of commits on the control lane, where the news does not wait behind entries.
+            // Followers learn of commits from statuses, which do not wait behind entries.
             skip_bcast_commit: true,
             ..raft::Config::default()
         };

@@ -1,8 +1,8 @@
 //! Why a replica may answer a pull without asking the leader.
 //!
 //! A push is acknowledged only once a majority of the voters know that it is committed. Every tick a
-//! replica notes the time and asks the others for their commit indexes. Once a majority, itself included,
-//! has answered and it has applied up to their answers, it holds every push acknowledged before that time,
+//! replica notes the time of its node's new round. A [status](super::status) that echoes the round answers it with a
+//! commit index. Once a majority, itself included, has answered and it has applied that far, it holds every push acknowledged before that time,
 //! because the two majorities share a voter. So it may serve for 200 ms from then, on its own clock alone.
 //!
 //! - The majority is counted among the voters as of the applied index. Members change one at a time, so a
@@ -14,18 +14,21 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embedps_protocol::peer::Body;
 use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
 
 use super::{Replica, Stage};
 use crate::context::Context;
+use crate::link::is_no_earlier;
 use crate::trust::Probation;
 
 /// How long a proof lasts. The 2% held back cover a clock that runs slow.
 const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
 
+/// An idle replica hurries the others if its proof would not outlast this many ticks.
+const IDLE_SPARE_TICKS: u32 = 2;
+
+#[derive(Default)]
 pub(super) struct Proofs {
-    next_round: u64,
     /// Those that could still extend the lease, oldest first.
     rounds: VecDeque<Round>,
     lease_end: Option<Time>,
@@ -50,16 +53,6 @@ impl Round {
 }
 
 impl Proofs {
-    pub(super) fn new(first_round: u64) -> Self {
-        Self {
-            next_round: first_round,
-            rounds: VecDeque::new(),
-            lease_end: None,
-            proven: None,
-            awaited: None,
-        }
-    }
-
     pub(super) fn clear(&mut self) {
         self.rounds.clear();
         (self.lease_end, self.proven) = (None, None);
@@ -75,8 +68,9 @@ impl Proofs {
         self.lease_end.map(|end| (now + LEASE) - end)
     }
 
-    pub(super) fn next_round(&self) -> u64 {
-        self.next_round
+    /// Whether it waits for the answers to that round, or to a later one.
+    pub(super) fn has_begun(&self, round: u64) -> bool {
+        self.rounds.back().is_some_and(|newest| is_no_earlier(newest.number, round))
     }
 
     /// Whether the rows hold every push acknowledged before that round began.
@@ -84,20 +78,19 @@ impl Proofs {
         self.proven.is_some_and(|proven| is_no_earlier(proven, round))
     }
 
-    fn begin(&mut self, now: Time, me: ReplicaId, commit: Position) -> u64 {
+    /// No frame may have named the round yet.
+    fn begin(&mut self, number: u64, now: Time, me: ReplicaId, commit: Position) {
         let is_awaited = |round: &Round| self.awaited.is_some_and(|first| is_no_earlier(round.number, first));
         self.rounds.retain(|round| now - round.asked_at < LEASE || is_awaited(round));
-        let number = self.next_round;
-        self.next_round = number.wrapping_add(1);
         self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
-        number
     }
 
-    fn record(&mut self, number: u64, from: ReplicaId, commit: Position) {
-        if let Some(round) = self.rounds.iter_mut().find(|round| round.number == number)
-            && round.answer_of(from).is_none()
-        {
-            round.answers.push((from, commit));
+    /// What was so after one round began, was so after all earlier ones did.
+    pub(super) fn record(&mut self, number: u64, from: ReplicaId, commit: Position) {
+        for round in self.rounds.iter_mut().take_while(|round| is_no_earlier(number, round.number)) {
+            if round.answer_of(from).is_none() {
+                round.answers.push((from, commit));
+            }
         }
     }
 
@@ -113,11 +106,6 @@ impl Proofs {
             self.rounds.drain(..=at);
         }
     }
-}
-
-/// The numbers of rounds may wrap.
-fn is_no_earlier(round: u64, other: u64) -> bool {
-    round.wrapping_sub(other) as i64 >= 0
 }
 
 impl Replica {
@@ -138,39 +126,30 @@ impl Replica {
         self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
     }
 
-    pub(super) fn probe(&mut self, cx: &mut Context) {
-        let Some(committed) = self.trusted_commit(cx).filter(|_| self.probation == Probation::Over) else {
+    pub(super) fn can_prove(&self, cx: &Context) -> bool {
+        self.trusted_commit(cx).is_some() && self.probation == Probation::Over
+    }
+
+    /// Notes its own answer to the round that the node has just begun.
+    pub(super) fn join_round(&mut self, cx: &Context) {
+        self.proofs.begin(cx.links.rounds.newest(), cx.now, self.meta.id, self.committed_position());
+    }
+
+    /// At each tick. The others' answers come by themselves, and are hurried only if the proof is running out.
+    pub(super) fn renew_proof(&mut self, cx: &mut Context) {
+        if !self.can_prove(cx) {
             return;
-        };
-        let round = self.proofs.begin(cx.now, self.meta.id, committed);
-        for member in self.meta.members.members().filter(|member| member.id != self.meta.id) {
-            self.send(cx, member.id, Body::Probe { round });
+        }
+        self.join_round(cx);
+        let is_in_use = cx.now - self.pulls.last_arrival <= cx.election_timeout();
+        let spare = if is_in_use { LEASE / 2 } else { cx.limits.tick * IDLE_SPARE_TICKS };
+        if !self.proofs.cover(cx.now + spare) || self.proofs.awaited.is_some() {
+            self.hurry_members(cx);
         }
     }
 
-    pub(super) fn handle_probe(&mut self, cx: &mut Context, from: ReplicaId, round: u64) {
-        let fit = self.proofs.cover(cx.now) && self.is_able(cx);
-        let (committed, checked) = (self.trusted_commit(cx), self.probation == Probation::Over);
-        self.send(cx, from, Body::Echo { round, committed, checked, fit });
-    }
-
-    pub(super) fn handle_echo(
-        &mut self,
-        cx: &mut Context,
-        from: ReplicaId,
-        round: u64,
-        (committed, checked): (Option<Position>, bool),
-        fit: bool,
-    ) {
-        let Some(peer) = self.peers.get_mut(from) else { return };
-        peer.fit_since = fit.then(|| peer.fit_since.unwrap_or(cx.now));
-        if let Some(committed) = committed {
-            peer.note_progress(committed.index, cx.now);
-            if checked {
-                self.proofs.record(round, from, committed);
-            }
-            // With the leader gone, this lets the follower that heard less from it serve too.
-            self.learn_commit(committed);
-        }
+    pub(super) fn hurry_members(&self, cx: &mut Context) {
+        let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
+        others.for_each(|member| cx.links.hurry(&member.node));
     }
 }

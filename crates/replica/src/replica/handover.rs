@@ -10,6 +10,7 @@ use embedps_protocol::{Address, Member, ReplicaId, ShardId};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
+use super::throttle::TURNS_PER_ENTRY;
 use crate::consensus::Voters;
 use crate::context::Context;
 use crate::link::Ages;
@@ -55,7 +56,8 @@ impl Replica {
         }
         if let Some((since, bytes)) = self.leader.as_ref().and_then(|leader| leader.oldest_entry()) {
             let for_size = TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
-            let explained = self.voters(cx).explained_wait(self.meta.id).saturating_add(for_size);
+            let for_turns = cx.limits.turn * TURNS_PER_ENTRY;
+            let explained = self.voters(cx).explained_wait(self.meta.id).saturating_add(for_size + for_turns);
             ages.in_transit = (cx.now - since).saturating_sub(explained);
         }
         ages

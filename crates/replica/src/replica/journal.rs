@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use embedps_protocol::peer::Body;
+use embedps_protocol::peer::{Body, RaftKind};
 use embedps_protocol::{Command, Entry, ReplicaId};
 
 use super::{Replica, Stage};
@@ -50,6 +50,10 @@ impl Journal {
         self.held.clear();
     }
 
+    pub(super) fn holds_message_for(&self, id: ReplicaId) -> bool {
+        self.held.iter().any(|(_, to, _)| *to == id)
+    }
+
     pub(super) fn awaits_sync(&self) -> bool {
         !self.unsynced.is_empty() || !self.held.is_empty()
     }
@@ -79,6 +83,7 @@ impl Replica {
     /// Adds the entry to the log, in place of any from its index on.
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         let index = entry.position.index;
+        cx.links.count_logged(entry.cost_bytes());
         if self.journal.open {
             self.write_entry(cx, entry.clone());
         }
@@ -163,7 +168,7 @@ impl Replica {
     /// Sends the message once all that this replica has written so far is durable, and its rows keep up.
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
         if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() && !self.has_backlog(cx) {
-            self.send(cx, to, body);
+            self.release(cx, to, body);
         } else if self.journal.held.len() < MAX_HELD_MESSAGES {
             self.journal.held.push_back((self.journal.last_write, to, body));
         }
@@ -185,15 +190,29 @@ impl Replica {
         while !self.has_backlog(cx)
             && let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket))
         {
-            self.send(cx, to, body);
+            self.release(cx, to, body);
         }
     }
 
-    /// Ends a round of work: saves the commit index beside new entries, and reads back an entry that was missed.
-    pub(super) fn finish_journal(&mut self, cx: &mut Context) {
-        if self.journal.commit_unsaved {
+    /// Sends a message that has nothing more to wait for.
+    pub(super) fn release(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
+        if let Some(peer) = self.peers.get_mut(to)
+            && matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append)
+        {
+            peer.append_round = Some(cx.links.rounds.newest());
+        }
+        self.send(cx, to, body);
+    }
+
+    /// Saves the commit index beside the new entries of a turn.
+    pub(crate) fn save_commit(&mut self, cx: &mut Context) {
+        if self.journal.commit_unsaved && cx.has_writes() {
             self.write_meta(cx);
         }
+    }
+
+    /// Reads back an entry that was missed.
+    pub(super) fn read_back_wanted(&mut self, cx: &mut Context) {
         if let Some(from) = self.log().wanted.take()
             && self.journal.reading.is_none()
             && from > self.log().base().index

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::peer::Body;
 use embedps_protocol::{
     Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
     SessionId, ShardId, Time,
@@ -19,7 +18,7 @@ use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
-use super::throttle::{Disk, SYNCS_PER_ENTRY, Throttle};
+use super::throttle::{Disk, SYNCS_PER_ENTRY, TURNS_PER_ENTRY, Throttle};
 use super::turns::Turns;
 use crate::Screened;
 use crate::context::{Asker, Context};
@@ -301,18 +300,17 @@ impl Replica {
         if self.durable { Disk { sync_time: cx.sync_time, replicas: cx.replicas } } else { Disk::default() }
     }
 
-    /// Tells each follower how much of what it holds is committed.
+    /// Hurries the link to each follower that holds more than it knows to be committed.
     pub(super) fn tell_commit(&mut self, cx: &mut Context) {
         if self.leader.is_none() {
             return;
         }
         for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
             let index = self.matched(member.id).min(self.meta.commit);
-            if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told < index)
-                && let Some(position) = self.engine.log().position(index)
+            if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told.max(peer.knows) < index)
             {
                 peer.told = index;
-                self.send(cx, member.id, Body::Commit { position });
+                cx.links.hurry(&peer.node);
             }
         }
     }
@@ -337,7 +335,8 @@ impl Replica {
                 Outcome::Other(answer) => Ok(answer),
             };
             leader.throttle.answered(pending.cost_bytes);
-            let delay = (cx.now - pending.admitted).saturating_sub(disk.sync_time * SYNCS_PER_ENTRY);
+            let delay = (cx.now - pending.admitted)
+                .saturating_sub(disk.sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
             cx.congestion.answered(&cx.limits, pending.cost_bytes, delay);
             self.respond(cx, pending.asker, result);
         }

@@ -75,7 +75,7 @@ impl Replica {
     }
 
     /// Raft goes by the applied members, which may be older than the newest.
-    fn is_member(&self, id: ReplicaId) -> bool {
+    pub(super) fn is_member(&self, id: ReplicaId) -> bool {
         id == self.meta.id || self.meta.members.contains(id) || self.state.members.contains(id)
     }
 }

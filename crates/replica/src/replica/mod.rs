@@ -28,7 +28,6 @@ mod leader;
 mod lives;
 mod load;
 mod log;
-mod losses;
 mod members;
 mod notes;
 mod peers;
@@ -37,12 +36,12 @@ mod recovery;
 mod refusals;
 mod regrowth;
 mod report;
-mod rest;
 mod rollbacks;
 mod row_work;
 mod sessions;
 mod source;
 mod state;
+mod status;
 mod stop;
 mod stragglers;
 mod throttle;
@@ -157,6 +156,8 @@ pub(crate) enum Fate {
 pub(crate) struct Sender<'a> {
     pub(crate) node: &'a Address,
     pub(crate) out_of_memory: bool,
+    /// The round of this node's that the frame echoes.
+    pub(crate) echo: Option<u64>,
 }
 
 impl Replica {
@@ -177,7 +178,7 @@ impl Replica {
             client_rows: 0,
             peers,
             journal: Journal::default(),
-            proofs: Proofs::new(cx.nonce()),
+            proofs: Proofs::default(),
             pulls: Pulls::default(),
             barriers: Barriers::default(),
             row_work: RowWork::default(),
@@ -238,9 +239,8 @@ impl Replica {
         self.tick_raft(cx);
         self.tick_halted(cx);
         self.call_for_majority(cx);
-        if self.is_probe_due(cx) {
-            self.probe(cx);
-        }
+        self.renew_proof(cx);
+        self.hurry_overdue_followers(cx);
         self.steer(cx);
         self.age(cx);
         self.measure_rows(cx);
@@ -292,7 +292,7 @@ impl Replica {
         self.serve_barriers(cx);
         self.serve_fetches(cx);
         self.continue_checkpoint(cx);
-        self.finish_journal(cx);
+        self.read_back_wanted(cx);
     }
 
     /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.

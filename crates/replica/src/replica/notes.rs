@@ -1,6 +1,6 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
-use embedps_protocol::peer::{Body, Lives, RaftKind};
+use embedps_protocol::peer::{Body, Lives};
 use embedps_protocol::{Claim, Holder, ReplicaId};
 
 use super::peers::Standing;
@@ -59,7 +59,7 @@ impl Replica {
             Body::Away { .. } if is_stuck => Standing::Lost,
             Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
 
-            Body::Raft(_) | Body::Probe { .. } | Body::Echo { .. } => Standing::InGroup,
+            Body::Raft(_) | Body::Status(_) => Standing::InGroup,
             _ => peer.standing,
         };
         if peer.standing != Standing::InGroup {
@@ -70,24 +70,11 @@ impl Replica {
         {
             self.tell_members(cx, from);
         }
-        if matches!(&body, Body::Raft(message) if message.kind == RaftKind::Heartbeat) {
-            self.last_leader = Some(from);
-        }
         match body {
-            Body::Raft(_) | Body::Probe { .. } if self.engine.raft().is_none() => self.excuse(cx, from),
+            Body::Raft(_) if self.engine.raft().is_none() => self.excuse(cx, from),
             Body::Raft(message) => self.handle_raft(cx, from, message),
             Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
-            Body::Commit { position } => {
-                self.learn_commit(position);
-                if self.engine.raft().is_some() && self.is_meta_synced(cx) {
-                    self.send(cx, from, Body::Knows { index: self.known_commit() });
-                }
-            }
-            Body::Knows { index } => self.peers.knows(from, index),
-            Body::Probe { round } => self.handle_probe(cx, from, round),
-            Body::Echo { round, committed, checked, fit } => {
-                self.handle_echo(cx, from, round, (committed, checked), fit)
-            }
+            Body::Status(status) => self.handle_status(cx, from, (committed.position, sender.echo), status),
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender.node), nonce, testimony),
             Body::Fetch { nonce, committed, begun, rows_from } => {
@@ -124,6 +111,5 @@ impl Replica {
 
 /// Whether only a replica that is in its group says this.
 fn takes_part(body: &Body) -> bool {
-    use Body::{Commit, Compacted, Echo, Knows, Probe, Raft};
-    matches!(body, Raft(_) | Compacted { .. } | Commit { .. } | Knows { .. } | Probe { .. } | Echo { .. })
+    matches!(body, Body::Raft(_) | Body::Compacted { .. } | Body::Status(_))
 }

@@ -1,6 +1,7 @@
 //! What a replica has heard from the others of its group.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
@@ -26,6 +27,12 @@ pub(super) struct Peer {
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     pub(super) reappeared: bool,
     pub(super) out_of_memory: bool,
+    /// Whether it has asked for a status since the last one.
+    pub(super) awaits_status: bool,
+    /// The term of its heartbeat that the next status is to answer.
+    pub(super) unanswered_beat: Option<u64>,
+    /// The round in which it was last sent an append.
+    pub(super) append_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
@@ -73,6 +80,11 @@ impl Peers {
         self.0.get_mut(&id)
     }
 
+    /// The next in the order of IDs.
+    pub(super) fn after(&self, id: ReplicaId) -> Option<(ReplicaId, &Peer)> {
+        self.0.range((Bound::Excluded(id), Bound::Unbounded)).next().map(|(id, peer)| (*id, peer))
+    }
+
     pub(super) fn meet(&mut self, id: ReplicaId, node: &Address) -> &mut Peer {
         self.0.entry(id).or_insert_with(|| Peer {
             node: node.clone(),
@@ -83,6 +95,9 @@ impl Peers {
             absent_since: None,
             reappeared: false,
             out_of_memory: false,
+            awaits_status: false,
+            unanswered_beat: None,
+            append_round: None,
             fit_since: None,
             stuck_since: None,
             progress: 0,
@@ -102,6 +117,9 @@ impl Peers {
 
     /// Forgets all but the most recently heard of those that are in neither membership.
     pub(super) fn forget_strangers(&mut self, newest: &Membership, applied: &Membership) {
+        if self.0.len() <= MAX_STRANGERS {
+            return;
+        }
         let strangers = self.0.iter().filter(|(id, _)| !newest.contains(**id) && !applied.contains(**id));
         let mut strangers: Vec<_> = strangers.map(|(id, peer)| (peer.heard, *id)).collect();
         strangers.sort_unstable();

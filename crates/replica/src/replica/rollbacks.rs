@@ -125,7 +125,7 @@ impl Replica {
         } else if self.leader.is_some() && position.term <= self.meta.term && self.lacks_entry(&claim) {
             self.challenge(cx, loss());
             // Such a follower confirms its own entries, and Raft would take them for the leader's.
-            return matches!(body, Body::Raft(message) if message.term > self.meta.term);
+            return body.term() > Some(self.meta.term);
         }
         self.meta.halted.is_none()
     }

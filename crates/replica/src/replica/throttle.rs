@@ -13,6 +13,8 @@ use crate::Limits;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
 pub(super) const SYNCS_PER_ENTRY: u32 = 3;
+/// And for a turn on each of the two nodes.
+pub(super) const TURNS_PER_ENTRY: u32 = 2;
 /// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
 const USUAL_SYNC_TICKS: u32 = 2;
 /// Beyond this even the working bytes are too many.
@@ -42,10 +44,11 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    /// What may be in the log. Entries that only wait for a disk compete with nothing, so they come on top.
+    /// What may be in the log. Entries that only wait for a disk or a turn compete with nothing, so they come on top.
     fn window_bytes(&self, limits: &Limits, Disk { sync_time, replicas }: Disk) -> usize {
         let usual_sync_time = sync_time.min(limits.tick * USUAL_SYNC_TICKS);
-        let share = (usual_sync_time * SYNCS_PER_ENTRY).div_duration_f64(self.period.max(limits.tick));
+        let share = (usual_sync_time * SYNCS_PER_ENTRY + limits.turn * TURNS_PER_ENTRY)
+            .div_duration_f64(self.period.max(limits.tick));
         let syncing_bytes = self.answered_bytes.0.max(self.answered_bytes.1) as f64 * share;
         let working_bytes = limits.working_push_bytes / replicas.div_ceil(WORKING_REPLICAS).max(1);
         let bytes = working_bytes.max(2 * self.newest_bytes) as f64 + syncing_bytes;

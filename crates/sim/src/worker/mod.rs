@@ -109,6 +109,11 @@ impl World {
         number
     }
 
+    /// Has the training process close its client and end.
+    pub fn close_worker(&mut self, number: usize) {
+        self.run_worker(number, WorkerEvent::Close);
+    }
+
     /// A worker cannot find the cluster once every machine that it has heard of is destroyed. It is restarted.
     pub(crate) fn replace_stranded_workers(&mut self) {
         for number in 0..self.workers.len() {

@@ -20,6 +20,7 @@ mod seeds;
 mod slow_leaders;
 mod stops;
 mod stragglers;
+mod traffic;
 mod two_recovers;
 
 use std::time::Duration;

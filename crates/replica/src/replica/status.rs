@@ -1,0 +1,126 @@
+//! The one note that replicas keep sending each other: heartbeat, commit index and answer towards a proof.
+//!
+//! It is written as its frame leaves, so it is later than the round that the frame echoes. It says how things are
+//! and not what has changed, so the next one makes up for any that is lost.
+
+use embedps_protocol::peer::{Beat, Body, Status};
+use embedps_protocol::{Position, ReplicaId};
+use raft::ProgressState;
+
+use super::Replica;
+use crate::context::Context;
+use crate::trust::Probation;
+
+impl Replica {
+    /// To each member, and to each stranger that has asked, if its link is due.
+    pub(crate) fn send_statuses(&mut self, cx: &mut Context) {
+        if self.engine.raft().is_none() {
+            return;
+        }
+        let mut last = ReplicaId(0);
+        while let Some((id, peer)) = self.peers.after(last) {
+            last = id;
+            let asks = id != self.meta.id && self.is_member(id);
+            if (asks || peer.awaits_status) && cx.links.is_status_due(&peer.node) {
+                let status = Status { asks, ..self.status_for(cx, id) };
+                self.send(cx, id, Body::Status(status));
+            }
+        }
+    }
+
+    fn status_for(&mut self, cx: &Context, to: ReplicaId) -> Status {
+        self.peers.get_mut(to).into_iter().for_each(|peer| peer.awaits_status = false);
+        let is_synced = self.is_meta_synced(cx);
+        Status {
+            asks: false,
+            beat: if is_synced { self.beat_for(to) } else { None },
+            knows: if is_synced { self.known_commit() } else { 0 },
+            trusted: self.trusted_commit(cx).is_some(),
+            checked: self.probation == Probation::Over,
+            fit: self.proofs.cover(cx.now) && self.is_able(cx),
+        }
+    }
+
+    fn beat_for(&mut self, to: ReplicaId) -> Option<Beat> {
+        if self.leader.is_some() && self.state.members.contains(to) {
+            let commit = self.log().position(self.matched(to).min(self.meta.commit)).unwrap_or_default();
+            return Some(Beat::Leads { term: self.meta.term, commit });
+        }
+        let term = self.peers.get_mut(to)?.unanswered_beat.take()?;
+        Some(Beat::Follows { term, has_answered: !self.journal.holds_message_for(to) })
+    }
+
+    /// `committed` came with the note, and `round` is the one that its frame echoes.
+    pub(super) fn handle_status(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        (committed, round): (Position, Option<u64>),
+        status: Status,
+    ) {
+        let Some(peer) = self.peers.get_mut(from) else { return };
+        peer.awaits_status |= status.asks;
+        peer.knows = peer.knows.max(status.knows);
+        peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        if status.trusted {
+            peer.note_progress(committed.index, cx.now);
+            if let Some(round) = round.filter(|_| status.checked) {
+                self.proofs.record(round, from, committed);
+            }
+        }
+        if matches!(status.beat, Some(Beat::Leads { .. })) {
+            self.last_leader = Some(from);
+        }
+        if self.engine.raft().is_none() {
+            if status.asks {
+                self.excuse(cx, from);
+            }
+            return;
+        }
+        if let Some(beat) = status.beat.filter(|beat| self.is_for_raft(cx, from, *beat)) {
+            self.handle_raft(cx, from, beat.message());
+        }
+        // With the leader gone, this lets the follower that heard less from it serve too.
+        self.learn_commit(committed);
+    }
+
+    /// Raft takes every answer to a heartbeat as a reason to send more, which on a slow link fills the queues with
+    /// copies. So it sees one only when nothing is on its way. Whatever is unconfirmed by then was lost.
+    fn is_for_raft(&mut self, cx: &mut Context, from: ReplicaId, beat: Beat) -> bool {
+        let Beat::Follows { term, has_answered } = beat else { return true };
+        if self.leader.as_ref().is_none_or(|leader| leader.term != term) {
+            return true;
+        }
+        let have_passed = self
+            .peers
+            .get(from)
+            .is_some_and(|peer| peer.append_round.is_none_or(|round| cx.links.has_passed(&peer.node, round)));
+        let is_settled = has_answered && have_passed && !self.journal.holds_message_for(from);
+        let Some(progress) = self.engine.raft_mut().and_then(|raft| raft.mut_prs().get_mut(from.0)) else {
+            return false;
+        };
+        progress.recent_active = true;
+        if is_settled
+            && progress.state == ProgressState::Replicate
+            && progress.next_idx > progress.matched + 1
+        {
+            cx.cover("lost appends sent again");
+            progress.become_probe();
+        }
+        is_settled
+    }
+
+    /// A leader does not wait for the idle link's pace to find out what has become of its appends.
+    pub(super) fn hurry_overdue_followers(&self, cx: &mut Context) {
+        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return };
+        for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
+            let last_append = self.peers.get(member.id).and_then(|peer| peer.append_round);
+            if self.matched(member.id) < raft.store().synced
+                && self.is_present(cx, member.id)
+                && last_append.is_some_and(|round| cx.links.is_overdue(round))
+            {
+                cx.links.hurry(&member.node);
+            }
+        }
+    }
+}

@@ -11,10 +11,12 @@ use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
 use super::leader::Leader;
 use super::log::outline;
 use super::recovery::Recovery;
+use super::regrowth::is_bare_majority;
 use super::{Replica, Stage};
 use crate::consensus::{Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
+use crate::trust::{Accepted, EarlyCommit};
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.applied`.
@@ -49,6 +51,7 @@ impl Replica {
 
     pub(super) fn leave_group(&mut self, cx: &mut Context) {
         self.engine.leave();
+        self.early_commit = EarlyCommit::new(cx.links.rounds.next());
         self.end_leadership(cx);
         self.proofs.clear();
     }
@@ -141,7 +144,29 @@ impl Replica {
             }
             _ => {}
         }
+        let end = message.entries.last().map_or(message.position, |entry| entry.position);
         self.step(cx, theirs, message.entries);
+        if message.kind == RaftKind::Append {
+            self.note_append(cx, Accepted { leader: from, follower: self.meta.id, term: message.term, end });
+        }
+    }
+
+    /// See [`EarlyCommit`]. Three voters of five may all be old disks, which [`super::regrowth`] does not allow for here.
+    fn note_append(&mut self, cx: &Context, append: Accepted) {
+        let is_accepted = append.term == self.meta.term && self.log().holds(append.end);
+        if is_accepted && self.recovery.is_none() && !is_bare_majority(cx, self.state.members.voters.len()) {
+            let next_change = self.log().memberships.front().map(|members| members.index);
+            self.early_commit.accept(append, &self.state.members, next_change);
+        }
+    }
+
+    pub(super) fn commit_early(&mut self, cx: &mut Context) {
+        while let Some(position) = self.early_commit.take_synced(self.log().synced) {
+            if position.index > self.meta.commit {
+                cx.cover("entry committed early");
+                self.learn_commit(position);
+            }
+        }
     }
 
     /// `entries` are those of which the message has the outlines.
@@ -235,6 +260,8 @@ impl Replica {
             }
             RaftKind::TimeoutNow => true,
             RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
+            // In memory too it waits for the replica's next advance, to tell what has been committed early.
+            RaftKind::AppendResponse => return self.hold_until_synced(to, Body::Raft(message)),
             _ => false,
         };
         if about_synced_entries && self.is_meta_synced(cx) {

@@ -169,7 +169,13 @@ impl Replica {
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
         if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() && !self.has_backlog(cx) {
             self.release(cx, to, body);
-        } else if self.journal.held.len() < MAX_HELD_MESSAGES {
+        } else {
+            self.hold_until_synced(to, body);
+        }
+    }
+
+    pub(super) fn hold_until_synced(&mut self, to: ReplicaId, body: Body) {
+        if self.journal.held.len() < MAX_HELD_MESSAGES {
             self.journal.held.push_back((self.journal.last_write, to, body));
         }
     }
@@ -187,6 +193,7 @@ impl Replica {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);
         }
+        self.commit_early(cx);
         while !self.has_backlog(cx)
             && let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket))
         {
@@ -195,11 +202,18 @@ impl Replica {
     }
 
     /// Sends a message that has nothing more to wait for.
-    pub(super) fn release(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
-        if let Some(peer) = self.peers.get_mut(to)
-            && matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append)
-        {
-            peer.append_round = Some(cx.links.rounds.newest());
+    pub(super) fn release(&mut self, cx: &mut Context, to: ReplicaId, mut body: Body) {
+        match &mut body {
+            Body::Raft(message) if message.kind == RaftKind::Append => {
+                self.peers
+                    .get_mut(to)
+                    .into_iter()
+                    .for_each(|it| it.append_round = Some(cx.links.rounds.newest()));
+            }
+            Body::Raft(message) if message.kind == RaftKind::AppendResponse && self.is_meta_synced(cx) => {
+                message.commit = self.log().position(self.known_commit()).unwrap_or(message.commit);
+            }
+            _ => {}
         }
         self.send(cx, to, body);
     }

@@ -1,8 +1,8 @@
 //! Pushes, and everything else that goes through the log: admitted by the leader, in order, and answered
 //! only when a majority of the voters know that the entry is committed.
 //!
-//! That is one round later than Raft needs. No worker waits for it, and it is what lets any replica prove
-//! itself fresh without the leader.
+//! That lets any replica prove itself fresh without the leader. It takes one round more than Raft needs, unless a
+//! follower can [commit early](crate::trust::EarlyCommit).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

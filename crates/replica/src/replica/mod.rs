@@ -82,7 +82,7 @@ use crate::consensus::{Complaints, ElectionTimer};
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::Lag;
-use crate::trust::Probation;
+use crate::trust::{EarlyCommit, Probation};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -112,6 +112,7 @@ pub(crate) struct Replica {
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
     probation: Probation,
+    early_commit: EarlyCommit,
     /// Since when, at least, it has belonged to its history.
     in_history_since: Time,
 
@@ -187,6 +188,7 @@ impl Replica {
             leader: None,
             takeover: None,
             probation: Probation::Over,
+            early_commit: EarlyCommit::new(cx.links.rounds.next()),
             in_history_since: cx.now,
             election_timer: ElectionTimer::default(),
             complaints: Complaints::default(),

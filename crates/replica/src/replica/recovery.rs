@@ -8,7 +8,7 @@
 //!   confirmation from the asker's earlier life, counted or still on its way.
 //! - Once all have answered, the asker begins a new life, and asks again until all have synced that ([`super::lives`]).
 //! - The asker takes the highest term it hears, and casts no vote in it.
-//! - It takes the best log end it hears as its *floor*, and enters the group. It votes for no shorter log,
+//! - It takes the best log end it hears from then on as its *floor*, and enters the group. It votes for no shorter log,
 //!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
 //! - Until then it keeps asking. If a witness loses entries in turn, the floor sinks with it: only a
 //!   minority of the disks can be old ones, so whatever was committed is still on another.
@@ -52,8 +52,21 @@ pub(super) struct Recovery {
 
 struct Witness {
     newest: Testimony,
-    /// The shortest log it has told of. Every answer was given after the asker's earlier life had ended.
+    /// The shortest log it has told of since it knew the asker's latest life.
     least: Position,
+}
+
+impl Witness {
+    /// Until it knows of the new life, it may take an append from the earlier one, and commit that early.
+    fn after(earlier: Option<Self>, testimony: Testimony) -> Self {
+        match earlier {
+            Some(earlier) if testimony.life < earlier.newest.life => earlier,
+            Some(earlier) if testimony.life == earlier.newest.life => {
+                Self { least: earlier.least.min(testimony.last), newest: testimony }
+            }
+            _ => Self { least: testimony.last, newest: testimony },
+        }
+    }
 }
 
 impl Recovery {
@@ -241,12 +254,40 @@ impl Replica {
         };
         let plausible = testimony.term.max(testimony.last.term).max(testimony.last.index) < MAX_INDEX;
         if let Some(members) = testimony.memberships.first().filter(|_| plausible).cloned() {
-            let least = recovery
-                .witnesses
-                .get(&from)
-                .map_or(testimony.last, |witness| witness.least.min(testimony.last));
-            recovery.witnesses.insert(from, Witness { newest: testimony, least });
+            let earlier = recovery.witnesses.remove(&from);
+            recovery.witnesses.insert(from, Witness::after(earlier, testimony));
             self.hear_members(cx, members, Holder::Node(node.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_a_witness_says_once_it_knows_the_new_life_bounds_the_floor() {
+        let least = |answers: &[(u64, u64)]| {
+            let testimonies = answers.iter().map(|&(life, index)| Testimony {
+                term: 1,
+                last: Position { term: 1, index, ..Position::default() },
+                memberships: Vec::new(),
+                unproven: false,
+                rolled_back: false,
+                life,
+            });
+            testimonies.fold(None, |earlier, it| Some(Witness::after(earlier, it))).unwrap().least.index
+        };
+        assert_eq!(
+            least(&[(0, 5), (1, 6), (1, 7)]),
+            6,
+            "an answer from before the new life lowers the floor"
+        );
+        assert_eq!(
+            least(&[(0, 5), (1, 6), (0, 5)]),
+            6,
+            "a late answer from before the new life lowers the floor"
+        );
+        assert_eq!(least(&[(0, 5), (1, 6), (1, 4)]), 4);
     }
 }

@@ -29,7 +29,7 @@ pub(super) fn can_vouch(cx: &Context, asker: Heard, witnesses: &[Heard]) -> bool
         && bare.all(|members| all().filter(|(id, it)| it.unproven && members.is_voter(*id)).count() <= 1)
 }
 
-fn is_bare_majority(cx: &Context, voters: usize) -> bool {
+pub(super) fn is_bare_majority(cx: &Context, voters: usize) -> bool {
     cx.map.as_ref().is_some_and(|map| map.settings.is_bare_majority(voters))
 }
 

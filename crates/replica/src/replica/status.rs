@@ -59,6 +59,9 @@ impl Replica {
         status: Status,
     ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
+        if let Some(round) = round.filter(|_| self.meta.members.is_voter(from)) {
+            self.early_commit.hear_voter(round);
+        }
         peer.awaits_status |= status.asks;
         peer.knows = peer.knows.max(status.knows);
         peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));

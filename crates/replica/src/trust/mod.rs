@@ -4,8 +4,10 @@
 //! ([`Records`]). A replica that has restarted asks for it, and serves nothing until it holds it ([`Probation`]).
 //! A leader is told it with each answer, so a shard that had to start without the catalog is checked later.
 
+mod early_commit;
 mod probation;
 mod records;
 
+pub(crate) use self::early_commit::{Accepted, EarlyCommit};
 pub(crate) use self::probation::Probation;
 pub(crate) use self::records::Records;

@@ -56,12 +56,17 @@ impl Batches {
         self.overdue_round.is_none_or(|round| rounds.ticks_since(round) >= CLEAR_TICKS)
     }
 
-    /// The number for a tail probe, if one is due. It is only while the peer answers later frames on another lane.
+    /// Only while the peer answers later frames on another lane.
+    pub(super) fn is_probe_due(&self, rounds: &Rounds, echoed: Option<u64>) -> bool {
+        let waited_ticks = rounds.ticks_since(self.sent_round);
+        !self.unconfirmed.is_empty()
+            && waited_ticks >= OVERDUE_TICKS + self.backoff_ticks
+            && echoed.is_some_and(|round| rounds.ticks_since(round) < waited_ticks)
+    }
+
+    /// The number for a tail probe, if one is due.
     pub(super) fn probe(&mut self, rounds: &Rounds, echoed: Option<u64>) -> Option<u64> {
-        let (&(number, _), waited_ticks) = (self.unconfirmed.back()?, rounds.ticks_since(self.sent_round));
-        if waited_ticks < OVERDUE_TICKS + self.backoff_ticks || rounds.ticks_since(echoed?) >= waited_ticks {
-            return None;
-        }
+        let &(number, _) = self.unconfirmed.back().filter(|_| self.is_probe_due(rounds, echoed))?;
         (self.sent_round, self.backoff_ticks) =
             (rounds.newest(), (2 * self.backoff_ticks).clamp(1, MAX_PROBE_TICKS));
         Some(number)

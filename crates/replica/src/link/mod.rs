@@ -127,6 +127,10 @@ impl Links {
         link.echoed = echo.filter(|round| is_news(*round, link.echoed)).or(link.echoed);
         header.heard_batch.into_iter().for_each(|batch| link.batches.confirm(batch));
         link.is_hurried |= header.hurry;
+        let link = &self.links[from];
+        if link.batches.is_probe_due(&self.rounds, link.echoed) {
+            self.hurry(from);
+        }
         echo
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use embedps_protocol::codec;
-use embedps_protocol::{Answer, Claims, Decline, Refusal, Time};
+use embedps_protocol::{Answer, Claims, Decline, Refusal, SignedClaim, Time};
 use embedps_table::{Cursor, TableSet, batch};
 
 use super::Replica;
@@ -70,9 +70,20 @@ impl Replica {
         } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
         } else {
+            self.learn_claims(cx, &pull.claims);
             return self.serve_or_hold(cx, pull);
         };
         self.decline_pull(cx, pull.asker, decline);
+    }
+
+    /// The client may have heard of a commit before this replica, whose next turn is then not worth waiting for.
+    fn learn_claims(&mut self, cx: &Context, claims: &Claims) {
+        for signed @ SignedClaim { claim, .. } in claims.iter() {
+            let is_news = claim.history == self.history().id && claim.position.index > self.meta.commit;
+            if is_news && cx.is_genuine(self.shard, signed) {
+                self.learn_commit(claim.position);
+            }
+        }
     }
 
     /// Says who leads, whether a pull would be worth sending here, and whether a late push may just be queueing.

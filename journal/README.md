@@ -63,6 +63,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [052: Everything counts at its true size](052-true-sizes.md)
 - [054: Docs for users, and a site that checks its links](054-docs.md)
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
+- [056: The link](056-link.md)
+- [057: The early commit](057-early-commit.md)
 - [059: A worker's lag is counted in pushes](059-bounded-lag.md)
 - [062: One measure of a node's health](062-delay.md)
 - [063: Voters stand by rank](063-elections-by-rank.md)

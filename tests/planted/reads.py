@@ -23,8 +23,8 @@ BUGS = [
         [
             Edit(
                 FRESHNESS,
-                "self.rounds.iter_mut().find(|round| round.number == number)",
-                "self.rounds.back_mut()",
+                "|round| is_no_earlier(number, round.number)",
+                "@ || true",
             )
         ],
         Seeds(STALE),
@@ -32,7 +32,7 @@ BUGS = [
     Bug(
         "barrier-on-old-proof",
         "A leader passes a barrier on the proof that it already has, which may be 200 ms old.",
-        [Edit(f"{REPLICA}/barriers.rs", "self.proofs.has_proven(round)", "(@ || self.is_fresh(arrived))")],
+        [Edit(f"{REPLICA}/barriers.rs", "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
         story("failover", "a_leader_that_has_just_lost_its_majority_passes_no_barrier", "on an old proof"),
     ),
     Bug(
@@ -43,8 +43,8 @@ BUGS = [
     ),
     Bug(
         "rounds-restart-at-zero",
-        "A restarted replica numbers its questions as its earlier life did.",
-        [Edit(f"{REPLICA}/mod.rs", "Proofs::new(cx.nonce())", "Proofs::new(0)")],
+        "A restarted node numbers its questions as it did before.",
+        [Edit("crates/replica/src/link/mod.rs", "Rounds::new(nonce)", "Rounds::new(0)")],
         Seeds("a round number is used again"),
     ),
     Bug(

@@ -41,7 +41,7 @@ BUGS = [
     Bug(
         "unchecked-helps-a-proof",
         "A replica that waits for the catalog serves nothing, but vouches for another.",
-        [Edit(f"{REPLICA}/freshness.rs", "if checked {", "if checked || true {")],
+        [Edit(f"{REPLICA}/status.rs", "|_| status.checked", "@ || true")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(

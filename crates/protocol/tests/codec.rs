@@ -103,11 +103,12 @@ fn a_payload_is_sent_from_its_buffer_and_decoded_in_place() {
 fn lengths_that_lie_are_refused() {
     let with_head = |head: &[u8]| Bytes::from([&(head.len() as u32).to_le_bytes(), head].concat());
     let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f];
-    let frame_start = [1, b'a', 0, 0, 0, 0, 0, 0, 0, 0];
-    assert!(decode::<Frame>(with_head(&[&frame_start[..], &[0, 0]].concat())).is_ok());
+    let empty = encode(Frame { notes: Vec::new(), ..frame() }).to_bytes();
+    let frame_start = &empty[4..empty.len() - 2];
+    assert!(decode::<Frame>(with_head(&[frame_start, &[0, 0]].concat())).is_ok());
     // A count of notes, a count of payloads, and a payload that no field takes.
     for rest in [huge.to_vec(), [&[0], &huge[..]].concat(), vec![0, 1, 0]] {
-        assert!(decode::<Frame>(with_head(&[&frame_start[..], &rest].concat())).is_err());
+        assert!(decode::<Frame>(with_head(&[frame_start, &rest].concat())).is_err());
     }
     let long = Frame { from: "a".repeat(MAX_HEAD_BYTES).as_str().into(), ..frame() };
     assert!(decode::<Frame>(encode(long).to_bytes()).is_err());

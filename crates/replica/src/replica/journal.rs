@@ -301,9 +301,13 @@ impl Replica {
         let done = self.applied.min(self.log().synced);
         let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
         let others = others.filter_map(|member| self.peers.get(member.id)).filter(|peer| !peer.absent);
-        let all_have = others.clone().map(|peer| peer.progress).fold(done, u64::min);
-        let answering = others.filter(|peer| peer.heard_within(cx.election_timeout(), cx.now));
+        let answering = others.clone().filter(|peer| peer.heard_within(cx.election_timeout(), cx.now));
         let answering_have = answering.map(|peer| peer.progress).fold(done, u64::min);
+        // In memory, a silent replica that the log no longer reaches must take a copy, whatever is kept for it.
+        let reachable = others
+            .map(|peer| peer.progress)
+            .filter(|index| self.durable || *index >= self.log().base().index);
+        let all_have = reachable.fold(answering_have, u64::min);
         let not_new = self.applied_lately.front().copied().unwrap_or(0).max(answering_have).min(done);
 
         // Only a leader can bring a silent replica up to date. And new memory is dear just when a node is missing:

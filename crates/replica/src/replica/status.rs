@@ -3,7 +3,7 @@
 //! It is written as its frame leaves, so it is later than the round that the frame echoes. It says how things are
 //! and not what has changed, so the next one makes up for any that is lost.
 
-use embedps_protocol::peer::{Beat, Body, Status};
+use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Status};
 use embedps_protocol::{Position, ReplicaId};
 use raft::ProgressState;
 
@@ -79,6 +79,16 @@ impl Replica {
                 self.excuse(cx, from);
             }
             return;
+        }
+        // What a follower has committed, it confirms here too. Its own confirmation may be stuck behind its entries.
+        if let Some(Beat::Follows { term, has_answered: true }) = status.beat
+            && self.log().holds(committed)
+            && (self.matched(from) + 1..=committed.index).contains(&status.knows)
+            && let Some(position) = self.log().position(status.knows)
+        {
+            let confirmation =
+                RaftMessage { kind: RaftKind::AppendResponse, ..RaftMessage::empty_append(term, position) };
+            self.handle_raft(cx, from, confirmation);
         }
         if let Some(beat) = status.beat.filter(|beat| self.is_for_raft(cx, from, *beat)) {
             self.handle_raft(cx, from, beat.message());

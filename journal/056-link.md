@@ -30,6 +30,10 @@ are in [058](058-cost-of-small-steps.md).
   links failed. It now backs off, and small notes stay off the lane for a second after anything was overdue.
 - A turn that a change of members had forced still waited for its sync. A leader that died in between left a group of three
   in five that nobody could vouch for (`two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody`).
-- Two followers now get a batch at different times. Two detectors took that for a slow follower.
+- A confirmation rode behind entries on an uplink that had just become narrow. A status now confirms what is committed too.
+- A slowed node's backlog moved from its peers' notes to its queue of requests, which its delay did not cover. Pushes waited 5 s.
+- With all uplinks narrow, relayed pushes were stuck, so one leader had no work and seemed prompt. While most voters are
+  slow, a complaint now takes two spans more.
+- Open: with all simulated cores slowed 14 times and one 28 times, the lead moved later than the 3 s that the story allows at 6 and 12.
 
 **The price.** A caller that waits for each push before the next gets one every 15 ms, once the credit is spent.

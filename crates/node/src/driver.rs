@@ -155,9 +155,10 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Request(id, request, screened, _room) => {
+            FromClient::Request(id, request, screened, queued, _room) => {
                 let now = now();
                 self.watch.request(now, id, &request);
+                self.node.note_request_wait(now - queued);
                 self.node.handle_screened_request(now, id, request, screened);
             }
             FromClient::Closed(id) => self.clients.close(id),

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, ClusterMap, Identity, Request, ShardId, codec};
+use embedps_protocol::{Address, ClusterMap, Identity, Request, ShardId, Time, codec};
 use embedps_replica::disk::Ticket;
 use embedps_replica::{ConnectionId, RowResult, Screened};
 use embedps_store::StoreEvent;
@@ -36,7 +36,8 @@ pub(crate) enum Urgent {
 /// In the order in which it happened on each connection.
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
-    Request(ConnectionId, Request, Option<Screened>, Room),
+    /// With the time at which it was queued.
+    Request(ConnectionId, Request, Option<Screened>, Time, Room),
     Closed(ConnectionId),
 }
 
@@ -118,7 +119,7 @@ impl Inbox {
     pub(crate) fn request(&self, id: ConnectionId, request: Request, room: Room) {
         let map = self.map.borrow().clone();
         let screened = map.and_then(|map| Screened::new(&request.op, map));
-        let _ = self.clients.send(FromClient::Request(id, request, screened, room));
+        let _ = self.clients.send(FromClient::Request(id, request, screened, embedps_net::now(), room));
     }
 
     pub(crate) fn closed(&self, id: ConnectionId) {

@@ -14,7 +14,7 @@ use crate::machine::Input;
 
 /// What a packet costs a slowed core before the slowing, in weather where packets are free.
 const LEAST_SLOWED_COST: Duration = us(50);
-/// A batch takes no more requests and entries once it has cost this much.
+/// What a batch spends on requests and entries. They wait in two queues, which get half each.
 const BATCH_TIME: Duration = ms(1);
 
 pub(crate) struct Cpu {
@@ -41,19 +41,24 @@ impl Cpu {
         packet_cost: Duration,
         inbox: &mut VecDeque<Input>,
     ) -> VecDeque<Input> {
-        let (cost, mut batch, mut bulk_time) = (self.cost(packet_cost), VecDeque::new(), Duration::ZERO);
+        let (cost, mut batch) = (self.cost(packet_cost), VecDeque::new());
+        let (mut requests_time, mut entries_time) = (Duration::ZERO, Duration::ZERO);
         self.busy_until = now;
         for input in std::mem::take(inbox) {
-            let is_bulk = match &input {
-                Input::Request(..) => true,
-                Input::Frame(frame) => frame.notes.iter().any(|note| note.lane() != Lane::Control),
-                _ => false,
+            let queue_time = match &input {
+                Input::Request(..) => Some(&mut requests_time),
+                Input::Frame(frame) if frame.notes.iter().any(|note| note.lane() != Lane::Control) => {
+                    Some(&mut entries_time)
+                }
+                _ => None,
             };
-            if is_bulk && bulk_time >= BATCH_TIME {
-                inbox.push_back(input);
-                continue;
+            if let Some(time) = queue_time {
+                if *time >= BATCH_TIME / 2 {
+                    inbox.push_back(input);
+                    continue;
+                }
+                *time += cost;
             }
-            bulk_time += cost * u32::from(is_bulk);
             self.busy_until += cost * u32::from(matches!(input, Input::Request(..) | Input::Frame(_)));
             batch.push_back(input);
         }

@@ -58,6 +58,8 @@ pub(crate) struct Process {
     pub(crate) stopping: bool,
     clock: Clock,
     inbox: VecDeque<Input>,
+    /// When each request in it arrived.
+    arrivals: VecDeque<Duration>,
     /// The one [`Event::Wake`] that counts.
     wakes_at: Option<Duration>,
     rows: BTreeMap<ShardId, Rows>,
@@ -123,6 +125,7 @@ impl World {
             stopping: false,
             clock,
             inbox: VecDeque::new(),
+            arrivals: VecDeque::new(),
             wakes_at: None,
             rows: BTreeMap::new(),
             disk_is_busy: [false; 2],
@@ -169,7 +172,9 @@ impl World {
     }
 
     pub(crate) fn deliver(&mut self, node: usize, input: Input) {
-        self.process(node).inbox.push_back(input);
+        let (now, process) = (self.now, self.process(node));
+        process.arrivals.extend(matches!(input, Input::Request(..)).then_some(now));
+        process.inbox.push_back(input);
         if self.dice.chance(self.weather.batching) {
             let due = self.now + self.dice.span(us(10)..=ms(2));
             self.wake_by(node, due);
@@ -213,6 +218,8 @@ impl World {
                 Input::Request(from, request) => {
                     self.witness.saw_request(self.now, node, from, &request);
                     let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
+                    let arrived = process.arrivals.pop_front().expect("it has arrived");
+                    process.node.note_request_wait(self.now - arrived);
                     let screened = process.node.map().and_then(|map| Screened::new(&request.op, map.clone()));
                     process.node.handle_screened_request(now, from, request, screened);
                 }

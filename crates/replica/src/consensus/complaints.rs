@@ -21,15 +21,23 @@ pub(crate) struct Complaints {
     upheld: Option<(u64, Time)>,
     /// The term whose leader is being watched, and since when.
     watched: (u64, Time),
+    /// Since when it has seemed slow without a break.
+    suspected: Option<Time>,
 }
 
 impl Complaints {
     /// Whether the leader of this term has been followed for less than `span`. It may be handing over already.
     pub(crate) fn is_new(&mut self, now: Time, term: u64, span: Duration) -> bool {
         if self.watched.0 != term {
-            self.watched = (term, now);
+            (self.watched, self.suspected) = ((term, now), None);
         }
         now - self.watched.1 < span
+    }
+
+    /// For how long the leader has seemed slow without a break.
+    pub(crate) fn suspect(&mut self, now: Time, is_slow: bool) -> Duration {
+        self.suspected = is_slow.then(|| self.suspected.unwrap_or(now));
+        self.suspected.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// If a majority of the voters now make this complaint, returns the least delay that they name.

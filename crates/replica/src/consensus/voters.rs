@@ -64,6 +64,13 @@ impl Voters {
         (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
     }
 
+    /// Whether most voters are slow, so that the leader is slow only beside the others. Those may just lack work,
+    /// because it is held up on its way to them.
+    pub(crate) fn are_mostly_slow(&self) -> bool {
+        self.of_majority(self.without(None).map(|health| health.usual))
+            .is_none_or(|delay| delay > self.margin / 2)
+    }
+
     /// Whether the voter would be a slow leader, and so should leave the lead to others.
     pub(crate) fn is_slow(&self, id: ReplicaId) -> bool {
         self.much_quicker_than(id).is_some()

@@ -22,7 +22,7 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
 /// The age of some work that is unfinished, or of the oldest.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Ages {
-    /// Of work that waits for nobody else: writes to be synced, and entries to be applied.
+    /// Of work that waits for nobody else: requests to be read, writes to be synced, and entries to be applied.
     pub(crate) local: Duration,
     /// Of entries on their way out or in, less what the other end explains.
     pub(crate) in_transit: Duration,

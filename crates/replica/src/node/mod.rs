@@ -49,6 +49,8 @@ pub struct Node {
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
+    /// Of the last request since the last tick.
+    request_wait: Duration,
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
     touched: BTreeSet<ShardId>,
@@ -83,6 +85,7 @@ impl Node {
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
+            request_wait: Duration::ZERO,
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
@@ -301,11 +304,16 @@ impl Node {
         self.settle();
     }
 
+    /// The request that comes next has waited this long in the driver's queue. That counts towards the node's delay.
+    pub fn note_request_wait(&mut self, wait: Duration) {
+        self.request_wait = wait;
+    }
+
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
-        let disk = Ages { local: cx.disk_wait(), ..Ages::default() };
-        let ages =
-            self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(disk, Ages::max);
+        let own =
+            Ages { local: cx.disk_wait().max(std::mem::take(&mut self.request_wait)), ..Ages::default() };
+        let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
         cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages);
     }
 

@@ -76,11 +76,15 @@ impl Replica {
         };
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
         let best = self.state.members.members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
-        let is_far = self.voters(cx).round_trip(None) > cx.election_timeout() / 2;
+        let round_trip = self.voters(cx).round_trip(None);
+        let is_far = round_trip > cx.election_timeout() / 2;
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let trailing_ticks = peer.chase.trail(peer.progress, best.unwrap_or(0));
             let ticks = self.applied_lately.iter().rev().take_while(|it| **it > peer.progress).count();
+            // Followers take their batches at different points of a round trip.
+            let trailing_ticks =
+                trailing_ticks.saturating_sub(round_trip.div_duration_f64(cx.limits.tick) as usize);
             let behind_ticks = if is_far { ticks.min(trailing_ticks) } else { ticks };
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
             if peer.chase.tick(cx, is_behind.then(|| self.applied.saturating_sub(peer.progress))) {

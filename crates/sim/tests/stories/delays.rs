@@ -8,6 +8,8 @@ use crate::{SHARD, assert_still_leads, cast, elections, tell, terms_led_by};
 
 /// The workers push several times this to each shard.
 const TRICKLE_BYTES_PER_S: f64 = 20e3;
+/// A node whose pushes are all acknowledged within this holds nobody up, and may go on leading.
+const PROMPT: Duration = ms(200);
 
 fn busy(shards: u32) -> impl Fn(&mut Plan) {
     move |plan| {
@@ -22,15 +24,18 @@ fn narrow_uplinks(world: &mut World, nodes: &[usize], bytes_per_s: f64) {
 
 #[test]
 fn a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second() {
-    for (shards, times) in [(1, 100), (4, 20), (4, 100)] {
+    for (shards, times, may_keep_up) in [(1, 100, false), (4, 20, true), (4, 40, false), (4, 100, false)] {
         tell(busy(shards), |world| {
             let ([slowed, ..], since) = (cast(world), world.now());
             world.slow_down(slowed, times);
             world.run_for(ms(1000));
-            assert!(!world.run_until(ms(5000), |world| !terms_led_by(world, slowed).is_empty()));
+            let leads = |world: &World| !terms_led_by(world, slowed).is_empty();
+            let has_led = world.run_until(ms(5000), leads);
+            assert!(may_keep_up || !has_led);
+            world.run_for((since + ms(6000)).saturating_sub(world.now()));
             for shard in world.shards() {
                 let service = world.service(shard, since);
-                assert!(service.slowest_push < ms(1000), "{service:?}");
+                assert!(service.slowest_push < if has_led { PROMPT } else { ms(1000) }, "{service:?}");
                 assert!(service.pushes_failed + service.pulls_failed == 0, "{service:?}");
             }
         });
@@ -51,17 +56,21 @@ fn leaders_stay_when_all_nodes_are_equally_busy() {
 
 /// A neighbour takes half of the core of a node that had little to spare.
 #[test]
-fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_loses_its_shards() {
+fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_keeps_up_or_loses_its_shards() {
     tell(busy(6), |world| {
         world.running().into_iter().for_each(|node| world.slow_down(node, 6));
         world.run_for(ms(3000));
-        let [robbed, ..] = cast(world);
+        let ([robbed, ..], since) = (cast(world), world.now());
         world.slow_down(robbed, 12);
-        assert!(world.run_until(ms(2000), |world| terms_led_by(world, robbed).is_empty()));
+        let has_lost = world.run_until(ms(2000), |world| terms_led_by(world, robbed).is_empty());
         world.run_for(ms(1000));
         let before = elections(world);
         world.run_for(ms(15_000));
         assert_eq!(elections(world), before);
+        for shard in world.shards() {
+            let service = world.service(shard, since);
+            assert!(has_lost || (service.slowest_push < PROMPT && service.pushes_failed == 0), "{service:?}");
+        }
     });
 }
 

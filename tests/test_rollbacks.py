@@ -190,7 +190,7 @@ def test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one(
 
 
 def test_recover_keeps_the_replica_that_has_the_pushes(start_cluster: StartCluster) -> None:
-    """Two return with their marks and elect a leader, whose later term must not outrank the third's pushes."""
+    """Two return with their marks and elect a leader, whose later term must not outrank the third."""
     cluster = start_cluster(shards=1)
     *two, third = cluster.nodes
     with cluster.connect() as client:

@@ -94,7 +94,7 @@ class Pooling:
     """Notes how long PyTorch's own kernel takes, and when the last of its gradients is computed."""
 
     def __init__(self) -> None:
-        self.kernel = functional.embedding_bag
+        self.kernel, self.cat = functional.embedding_bag, torch.cat
         self.seconds = self.done_at = 0.0
 
     def __call__(self, places: Tensor, rows: Tensor, *args: Any, **options: Any) -> Tensor:
@@ -103,6 +103,13 @@ class Pooling:
         pooled.grad_fn.register_hook(lambda *_: setattr(self, "done_at", time.perf_counter()))
         self.seconds += time.perf_counter() - began
         return pooled
+
+    def join(self, tensors: list[Tensor], **options: Any) -> Tensor:
+        """Laying pooled rows side by side is pooling too. Joining IDs is not."""
+        began = time.perf_counter()
+        joined = self.cat(tensors, **options)
+        self.seconds += (time.perf_counter() - began) * joined.is_floating_point()
+        return joined
 
 
 def run(args: argparse.Namespace, client: embedps.Client) -> None:
@@ -115,7 +122,7 @@ def run(args: argparse.Namespace, client: embedps.Client) -> None:
     compute = dense_layers(args.device, args.compute_ms / 1000)
     depth = {"depth": args.depth} if args.depth > 1 else {}
     pooling, parts, ends = Pooling(), [], [time.perf_counter()]
-    with patch.object(functional, "embedding_bag", pooling):
+    with patch.object(functional, "embedding_bag", pooling), patch.object(torch, "cat", pooling.join):
         for batch in embedps.torch.prefetch(batches, lambda batch: {bags: batch}, **depth):
             began, pooling.seconds = time.perf_counter(), 0.0
             pooled = bags(

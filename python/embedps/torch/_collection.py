@@ -109,7 +109,8 @@ class _Collection(RemoteModule):
         """For each key, its IDs' places among the rows, and the rows."""
         ids, rows = {key: _ids_of(value) for key, value in inputs.items()}, {}
         for keys, found in zip(self._keys_by_table().values(), self._find(self._join(ids)), strict=True):
-            for key, places in zip(keys, found.places.split([ids[key].numel() for key in keys]), strict=True):
+            parts = found.places.split([ids[key].numel() for key in keys]) if keys[1:] else [found.places]
+            for key, places in zip(keys, parts, strict=True):
                 rows[key] = places.view(ids[key].shape), found.rows
         return {key: rows[key] for key in inputs}
 

@@ -70,7 +70,7 @@ class Link:
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         ids = Download([lookup.ids for lookup in lookups]).wait()
         if self.prefetched is not None:
-            early = [self.prefetched.find(lookup, given) for lookup, given in zip(lookups, ids, strict=True)]
+            early = self.prefetched.find(lookups, ids)
             missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
             if not missed:
                 return [each for each in early if each is not None]

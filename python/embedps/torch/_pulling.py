@@ -4,6 +4,7 @@ The client finds the distinct IDs anyway, to ask for each once, so nothing here 
 stay in the form in which they crossed the network until they are on the device.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -95,33 +96,41 @@ def _rows(native: _native.Pull, nth: int, lookup: Lookup, count: int) -> Tensor:
     return packed.view(getattr(torch, wire))[:, :dim].float()
 
 
+# A lookup, its IDs on the host, and what it found.
+_Answer = tuple[Lookup, SignedIds, Found]
+
+
 class Prefetched:
     """One client's rows for a batch. Another thread brings them all the way to their devices."""
 
     def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
-        self._background, self._lookups = connection.background, lookups
+        self._background = connection.background
         download = Download([lookup.ids for lookup in lookups])
 
-        def job() -> tuple[list[SignedIds], list[Found]]:
+        def job() -> dict[Table, list[_Answer]]:
             # Copies, so that IDs that are changed in place later are not taken for these.
-            ids = [given.copy() for given in download.wait()]
-            return ids, pull(connection, lookups, ids, timeout)
+            ids, answers = [given.copy() for given in download.wait()], defaultdict(list)
+            for answer in zip(lookups, ids, pull(connection, lookups, ids, timeout), strict=True):
+                answers[answer[0].table].append(answer)
+            return answers
 
         self._pull = self._background.pull(job)
 
-    def find(self, lookup: Lookup, ids: SignedIds) -> Found | None:
-        """Returns nothing unless every ID was prefetched."""
-        same_table = []
-        for mine, given, found in zip(
-            self._lookups, *self._background.wait_for_pull(self._pull), strict=True
-        ):
-            if mine.table is lookup.table:
-                adopt(found.rows)
-                adopt(found.places)
-                if mine.padding == lookup.padding and np.array_equal(given, ids):
-                    return Found(found.ids, found.rows.to(lookup.device), found.places.to(lookup.device))
-                same_table.append(found)
-        return _select(same_table, lookup, ids) if same_table else None
+    def find(self, lookups: Sequence[Lookup], ids: Sequence[SignedIds]) -> list[Found | None]:
+        """Gives nothing for a lookup unless all its IDs were prefetched."""
+        answers = self._background.wait_for_pull(self._pull)
+        return [_find(answers[it.table], it, given) for it, given in zip(lookups, ids, strict=True)]
+
+
+def _find(answers: list[_Answer], lookup: Lookup, ids: SignedIds) -> Found | None:
+    for asked, given, found in answers:
+        adopt(found.rows)
+        adopt(found.places)
+        if asked.padding == lookup.padding and np.array_equal(given, ids):
+            if asked.device == lookup.device:
+                return found
+            return Found(found.ids, found.rows.to(lookup.device), found.places.to(lookup.device))
+    return _select([found for _, _, found in answers], lookup, ids) if answers else None
 
 
 def _select(held: list[Found], lookup: Lookup, ids: SignedIds) -> Found | None:

@@ -141,7 +141,7 @@ def _clip_one_step(rank: int, address: str, name: str, meeting: str) -> None:
         parallel = nn.parallel.DistributedDataParallel(model)
         optimizer = attach(torch.optim.SGD(parallel.parameters(), 1.0))
         for _ in range(2):
-            (parallel(torch.tensor([7])) * (1 + 4 * rank) / 2).backward()
+            (parallel(torch.tensor([rank])) * (1 + 4 * rank) / 2).backward()
         assert nn.utils.clip_grad_norm_(parallel.parameters(), 18**0.5 / 3) == pytest.approx(18**0.5)
         optimizer.step()
     distributed.destroy_process_group()
@@ -152,4 +152,5 @@ def test_workers_clip_alike(
 ) -> None:
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
     torch.multiprocessing.spawn(_clip_one_step, (cluster.address, name, tmp_path / "meeting"), nprocs=2)
-    eventually(lambda: counter.table.pull([7]).item() == pytest.approx(-1), "a third of the mean gradient")
+    eventually(lambda: counter.table.pull([0, 1]).all(), "both workers' pushes")
+    assert counter.table.pull([0, 1]).ravel().tolist() == pytest.approx([-1 / 6, -5 / 6], rel=1e-5)

@@ -71,3 +71,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
+- [081: The training thread hands its work to other threads](081-the-training-thread.md)

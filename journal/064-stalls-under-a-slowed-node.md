@@ -3,17 +3,19 @@
 **Problem.** With one node running 1 ms in every 10, some runs on disk had a step wait one or two seconds, and nobody knew in which call.
 `embedps bench` now gives the time in `pull` and in `push` apart (6163a14), and the simulator can slow a CPU (d62a07f).
 
-**No detector fitted.** Once pulls have gone elsewhere, such a node nearly keeps up. Its ticks are 9 ms late, not 100, and it answers probes in time. Its replicas are
-not 150 ms behind, and its entries do not wait a second. Only its pushes queue. The code from before [062](062-delay.md) and that after it, in turn:
+**It is `push` that waits, because the slowed node keeps its shards.** Once pulls have gone elsewhere, such a node nearly keeps up. Its ticks are 9 ms late,
+not 100, it answers probes in time, and its entries do not wait a second. So no detector fitted. If it is just short of keeping up, the backlog grows at the
+workers, until it is a second old and their windows close. The code from before [062](062-delay.md) and that after it, in turn:
 
-    embedps bench --rows 4000000 --workers 3 --warmup 3s --seconds 8 --fault slow --fault-after 1s --fault-for 6s
+    embedps bench --workers 3 --warmup 6s --seconds 12 --fault slow --fault-after 1s
 
-| | elections | longest step wait, ms | longest in `push`, ms | longest acknowledgement, ms |
-|---|---|---|---|---|
-| 6163a14 | 0 / 0 / 0 / 0 / 0 / 0 | 15 / 16 / 15 / 15 / 15 / 18 | 2 to 5 | 316 / 329 / 405 / 546 / 188 / 326 |
-| 67a028c | 2 / 2 / 0 / 2 / 5 / 4 | 15 / 15 / 17 / 14 / 15 / 15 | 2 to 4 | 340 / 349 / 211 / 322 / 384 / 291 |
+| ms, the longest | elections | step wait | in `pull` | in `push` | acknowledgement |
+|---|---|---|---|---|---|
+| 6163a14 | 6 / **0** / 2 | 16 / **2,765** / 15 | 14 / 16 / 13 | 5 / **509** / 4 | 749 / **1,400** / 513 |
+| f5d3487 | 2 / 2 / 2 | 18 / 15 / 15 | 15 / 14 / 14 | 5 / 2 / 2 | 527 / 394 / 347 |
 
-So the slowed node used to keep its shards in every run, on the edge of its capacity. These short runs did not tip it over.
+Shorter runs (`--rows 4000000 --warmup 3s --seconds 8 --fault-for 6s`) did not tip it over. But 6163a14 held no election in six of them, with acknowledgements of
+188 to 546 ms. 67a028c held 2, 2, 0, 2, 5 and 4, with 211 to 384. The last two are more than the three shards that had to move, which is not explained.
 
-**A wait can also be made of many small ones.** A step has 50 ms to spare, and one that takes longer delays the next. On a machine with other work, a
+**Waits add up.** A step has 50 ms to spare, and one that takes longer delays the next. On a machine with other work, a
 step waited 1,739 ms though no `pull` took over 193 ms and no `push` over 45.

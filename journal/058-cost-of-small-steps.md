@@ -15,3 +15,6 @@ A relayed push waits for four turns in place of two, so its median acknowledgeme
 
 A profile of `small-steps` is flat now. A quarter of the time is the kernel's, outside the log's thread, and 15% is that
 thread's. Finding rows, copying and allocating lead the rest with 4 to 7% each, and no function of the link has half a percent.
+
+With 100 replicas a node, rest takes as few packets (94 and 129 in two runs), but 6 to 9% of a core on that machine. That is
+every replica's tick and advance, 40 times a second, with no hot spot. Skipping idle replicas would be the next step.

@@ -112,6 +112,16 @@ def test_packed_rows_read_as_pulled_ones(client: embedps.Client, name: str, devi
         assert torch.equal(module(batch), expected)
 
 
+def test_packed_rows_fill_a_buffer_that_was_used_before(client: embedps.Client, name: str) -> None:
+    """Only a GPU's pinned memory is filled in this way, so no other test gets here without one."""
+    table = client.table(name, 5, init=embedps.Normal())
+    pull = client._connection.native.pull([(table._native, np.arange(50, dtype=np.uint64))], False, True, 90)
+    buffer = np.full((51, 5), np.nan, np.float32)
+    pull.write_packed(0, buffer.view(np.uint8).ravel())
+    assert np.array_equal(buffer[pull.places(0)[0]], table.pull(range(50)))
+    assert not buffer[50].any()
+
+
 def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(
     client: embedps.Client, name: str, device: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

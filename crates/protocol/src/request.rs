@@ -107,6 +107,8 @@ pub enum Op {
     Barrier { shard: ShardId },
     /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
     Scan { shard: ShardId, claims: Claims, from: Cursor },
+    /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's credit.
+    Offer { shard: ShardId, tag: PushTag, bytes: u32 },
 }
 
 impl Op {
@@ -114,9 +116,10 @@ impl Op {
     /// among these: it could bring back a table that was dropped meanwhile.
     pub fn relayable_to(&self) -> Option<ShardId> {
         match self {
-            Self::Push { shard, .. } | Self::OpenSession { shard, .. } | Self::CloseSession { shard, .. } => {
-                Some(*shard)
-            }
+            Self::Push { shard, .. }
+            | Self::Offer { shard, .. }
+            | Self::OpenSession { shard, .. }
+            | Self::CloseSession { shard, .. } => Some(*shard),
             Self::LatestMap { .. } | Self::DropTable { .. } | Self::SetRate { .. } => Some(ShardId::CATALOG),
             _ => None,
         }
@@ -154,7 +157,7 @@ pub enum Answer {
     /// The rows of the keys, in their order.
     Rows(#[serde(skip)] Bytes),
     /// Acknowledged: every state that holds `claim` holds it.
-    /// `credit_bytes` is how much the client should have in flight to this shard, so that none is declined.
+    /// `credit_bytes` is a standing grant: how much the client may have in flight to this shard without an [`Op::Offer`].
     Saved {
         claim: SignedClaim,
         credit_bytes: u64,
@@ -184,6 +187,10 @@ pub enum Answer {
     Backlog {
         /// Of the one that has queued longest.
         wait: Duration,
+    },
+    /// There is room for the push that was offered. `credit_bytes` is as in [`Answer::Saved`].
+    Granted {
+        credit_bytes: u64,
     },
 }
 

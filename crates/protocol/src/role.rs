@@ -29,6 +29,7 @@ impl Op {
             | Self::LatestMap { .. }
             | Self::Inspect => Role::Read,
             Self::Push { .. }
+            | Self::Offer { .. }
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }
             | Self::CreateTable { .. }

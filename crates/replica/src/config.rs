@@ -43,6 +43,8 @@ pub struct Limits {
     pub turn: Duration,
     /// Or sooner, once this much waits in entries.
     pub turn_bytes: usize,
+    /// How long a leader keeps room for a push that it has granted.
+    pub grant_lifetime: Duration,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
@@ -57,9 +59,9 @@ pub struct Limits {
     pub reserve_bytes: usize,
     /// The keys and the rows of one pull. A client asks for more in slices.
     pub pull_bytes: usize,
-    /// For each shard: pushes that its leader has taken and not yet answered.
+    /// For each shard: pushes that wait at its leader for room in the log.
     pub pending_push_bytes: usize,
-    /// For each shard: the part of those that is in the log, besides what only waits for a disk.
+    /// For each shard: pushes that are in the log and not yet answered, besides what only waits for a disk.
     pub working_push_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
     pub pending_pull_bytes: usize,
@@ -103,6 +105,7 @@ impl Default for Limits {
             slow_memory: Duration::from_secs(30),
             turn: Duration::from_millis(15),
             turn_bytes: 1 << 20,
+            grant_lifetime: Duration::from_millis(500),
             hot_rows_per_s: 50_000,
             threads: 1,
             row_bytes: u64::MAX,

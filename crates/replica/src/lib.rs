@@ -10,6 +10,7 @@ mod congestion;
 mod consensus;
 mod context;
 pub mod disk;
+mod grants;
 mod io;
 mod link;
 mod node;

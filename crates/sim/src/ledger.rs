@@ -196,6 +196,16 @@ impl Ledger {
 }
 
 impl World {
+    /// How long each of the worker's pushes took that was acknowledged after `since`, the quickest first.
+    pub fn acknowledgements(&self, worker: usize, since: Duration) -> Vec<Duration> {
+        let own = self.ledger.history.pushes.iter().filter(|push| push.worker as usize == worker);
+        let took_ns =
+            own.filter_map(|push| Some(push.acked_ns.filter(|at| *at > nanos(since))? - push.sent_ns));
+        let mut times: Vec<_> = took_ns.map(Duration::from_nanos).collect();
+        times.sort_unstable();
+        times
+    }
+
     /// Of the calls begun at or after `since`.
     pub fn service(&self, shard: ShardId, since: Duration) -> Service {
         let mut service = Service::default();

@@ -52,6 +52,8 @@ pub struct Plan {
 pub struct Workload {
     /// At the start.
     pub workers: usize,
+    /// So many of the first workers push dozens of times the rows that the others do.
+    pub heavy_workers: usize,
     /// The typical time between two steps of a worker. A step is a pull and a push.
     pub step: Duration,
     /// Rows of the oracle table in each shard.
@@ -83,6 +85,7 @@ impl Plan {
             client_limits: embedps_client::Limits { max_unacknowledged: 300, ..Default::default() },
             workload: Workload {
                 workers: 2,
+                heavy_workers: 0,
                 step: ms(40),
                 oracle_rows: 2,
                 model_rows: 400,
@@ -132,6 +135,7 @@ impl Plan {
             client_limits: draw_client_limits(dice),
             workload: Workload {
                 workers: dice.pick(&[1, 2, 2, 3]),
+                heavy_workers: 0,
                 step: dice.span(ms(25)..=ms(200)),
                 oracle_rows: dice.pick(&[1, 2, 4]),
                 model_rows: dice.scale(10..=500),

@@ -83,7 +83,7 @@ impl Pushes {
     /// The shard has a new leader.
     pub(super) fn wake(&mut self, cx: &mut Context, shard: ShardId) {
         if let Some(window) = self.windows.get_mut(&shard) {
-            window.end_long_pause(cx);
+            window.meet_new_leader(cx);
             cx.wake(Task::Window(shard));
         }
     }

@@ -5,9 +5,12 @@
 //! and the shard tells the repeats from the new. If the session ends, the parts that have a number are in doubt
 //! and are never sent again, unless they were first sent after `embedps recover` had ended it.
 //!
+//! Parts travel on the leader's standing grant. One that exceeds it is offered first, and sent when it has been granted.
+//!
 //! Time alone starts no round: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,8 +26,8 @@ use crate::Outcome;
 
 /// What a part takes beside its batch, here and at the shard, so that tiny pushes are bounded too.
 const PART_OVERHEAD_BYTES: usize = 256;
-/// Until the leader has said how much to send. All the workers of a job may begin at once.
-const FIRST_CREDIT_BYTES: usize = 256 << 10;
+/// Until a leader has said how much to send. Thousands of workers may begin at once.
+const FIRST_CREDIT_BYTES: usize = 16 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
@@ -60,6 +63,14 @@ enum Session {
     Open { id: SessionId, next_sequence: u64 },
 }
 
+/// Of the oldest part, in this round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Offer {
+    None,
+    Made,
+    Granted,
+}
+
 /// Where and when a round began.
 struct Flight {
     way: Way,
@@ -92,7 +103,7 @@ pub(super) struct Window {
     longest_wait: Duration,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
-    /// When the leader first said that it was busy, unless it has been replaced or has answered all since.
+    /// When the leader first said that it was busy, unless it has been replaced or has granted or answered all since.
     busy_since: Option<Time>,
     round: Attempt,
     /// None until something is sent in this round.
@@ -102,6 +113,7 @@ pub(super) struct Window {
     in_flight_bytes: usize,
     /// How much the leader last allowed.
     credit_bytes: usize,
+    offer: Offer,
     /// Rounds that have failed since the last progress. After one, a single part tests the way.
     failures: u32,
     paused_until: Time,
@@ -162,6 +174,7 @@ impl Window {
             in_flight: 0,
             in_flight_bytes: 0,
             credit_bytes: FIRST_CREDIT_BYTES,
+            offer: Offer::None,
             failures: 0,
             paused_until: Time::default(),
         }
@@ -287,12 +300,27 @@ impl Window {
             }
             Session::Open { id, next_sequence } => {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
-                let limit_bytes =
-                    if self.failures == 0 { cx.limits.in_flight_bytes.min(self.credit_bytes) } else { 0 };
+                let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
                     && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
                     && (part.entry.is_some() || part.batch.len() < too_large_bytes)
                 {
+                    let claims = cx.route(shard).claims.list();
+                    if self.in_flight_bytes + part.cost_bytes() > self.credit_bytes
+                        && self.offer != Offer::Granted
+                    {
+                        if self.in_flight == 0 && replace(&mut self.offer, Offer::Made) == Offer::None {
+                            let tag = PushTag { session: *id, sequence: answered_below, answered_below };
+                            let op = Op::Offer {
+                                shard,
+                                tag,
+                                bytes: (part.batch.len() + size_of_val(&*claims)) as u32,
+                            };
+                            cx.send_to_leader(&way, Topic::Push(part.serial), self.round, op);
+                        }
+                        break;
+                    }
+                    self.offer = Offer::None;
                     cx.stats.push_resends += u64::from(part.sent.is_some());
                     let first = Sent { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
                     let sequence = part.sent.get_or_insert(first).sequence;
@@ -301,7 +329,7 @@ impl Window {
                     let op = Op::Push {
                         shard,
                         tag,
-                        claims: cx.route(shard).claims.list(),
+                        claims,
                         tables_version: part.tables_version,
                         batch: part.batch.clone(),
                     };
@@ -330,9 +358,18 @@ impl Window {
         result: Result<Answer, Decline>,
     ) -> Ended {
         let found = self.parts.binary_search_by_key(&serial, |part| part.serial);
-        let Some(at) = found.ok().filter(|at| self.parts[*at].sent.is_some()) else { return Ended::new() };
+        let Ok(at) = found else { return Ended::new() };
         cx.wake(Task::Window(self.shard));
         match result {
+            Ok(Answer::Granted { credit_bytes }) => {
+                if (at, self.offer) == (0, Offer::Made) {
+                    (self.offer, self.credit_bytes, self.busy_since) =
+                        (Offer::Granted, credit_bytes as usize, None);
+                    self.flight.iter_mut().for_each(|flight| (flight.at, flight.delivery) = (cx.now, None));
+                }
+                Ended::new()
+            }
+            Ok(_) if self.parts[at].sent.is_none() => Ended::new(),
             Ok(Answer::Saved { claim, credit_bytes }) => {
                 self.credit_bytes = credit_bytes as usize;
                 let (part, serial) = (self.take(cx, at), cx.serial());
@@ -348,7 +385,7 @@ impl Window {
                 // The part has since been sent under another.
                 _ => Ended::new(),
             },
-            Err(Decline::Busy) => self.declined_as_busy(cx, round),
+            Err(Decline::Busy) if round == self.round => self.declined_as_busy(cx),
             _ => self.declined(cx, round),
         }
     }
@@ -431,28 +468,25 @@ impl Window {
         Ended::new()
     }
 
-    /// A declined push has cost the leader all its bytes, and thousands of clients may be trying. So each pauses
-    /// for about as long as the leader has been too busy for its oldest part.
-    fn declined_as_busy(&mut self, cx: &mut Context, round: Attempt) -> Ended {
-        let is_first = round == self.round;
-        let ended = self.declined(cx, round);
-        if is_first {
-            let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
-            let pause = (cx.now - since).min(cx.most_leeway());
-            self.paused_until = self.paused_until.max(cx.jittered(pause));
-        }
+    /// The leader could not keep its grant, so the next round begins with an offer. If it has no room even for that,
+    /// thousands are trying, and each pauses for about as long as that has lasted.
+    fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
+        let ended = self.declined(cx, self.round);
+        let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
+        let pause = (cx.now - since).min(cx.most_leeway());
+        (self.credit_bytes, self.paused_until) = (0, self.paused_until.max(cx.jittered(pause)));
         ended
     }
 
-    /// The shard has a new leader, which may have room.
-    pub(super) fn end_long_pause(&mut self, cx: &Context) {
-        self.busy_since = None;
+    /// It may have room. But all its clients turn to it at once, and it has granted them nothing yet.
+    pub(super) fn meet_new_leader(&mut self, cx: &Context) {
+        (self.busy_since, self.credit_bytes) = (None, FIRST_CREDIT_BYTES);
         self.paused_until = self.paused_until.min(cx.now + cx.limits.max_backoff);
     }
 
     fn new_round(&mut self) {
         self.round = self.round.wrapping_add(1);
-        (self.flight, self.in_flight, self.in_flight_bytes) = (None, 0, 0);
+        (self.flight, self.offer, self.in_flight, self.in_flight_bytes) = (None, Offer::None, 0, 0);
     }
 
     fn progress(&mut self, cx: &Context) {
@@ -473,6 +507,7 @@ impl Window {
         }
         // Answers to later parts are no progress: the oldest one's may be lost, and must then time out.
         if at == 0 {
+            self.offer = Offer::None;
             self.progress(cx);
             cx.limit_queue_time(
                 self.shard,

@@ -85,6 +85,9 @@ impl Node {
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
+            Op::Offer { shard, tag, bytes } => {
+                return self.hand_to(shard, |replica, cx| replica.handle_offer(cx, asker, tag, bytes));
+            }
             Op::FindLeader { shard } => {
                 return self.hand_to(shard, |replica, cx| replica.handle_enquiry(cx, asker));
             }

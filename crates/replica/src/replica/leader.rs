@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
-    SessionId, ShardId, Time,
+    SessionId, ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
@@ -19,9 +19,9 @@ use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
 use super::throttle::{Disk, SYNCS_PER_ENTRY, TURNS_PER_ENTRY, Throttle};
-use super::turns::Turns;
 use crate::Screened;
 use crate::context::{Asker, Context};
+use crate::grants::{Inbox, InboxBounds, Offer, Pusher};
 use crate::reserve::Loan;
 use crate::spare;
 use crate::trust::Probation;
@@ -38,9 +38,7 @@ pub(super) struct Leader {
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
-    inbox: VecDeque<(Asker, Proposal, Time, Loan)>,
-    inbox_bytes: usize,
-    turns: Turns,
+    inbox: Inbox<Asker, (Asker, Proposal)>,
     /// These two are in the log, and the throttle counts their bytes.
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Outcome)>,
@@ -63,6 +61,7 @@ pub(super) struct Leader {
 struct Pending {
     index: u64,
     asker: Asker,
+    pusher: Pusher,
     cost_bytes: usize,
     admitted: Time,
     _loan: Loan,
@@ -73,9 +72,7 @@ impl Leader {
         Self {
             term,
             first_index,
-            inbox: VecDeque::new(),
-            inbox_bytes: 0,
-            turns: Turns::default(),
+            inbox: Inbox::default(),
             unapplied: VecDeque::new(),
             unacknowledged: VecDeque::new(),
             next_sequences: BTreeMap::new(),
@@ -107,30 +104,13 @@ impl Leader {
 
     /// Of all that has been taken in and not yet answered.
     pub(super) fn pending_bytes(&self) -> usize {
-        self.inbox_bytes + self.throttle.unanswered_bytes()
-    }
-
-    fn lets_in(&mut self, cx: &Context, proposal: &Proposal) -> Option<Loan> {
-        let (bytes, bound_bytes) = (self.pending_bytes(), cx.queue_bound(cx.limits.pending_push_bytes));
-        let loan = cx.push_reserve.cover(proposal.cost_bytes(), bound_bytes)?;
-        let has_room = match proposal {
-            Proposal::Push { tag, .. } => {
-                self.turns.admit(tag.session, (bytes, bound_bytes), cx.now, cx.election_timeout())
-            }
-            Proposal::Command(_) => bytes < bound_bytes,
-        };
-        has_room.then_some(loan)
+        self.inbox.bytes() + self.throttle.unanswered_bytes()
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
-        let waiting = self.inbox.iter().filter_map(|(_, proposal, ..)| match proposal {
-            Proposal::Push { tag, .. } => Some(tag.session),
-            Proposal::Command(_) => None,
-        });
-        self.throttle.tick(cx.now, cx.election_timeout(), waiting);
+        self.inbox.tick(cx.now);
+        self.throttle.tick(cx.now, cx.election_timeout());
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
-            self.turns.tick(cx.now, cx.election_timeout());
-            spare::give_back(&mut self.inbox);
             spare::give_back(&mut self.unapplied);
             spare::give_back(&mut self.unacknowledged);
         }
@@ -139,8 +119,7 @@ impl Leader {
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(super) fn oldest_unanswered(&self) -> Option<Time> {
         let logged = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front());
-        let in_line = self.inbox.front().map(|(.., arrived, _)| *arrived);
-        logged.map(|pending| pending.admitted).into_iter().chain(in_line).min()
+        logged.map(|pending| pending.admitted).into_iter().chain(self.inbox.oldest()).min()
     }
 
     /// When the entry that is next to be answered went into the log, and its size.
@@ -150,11 +129,25 @@ impl Leader {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.pending_bytes() == 0
+        self.oldest_unanswered().is_none()
     }
 }
 
+/// A leader has one share of its node's queues: half for what waits, and half for what is in the log.
+fn inbox_bounds(cx: &Context) -> InboxBounds {
+    let bytes = cx.queue_bound(cx.limits.pending_push_bytes.saturating_mul(2)).div_ceil(2);
+    InboxBounds { bytes, grant_lifetime: cx.limits.grant_lifetime }
+}
+
 impl Proposal {
+    fn pusher(&self) -> Pusher {
+        match self {
+            Self::Push { tag: PushTag { session, .. }, .. }
+            | Self::Command(Command::CloseSession(session)) => Some(*session),
+            Self::Command(_) => None,
+        }
+    }
+
     fn tag(&self) -> Option<PushTag> {
         if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
     }
@@ -180,32 +173,47 @@ impl Proposal {
 
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
-        let is_push = matches!(proposal, Proposal::Push { .. });
-        if let Proposal::Push { claims, .. } = &proposal
-            && let Err(decline) = self.check_claims(cx, claims)
-        {
-            cx.counters.declined_pushes += 1;
-            return self.respond(cx, asker, Err(decline));
-        }
-        let decline = match &mut self.leader {
-            _ if self.durable && cx.disk_trouble() => self.why_not(cx, Decline::DiskTrouble),
-            None => self.why_not(cx, Decline::NotLeader),
-            Some(_) if cx.stopping => Decline::Stopping,
-            Some(leader) => {
-                let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
-                if fits_in_log && let Some(loan) = leader.lets_in(cx, &proposal) {
-                    leader.inbox_bytes += proposal.cost_bytes();
-                    return leader.inbox.push_back((asker, proposal, cx.now, loan));
-                }
-                cx.cover("push declined as busy");
-                if let Some(tag) = proposal.tag() {
-                    leader.aging.turned_away(tag, cx.now);
-                }
-                Decline::Busy
+        let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
+        let tag = proposal.tag();
+        let taken = self.check_leading(cx, claims).and_then(|()| {
+            let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
+            let (leader, request) =
+                (self.leader_mut(), (proposal.pusher(), proposal.cost_bytes(), (asker, proposal)));
+            if fits_in_log && leader.inbox.take_in(cx.now, request, inbox_bounds(cx), &cx.push_reserve) {
+                return Ok(());
             }
-        };
-        cx.counters.declined_pushes += u64::from(is_push);
-        self.respond(cx, asker, Err(decline));
+            cx.cover("push declined as busy");
+            tag.into_iter().for_each(|tag| leader.aging.turned_away(tag, cx.now));
+            Err(Decline::Busy)
+        });
+        if let Err(decline) = taken {
+            cx.counters.declined_pushes += u64::from(tag.is_some());
+            self.respond(cx, asker, Err(decline));
+        }
+    }
+
+    /// Puts a push of so many bytes in line, before it is sent.
+    pub(crate) fn handle_offer(&mut self, cx: &mut Context, asker: Asker, tag: PushTag, bytes: u32) {
+        let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
+        let taken = self.check_leading(cx, Some(&[])).and_then(|()| {
+            let leader = self.leader_mut();
+            leader.aging.turned_away(tag, cx.now);
+            leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
+        });
+        if let Err(decline) = taken {
+            self.respond(cx, asker, Err(decline));
+        }
+    }
+
+    /// Only pushes have claims.
+    fn check_leading(&mut self, cx: &mut Context, claims: Option<&[SignedClaim]>) -> Result<(), Decline> {
+        claims.map_or(Ok(()), |claims| self.check_claims(cx, claims))?;
+        match self.leader {
+            _ if self.durable && cx.disk_trouble() => Err(self.why_not(cx, Decline::DiskTrouble)),
+            None => Err(self.why_not(cx, Decline::NotLeader)),
+            Some(_) if cx.stopping => Err(Decline::Stopping),
+            Some(_) => Ok(()),
+        }
     }
 
     /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
@@ -215,10 +223,10 @@ impl Replica {
             && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
     }
 
-    /// How long the first in line has waited for room in the log, if there is a line.
+    /// The longest that anybody in line has waited for room in the log, if there is a line.
     pub(super) fn queue_time(&self, cx: &Context) -> Option<Duration> {
-        let (.., arrived, _) = self.leader.as_ref()?.inbox.front()?;
-        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - *arrived)
+        let arrived = self.leader.as_ref()?.inbox.oldest()?;
+        (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - arrived)
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -251,10 +259,9 @@ impl Replica {
         }
         self.propose_tables(cx);
         while self.has_admissible(cx)
-            && let Some((asker, proposal, _, _loan)) = self.leader_mut().inbox.pop_front()
+            && let Some(((asker, proposal), _loan)) = self.leader_mut().inbox.pop()
         {
-            self.leader_mut().inbox_bytes -= proposal.cost_bytes();
-            let tag = proposal.tag();
+            let (tag, pusher) = (proposal.tag(), proposal.pusher());
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
                 Proposal::Push { tag, tables_version, batch, screened, .. } => {
@@ -274,24 +281,48 @@ impl Replica {
                     let leader = self.leader_mut();
                     leader.throttle.admitted(cost_bytes);
                     leader.allowance_bytes = leader.allowance_bytes.map(|bytes| bytes - cost_bytes as f64);
-                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
+                    leader.unapplied.push_back(Pending {
+                        index,
+                        asker,
+                        pusher,
+                        cost_bytes,
+                        admitted: cx.now,
+                        _loan,
+                    });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += 1;
+                    self.leader_mut().inbox.answered(pusher);
                     self.respond(cx, asker, Err(decline));
                 }
             }
         }
+        while !(self.durable && cx.log_full)
+            && let Some(offer) = self.leader_mut().inbox.grant(cx.now, inbox_bounds(cx), &cx.push_reserve)
+        {
+            cx.cover("an offer is granted");
+            self.leader_mut().aging.turned_away(offer.tag, cx.now);
+            let credit_bytes = self.standing_grant(cx, offer.bytes);
+            self.respond(cx, offer.asker, Ok(Answer::Granted { credit_bytes }));
+        }
+    }
+
+    fn standing_grant(&mut self, cx: &Context, push_bytes: usize) -> u64 {
+        let (disk, leader) = (self.disk(cx), self.leader_mut());
+        leader.inbox.standing_grant(
+            push_bytes,
+            leader.throttle.window_bytes(&cx.limits, disk),
+            inbox_bounds(cx),
+        )
     }
 
     /// Whether something waits to be admitted that now could be.
     pub(super) fn has_admissible(&self, cx: &Context) -> bool {
         let disk = self.disk(cx);
         self.is_in_office()
-            && self
-                .leader
-                .as_ref()
-                .is_some_and(|leader| !leader.inbox.is_empty() && leader.throttle.has_room(&cx.limits, disk))
+            && self.leader.as_ref().is_some_and(|leader| {
+                leader.inbox.has_requests() && leader.throttle.has_room(&cx.limits, disk)
+            })
             && !self.has_spent_its_allowance()
             && !self.is_outrunning_its_learners(cx)
     }
@@ -317,23 +348,23 @@ impl Replica {
 
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
-        let (disk, bound_bytes) = (self.disk(cx), cx.queue_bound(cx.limits.pending_push_bytes));
+        let disk = self.disk(cx);
         while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
             && self.majority_knows(index)
         {
             // A leader answers only for its own entries, and its log ends in them.
             let claim = self.claim_at(Position { index, ..self.log().last() });
-            let shard = self.shard;
-            let leader = self.leader_mut();
-            let (pending, outcome) = leader.unacknowledged.pop_front().expect("just seen");
+            let (pending, outcome) = self.leader_mut().unacknowledged.pop_front().expect("just seen");
             let result = match outcome {
                 Outcome::Saved => {
-                    let credit_bytes = leader.throttle.credit_bytes(&cx.limits, disk, bound_bytes);
-                    Ok(Answer::Saved { claim: cx.sign(shard, claim), credit_bytes })
+                    let credit_bytes = self.standing_grant(cx, pending.cost_bytes);
+                    Ok(Answer::Saved { claim: cx.sign(self.shard, claim), credit_bytes })
                 }
                 Outcome::OutOfOrder => Err(Decline::Gap),
                 Outcome::Other(answer) => Ok(answer),
             };
+            let leader = self.leader_mut();
+            leader.inbox.answered(pending.pusher);
             leader.throttle.answered(pending.cost_bytes);
             let delay = (cx.now - pending.admitted)
                 .saturating_sub(disk.sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
@@ -353,9 +384,11 @@ impl Replica {
     pub(super) fn end_leadership(&mut self, cx: &mut Context) {
         let Some(leader) = self.leader.take() else { return };
         tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
+        let (offerers, requests) = leader.inbox.close();
         let askers = (leader.unacknowledged.iter().map(|(pending, _)| pending.asker))
             .chain(leader.unapplied.iter().map(|pending| pending.asker))
-            .chain(leader.inbox.iter().map(|(asker, ..)| *asker));
+            .chain(requests.into_iter().map(|(asker, _)| asker))
+            .chain(offerers);
         for asker in askers {
             self.respond(cx, asker, Err(Decline::NotLeader));
         }

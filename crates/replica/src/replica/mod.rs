@@ -45,7 +45,6 @@ mod status;
 mod stop;
 mod stragglers;
 mod throttle;
-mod turns;
 mod vetting;
 
 use std::collections::VecDeque;

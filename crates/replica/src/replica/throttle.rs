@@ -4,10 +4,10 @@
 //! replica, in sockets and queues that know no priority. So only as much is let in as keeps the group busy.
 //! A backlog, say after an election, then waits where it costs nothing: here, and mostly at the clients.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{ReplicaId, SessionId, Time};
+use embedps_protocol::{ReplicaId, Time};
 
 use crate::Limits;
 
@@ -36,7 +36,6 @@ pub(super) struct Throttle {
     newest_bytes: usize,
     period_began: Time,
     /// Of this period, and of the one before.
-    pushers: (BTreeSet<u64>, usize),
     answered_bytes: (usize, usize),
     /// The appends that each follower has answered, likewise.
     confirmed: BTreeMap<ReplicaId, (usize, usize)>,
@@ -45,7 +44,7 @@ pub(super) struct Throttle {
 
 impl Throttle {
     /// What may be in the log. Entries that only wait for a disk or a turn compete with nothing, so they come on top.
-    fn window_bytes(&self, limits: &Limits, Disk { sync_time, replicas }: Disk) -> usize {
+    pub(super) fn window_bytes(&self, limits: &Limits, Disk { sync_time, replicas }: Disk) -> usize {
         let usual_sync_time = sync_time.min(limits.tick * USUAL_SYNC_TICKS);
         let share = (usual_sync_time * SYNCS_PER_ENTRY + limits.turn * TURNS_PER_ENTRY)
             .div_duration_f64(self.period.max(limits.tick));
@@ -64,13 +63,6 @@ impl Throttle {
         self.bytes < self.window_bytes(limits, disk)
     }
 
-    /// Each session's share of twice the window. Clients that keep to it are not declined, which would waste
-    /// the bytes of that push and of all those behind it.
-    pub(super) fn credit_bytes(&self, limits: &Limits, disk: Disk, pending_bound_bytes: usize) -> u64 {
-        let total_bytes = self.window_bytes(limits, disk).saturating_mul(2).min(pending_bound_bytes / 2);
-        (total_bytes / self.pushers.0.len().max(self.pushers.1).max(1)) as u64
-    }
-
     /// The appends that may be on their way to a follower's disk: about as many as it syncs in half a period.
     /// The majority does not wait for the slowest follower, so nothing else keeps that disk's queue short.
     pub(super) fn appends_for(&self, follower: ReplicaId) -> usize {
@@ -79,10 +71,6 @@ impl Throttle {
 
     pub(super) fn count_confirmation(&mut self, follower: ReplicaId) {
         self.confirmed.entry(follower).or_default().0 += 1;
-    }
-
-    pub(super) fn count_pusher(&mut self, session: SessionId) {
-        self.pushers.0.insert(session.index);
     }
 
     pub(super) fn admitted(&mut self, bytes: usize) {
@@ -95,11 +83,9 @@ impl Throttle {
         self.answered_bytes.0 += bytes;
     }
 
-    /// Sessions whose pushes are `waiting` count too. Otherwise, the fewer got their turn, the more each would send.
-    pub(super) fn tick(&mut self, now: Time, period: Duration, waiting: impl Iterator<Item = SessionId>) {
+    pub(super) fn tick(&mut self, now: Time, period: Duration) {
         if now - self.period_began >= period {
             (self.period_began, self.period) = (now, period);
-            self.pushers = (waiting.map(|session| session.index).collect(), self.pushers.0.len());
             self.answered_bytes = (0, self.answered_bytes.0);
             self.confirmed.values_mut().for_each(|appends| *appends = (0, appends.0));
             self.confirmed.retain(|_, (_, before)| *before > 0);
@@ -118,7 +104,7 @@ mod tests {
             throttle.admitted(300_000);
             throttle.answered(300_000);
         }
-        throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16, std::iter::empty());
+        throttle.tick(Time::default() + limits.tick * 16, limits.tick * 16);
         let shared = |sync_ms, replicas| {
             throttle.window_bytes(&limits, Disk { sync_time: Duration::from_millis(sync_ms), replicas })
         };

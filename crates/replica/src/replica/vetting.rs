@@ -55,7 +55,6 @@ impl Replica {
         }
         let map = cx.map.clone().ok_or(Decline::Uninitialized)?;
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
-        self.leader_mut().throttle.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
         match verdict.and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),

@@ -39,6 +39,8 @@ pub(crate) const TABLES: [(&str, TableSpec); 3] = [
 ];
 /// What a pull asks of the hot shard besides its share.
 const HOT_ROWS: usize = 200;
+/// What a heavy worker adds to each push.
+const HEAVY_ROWS: usize = 1000;
 const MAX_OPEN_PULLS: usize = 8;
 /// Duplicates of a request open sessions too, so a cap of this many is needed to be sure that none ends.
 const AMPLE_SESSIONS: u32 = 1000;
@@ -169,7 +171,11 @@ impl World {
         worker.pushes_made += 1;
         let mut oracle_values = vec![0.0; oracle_ids.len() * ORACLE_DIM];
         oracle_values.chunks_mut(ORACLE_DIM).for_each(|row| oracle::gradient(worker.number, weight, row));
-        let model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 48);
+        let mut model_ids = self.pick_ids(worker, &oracle_rows, self.plan.workload.model_rows, 48);
+        if (worker.number as usize) < self.plan.workload.heavy_workers {
+            let map = worker.core.map().expect("a step waits for the map");
+            model_ids.extend((0..).filter(|id| map.shard_of(*id) == oracle_rows[0].0).take(HEAVY_ROWS));
+        }
         let model_values = 0..model_ids.len() * TABLES[MODEL].1.dim as usize;
         let model_values: Vec<_> =
             model_values.map(|_| self.dice.below(2001) as f32 / 1000.0 - 1.0).collect();

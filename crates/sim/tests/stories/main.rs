@@ -12,6 +12,7 @@ mod freezes;
 mod lagging;
 mod members;
 mod old_disks;
+mod overload;
 mod placement;
 mod regrowth;
 mod restarts;

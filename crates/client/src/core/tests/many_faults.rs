@@ -42,7 +42,10 @@ impl World {
     }
 
     fn reply(&mut self, sent: &Sent, result: Result<Answer, Decline>) {
-        let (Op::FindLeader { shard } | Op::Push { shard, .. } | Op::OpenSession { shard, .. }) = sent.1.op
+        let (Op::FindLeader { shard }
+        | Op::Push { shard, .. }
+        | Op::Offer { shard, .. }
+        | Op::OpenSession { shard, .. }) = sent.1.op
         else {
             return;
         };
@@ -65,7 +68,8 @@ impl World {
 
     fn save(&mut self) {
         for sent in std::mem::take(&mut self.held) {
-            self.reply(&sent, Ok(SAVED));
+            let is_offer = matches!(sent.1.op, Op::Offer { .. });
+            self.reply(&sent, Ok(if is_offer { Answer::Granted { credit_bytes: 0 } } else { SAVED }));
         }
     }
 

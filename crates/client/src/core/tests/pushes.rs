@@ -31,6 +31,14 @@ impl Story {
         (story, open)
     }
 
+    /// Expects an offer, and grants it.
+    #[track_caller]
+    fn grant(&mut self, credit_bytes: u64) {
+        let [offer] = self.expect();
+        assert!(matches!(offer.1.op, Op::Offer { .. }), "{offer:?}");
+        self.reply(&offer, Ok(Answer::Granted { credit_bytes }));
+    }
+
     fn outcomes(&mut self) -> Vec<Outcome> {
         let reports = self.ended.drain(..).filter_map(|output| match output {
             Output::Pushed(_, report) => Some(report.shards),
@@ -176,6 +184,7 @@ fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     // The second push has not been sent in the round that learns of the end.
     story.reply(&first, Err(Decline::Busy));
     story.wait_ms(10);
+    story.grant(0);
     let [again] = story.expect();
     let ended = Answer::SessionEnded { session: tag(&again).session, recovered: None };
     story.reply(&again, Ok(ended.clone()));
@@ -185,6 +194,7 @@ fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     story.reply(&old_open, session(&old_open, 3));
     story.expect::<0>();
     story.reply(&open, session(&open, 20));
+    story.grant(0);
     let [third] = story.expect();
     assert_eq!((tag(&third).session.index, tag(&third).sequence), (20, 0));
     story.reply(&second, Ok(ended));
@@ -301,6 +311,24 @@ fn a_push_that_may_skip_waits_at_the_bound_until_the_shard_is_unavailable() {
     assert!(matches!(story.push(&[0], Skip::Unavailable), Err(Error::Unavailable(_))));
     story.wait_ms(10);
     assert_eq!(story.push(&[0], Skip::Unavailable), Ok(vec![0]));
+}
+
+#[test]
+fn a_part_that_exceeds_the_standing_grant_is_offered_and_is_not_in_doubt_until_it_is_sent() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.reply(&first, Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 100 }));
+    (0..4).for_each(|_| drop(story.push(&[0], Skip::Nothing)));
+    story.grant(600);
+    let sent: [_; 2] = story.expect();
+    assert_eq!(sent.each_ref().map(|sent| tag(sent).sequence), [1, 2]);
+    for sent in &sent {
+        story.reply(sent, Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 100 }));
+    }
+    assert!(matches!(story.expect::<1>()[0].1.op, Op::Offer { .. }));
+    story.core.close(story.now);
+    story.settle();
+    assert!(matches!(story.outcomes()[..], [SAVED, SAVED, SAVED, Outcome::Refused(_), Outcome::Refused(_)]));
 }
 
 #[test]

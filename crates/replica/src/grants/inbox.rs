@@ -1,0 +1,244 @@
+//! What waits at a leader for its log, and how much each client may send there.
+//!
+//! Every acknowledgement carries a *standing grant*: the bytes that the session may have under way without asking. A
+//! larger push is *offered* first, by its size alone, and room is set aside for it in its turn. So however many clients
+//! there are, the rows of those who must wait stay with them, and nobody is served for trying more often.
+//!
+//! Granted and unasked requests each have half of the room, so neither kind can shut out the other.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
+
+use embedps_protocol::{PushTag, SessionId, Time};
+
+use super::line::Line;
+use crate::reserve::{Loan, Reserve};
+
+/// What a waiting offer takes.
+const OFFER_BYTES: usize = 512;
+/// However small the inbox, so many offers may wait.
+const MIN_OFFERS: usize = 16;
+
+/// Who is served in turn. Commands that belong to no session share one turn.
+pub(crate) type Pusher = Option<SessionId>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct InboxBounds {
+    /// Of all that waits. A request of more than half of this also borrows from the node's reserve.
+    pub(crate) bytes: usize,
+    /// How long room is kept for a push that has been granted.
+    pub(crate) grant_lifetime: Duration,
+}
+
+pub(crate) struct Offer<A> {
+    pub(crate) asker: A,
+    pub(crate) tag: PushTag,
+    pub(crate) bytes: usize,
+}
+
+struct Grant {
+    bytes: usize,
+    until: Time,
+    loan: Loan,
+}
+
+struct Waiting<R> {
+    request: R,
+    bytes: usize,
+    was_granted: bool,
+    loan: Loan,
+}
+
+/// Holds requests `R`, and the offers of askers `A`.
+pub(crate) struct Inbox<A, R> {
+    requests: Line<Pusher, Waiting<R>>,
+    offers: Line<SessionId, Offer<A>>,
+    /// Whose pushes have not arrived.
+    grants: BTreeMap<SessionId, Grant>,
+    /// Of those, and of the granted pushes that wait.
+    granted_bytes: usize,
+    unasked_bytes: usize,
+    /// How many requests of each pusher have been taken in and not answered.
+    unanswered: BTreeMap<Pusher, usize>,
+}
+
+impl<A, R> Default for Inbox<A, R> {
+    fn default() -> Self {
+        let (requests, offers, grants, unanswered) = Default::default();
+        Self { requests, offers, grants, granted_bytes: 0, unasked_bytes: 0, unanswered }
+    }
+}
+
+impl InboxBounds {
+    fn half_bytes(self) -> usize {
+        self.bytes.div_ceil(2)
+    }
+}
+
+impl<A, R> Inbox<A, R> {
+    /// Says whether there was room. If so, call [`Self::answered`] in the end.
+    pub(crate) fn take_in(
+        &mut self,
+        now: Time,
+        (pusher, bytes, request): (Pusher, usize, R),
+        bounds: InboxBounds,
+        reserve: &Reserve,
+    ) -> bool {
+        let granted = match pusher.map(|session| self.grants.entry(session)) {
+            Some(Entry::Occupied(grant)) if bytes <= grant.get().bytes => Some(grant.remove()),
+            _ => None,
+        };
+        let was_granted = granted.is_some();
+        let loan = if let Some(grant) = granted {
+            self.granted_bytes -= grant.bytes - bytes;
+            grant.loan
+        } else if self.unasked_bytes < bounds.half_bytes()
+            && let Some(loan) = reserve.cover(bytes, bounds.half_bytes())
+        {
+            self.unasked_bytes += bytes;
+            loan
+        } else {
+            return false;
+        };
+        *self.unanswered.entry(pusher).or_default() += 1;
+        self.requests.join(now, pusher, bytes, Waiting { request, bytes, was_granted, loan });
+        true
+    }
+
+    /// Says whether it may wait. A session has one offer, which keeps its place when it is repeated.
+    pub(crate) fn offer(&mut self, now: Time, offer: Offer<A>, bounds: InboxBounds) -> bool {
+        let session = offer.tag.session;
+        if let Some(earlier) = self.offers.last_of(session) {
+            if earlier.tag.sequence <= offer.tag.sequence {
+                *earlier = offer;
+            }
+        } else if self.offers.askers() < (bounds.bytes / OFFER_BYTES / 8).max(MIN_OFFERS) {
+            self.offers.join(now, session, offer.bytes, offer);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// The next offer that there is room for.
+    pub(crate) fn grant(&mut self, now: Time, bounds: InboxBounds, reserve: &Reserve) -> Option<Offer<A>> {
+        let next = self.offers.next().filter(|_| self.granted_bytes < bounds.half_bytes())?;
+        let (session, bytes) = (next.tag.session, next.bytes);
+        self.granted_bytes -= self.grants.remove(&session).map_or(0, |unused| unused.bytes);
+        let loan = reserve.cover(bytes, bounds.half_bytes())?;
+        self.granted_bytes += bytes;
+        self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, loan });
+        self.offers.pop()
+    }
+
+    /// The request that is next for the log.
+    pub(crate) fn pop(&mut self) -> Option<(R, Loan)> {
+        let Waiting { request, bytes, was_granted, loan } = self.requests.pop()?;
+        *if was_granted { &mut self.granted_bytes } else { &mut self.unasked_bytes } -= bytes;
+        Some((request, loan))
+    }
+
+    pub(crate) fn answered(&mut self, pusher: Pusher) {
+        let count = self.unanswered.get_mut(&pusher).expect("it was taken in");
+        *count -= 1;
+        if *count == 0 {
+            self.unanswered.remove(&pusher);
+        }
+    }
+
+    /// For a session whose last push had `push_bytes`: its share of twice the log's room, which keeps the log busy, or else
+    /// two such pushes. But all the shares together must fit.
+    pub(crate) fn standing_grant(&self, push_bytes: usize, log_bytes: usize, bounds: InboxBounds) -> u64 {
+        let sessions = (self.unanswered.len() + self.offers.askers() + self.grants.len()).max(1);
+        let wanted_bytes = (2 * log_bytes / sessions).max(2 * push_bytes);
+        // While offers wait, the pushes that are granted fill the log.
+        let free_bytes = if self.offers.askers() == 0 { log_bytes } else { 0 };
+        wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions) as u64
+    }
+
+    /// A push that comes after its grant has lapsed counts as unasked.
+    pub(crate) fn tick(&mut self, now: Time) {
+        let lapsed = self.grants.extract_if(.., |_, grant| now >= grant.until);
+        self.granted_bytes -= lapsed.map(|(_, grant)| grant.bytes).sum::<usize>();
+    }
+
+    pub(crate) fn has_requests(&self) -> bool {
+        self.requests.next().is_some()
+    }
+
+    /// Of the requests that wait.
+    pub(crate) fn bytes(&self) -> usize {
+        self.requests.bytes()
+    }
+
+    /// When the request or offer arrived that has waited longest.
+    pub(crate) fn oldest(&self) -> Option<Time> {
+        self.requests.oldest().into_iter().chain(self.offers.oldest()).min()
+    }
+
+    /// The offers and requests that still wait.
+    pub(crate) fn close(mut self) -> (Vec<A>, Vec<R>) {
+        let askers = std::iter::from_fn(|| self.offers.pop()).map(|offer| offer.asker).collect();
+        (askers, std::iter::from_fn(|| self.pop()).map(|(request, _)| request).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BOUNDS: InboxBounds = InboxBounds { bytes: 64 << 20, grant_lifetime: Duration::from_millis(500) };
+    const PUSH_BYTES: usize = 240_000;
+
+    fn session(index: u64) -> SessionId {
+        SessionId { index, key: 0 }
+    }
+
+    fn offer(inbox: &mut Inbox<u64, u64>, asker: u64, bytes: usize) {
+        let tag = PushTag { session: session(asker), sequence: 0, answered_below: 0 };
+        assert!(inbox.offer(Time::default(), Offer { asker, tag, bytes }, BOUNDS));
+    }
+
+    #[test]
+    fn three_thousand_clients_take_turns_within_the_bound_and_a_small_push_passes_them() {
+        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(0), Time::default());
+        (0..3000).for_each(|client| offer(&mut inbox, client, PUSH_BYTES));
+        let mut served = vec![0; 3000];
+        for _ in 0..9000 {
+            while let Some(Offer { asker, .. }) = inbox.grant(now, BOUNDS, &reserve) {
+                assert!(inbox.take_in(now, (Some(session(asker)), PUSH_BYTES, asker), BOUNDS, &reserve));
+            }
+            assert!(inbox.bytes() <= BOUNDS.bytes / 2 + PUSH_BYTES);
+            assert!(inbox.standing_grant(PUSH_BYTES, 1 << 20, BOUNDS) < PUSH_BYTES as u64);
+            let (client, _) = inbox.pop().unwrap();
+            inbox.answered(Some(session(client)));
+            served[client as usize] += 1;
+            offer(&mut inbox, client, PUSH_BYTES);
+            // Asking more often gains nothing.
+            offer(&mut inbox, 0, PUSH_BYTES);
+        }
+        assert!(served.iter().all(|pushes| (2..=4).contains(pushes)), "{served:?}");
+
+        assert!(inbox.take_in(now, (Some(session(5000)), 1000, 5000), BOUNDS, &reserve));
+        assert_eq!(inbox.pop().unwrap().0, 5000);
+    }
+
+    #[test]
+    fn room_is_kept_for_a_granted_push_until_the_grant_lapses() {
+        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(usize::MAX), Time::default());
+        (0..3).for_each(|client| offer(&mut inbox, client, 20 << 20));
+        assert_eq!([(); 3].map(|()| inbox.grant(now, BOUNDS, &reserve).is_some()), [true, true, false]);
+        let mut arrives = |client| inbox.take_in(now, (Some(session(client)), 20 << 20, 0), BOUNDS, &reserve);
+        assert_eq!([7, 8, 9, 0].map(&mut arrives), [true, true, false, true]);
+        inbox.tick(now + BOUNDS.grant_lifetime);
+        assert_eq!(inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker), Some(2));
+    }
+
+    #[test]
+    fn a_few_clients_need_not_ask() {
+        let inbox = Inbox::<(), ()>::default();
+        assert_eq!(inbox.standing_grant(PUSH_BYTES, 1 << 20, BOUNDS), 2 << 20);
+        assert_eq!(inbox.standing_grant(4 << 20, 1 << 20, BOUNDS), 8 << 20);
+    }
+}

@@ -1,0 +1,99 @@
+//! A line in which each asker gets an equal share of the bytes, and keeps its own order.
+//!
+//! This is fair queueing. A clock counts the bytes that each asker would have been served if all were served at once.
+//! An item is stamped with the time on that clock at which it would be done, and the lowest stamp goes first. So equal
+//! askers take turns, a small item passes large ones, and none starves.
+
+use std::collections::BTreeMap;
+
+use embedps_protocol::Time;
+
+pub(super) struct Line<K, T> {
+    /// By stamp and serial number, with the size.
+    items: BTreeMap<(u128, u64), (K, usize, T)>,
+    /// By serial number.
+    arrivals: BTreeMap<u64, Time>,
+    /// The place of each asker's last item.
+    tails: BTreeMap<K, (u128, u64)>,
+    clock: u128,
+    serial: u64,
+    bytes: usize,
+}
+
+impl<K, T> Default for Line<K, T> {
+    fn default() -> Self {
+        let (items, arrivals, tails) = Default::default();
+        Self { items, arrivals, tails, clock: 0, serial: 0, bytes: 0 }
+    }
+}
+
+impl<K: Copy + Ord, T> Line<K, T> {
+    pub(super) fn join(&mut self, now: Time, asker: K, bytes: usize, item: T) {
+        self.serial += 1;
+        let start = self.tails.get(&asker).map_or(self.clock, |(stamp, _)| *stamp);
+        let place = (start + bytes as u128, self.serial);
+        self.tails.insert(asker, place);
+        self.items.insert(place, (asker, bytes, item));
+        self.arrivals.insert(self.serial, now);
+        self.bytes += bytes;
+    }
+
+    pub(super) fn next(&self) -> Option<&T> {
+        self.items.values().next().map(|(.., item)| item)
+    }
+
+    pub(super) fn pop(&mut self) -> Option<T> {
+        let (place, (asker, bytes, item)) = self.items.pop_first()?;
+        let shared = self.clock + (bytes / self.askers()) as u128;
+        self.clock = self.clock.max(shared.clamp(place.0 - bytes as u128, place.0));
+        self.bytes -= bytes;
+        self.arrivals.remove(&place.1);
+        if self.tails.get(&asker) == Some(&place) {
+            self.tails.remove(&asker);
+        }
+        Some(item)
+    }
+
+    pub(super) fn last_of(&mut self, asker: K) -> Option<&mut T> {
+        self.items.get_mut(self.tails.get(&asker)?).map(|(.., item)| item)
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn askers(&self) -> usize {
+        self.tails.len()
+    }
+
+    pub(super) fn oldest(&self) -> Option<Time> {
+        self.arrivals.values().next().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn askers_get_equal_bytes_in_their_own_order_however_many_they_bring() {
+        let mut line = Line::default();
+        for (asker, bytes, items) in [('a', 1000, 50), ('b', 1000, 2), ('c', 400, 3)] {
+            (0..items).for_each(|nth| line.join(Time::default(), asker, bytes, format!("{asker}{nth}")));
+        }
+        let served: Vec<_> = (0..8).flat_map(|_| line.pop()).collect();
+        assert_eq!(served, ["c0", "c1", "a0", "b0", "c2", "a1", "b1", "a2"]);
+        assert_eq!((line.askers(), line.bytes()), (1, 47_000));
+    }
+
+    #[test]
+    fn a_stream_of_small_items_does_not_starve_a_large_one() {
+        let mut line = Line::default();
+        line.join(Time::default(), 0, 1000, true);
+        let passed = (1..).take_while(|asker| {
+            line.join(Time::default(), *asker, 100, false);
+            line.pop() == Some(false)
+        });
+        assert_eq!(passed.count(), 18);
+    }
+}

@@ -1,0 +1,10 @@
+//! Flow control: whoever holds a queue grants room in it, in bytes.
+//!
+//! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every replica, in
+//! sockets and queues that know no priority. So only as much is let in as keeps a group busy. A backlog waits where it
+//! costs nothing: in the leader's [`inbox`], and mostly at the clients.
+
+mod inbox;
+mod line;
+
+pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};

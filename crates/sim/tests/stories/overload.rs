@@ -1,0 +1,66 @@
+//! More pushes than a shard can save, and who gets served.
+
+use std::time::Duration;
+
+use embedps_sim::{Plan, World, ms};
+
+use crate::{cast, tell};
+
+const WORKERS: usize = 8;
+
+fn crowd(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step, plan.workload.workers) = (1, ms(10), WORKERS);
+    (plan.limits.working_push_bytes, plan.client_limits.max_unacknowledged) = (4 << 10, 16);
+}
+
+/// Narrows the leader's links, and returns the times that each worker's acknowledgements take in the next 20 s, sorted.
+fn overload(world: &mut World, bytes_per_s: f64) -> Vec<Vec<Duration>> {
+    let [leader, followers @ ..] = cast(world);
+    followers.into_iter().for_each(|node| world.narrow(leader, node, bytes_per_s));
+    let since = world.now();
+    world.run_for(ms(20_000));
+    (0..WORKERS).map(|worker| world.acknowledgements(worker, since)).collect()
+}
+
+/// The smallest inbox holds two pushes, so most workers wait outside it, as thousands do at a real one.
+#[test]
+fn the_worst_served_of_equal_workers_gets_half_the_medians_pushes_and_sends_few_copies() {
+    for inbox_bytes in [1 << 10, 4 << 10, 64 << 20] {
+        tell(
+            |plan| {
+                crowd(plan);
+                plan.limits.pending_push_bytes = inbox_bytes;
+            },
+            |world| {
+                let copies = |world: &World| world.coverage().get("client: push sent again").copied();
+                let before = copies(world).unwrap_or(0);
+                let mut saved: Vec<_> = overload(world, 10e3).iter().map(Vec::len).collect();
+                saved.sort_unstable();
+                let (all, copies) = (saved.iter().sum::<usize>(), copies(world).unwrap_or(0) - before);
+                println!("{inbox_bytes}: {saved:?}, {copies} copies");
+                assert!(all < WORKERS * 2000 / 5, "the story needs five times the capacity");
+                assert!(saved[0] > 0 && 2 * saved[0] >= saved[WORKERS / 2], "{saved:?}");
+                assert!(copies < all as u64 / 10, "{copies} copies for {all} pushes");
+            },
+        );
+    }
+}
+
+#[test]
+fn a_worker_with_small_steps_is_not_held_up_by_those_with_large_ones() {
+    tell(
+        |plan| {
+            crowd(plan);
+            (plan.workload.step, plan.workload.model_rows) = (ms(200), 5000);
+            plan.workload.heavy_workers = WORKERS - 1;
+        },
+        |world| {
+            let mut times = overload(world, 200e3);
+            let light = times.pop().unwrap();
+            let (slowest, heavy) = (*light.last().unwrap(), times[0][times[0].len() / 2]);
+            println!("{} pushes, the slowest in {slowest:?}, against {heavy:?}", light.len());
+            assert!(heavy > ms(3000), "the story needs a backlog");
+            assert!(light.len() > 80 && slowest < ms(800), "{} pushes, {slowest:?}", light.len());
+        },
+    );
+}

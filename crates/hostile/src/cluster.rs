@@ -46,6 +46,7 @@ impl Machine {
             peer_patience: 16 * ROUND,
             apply_bytes: 512,
             replication_bytes: 2048,
+            flight_bytes: 4096,
             log_cache_bytes: 1024,
             sessions: 4,
             min_checkpoint_log_bytes: 2048,

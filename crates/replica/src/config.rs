@@ -45,6 +45,8 @@ pub struct Limits {
     pub turn_bytes: usize,
     /// How long a leader keeps room for a push that it has granted.
     pub grant_lifetime: Duration,
+    /// The time over which the rate of confirmations is counted. At most this time's worth of entries is under way.
+    pub rate_period: Duration,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
@@ -61,13 +63,15 @@ pub struct Limits {
     pub pull_bytes: usize,
     /// For each shard: pushes that wait at its leader for room in the log.
     pub pending_push_bytes: usize,
-    /// For each shard: pushes that are in the log and not yet answered, besides what only waits for a disk.
+    /// For each shard: pushes that are in the log and not yet answered, besides those that only travel or wait for a disk.
     pub working_push_bytes: usize,
+    /// For each shard: the same with those, however fast and far its replicas are. And as much for each follower.
+    pub flight_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
     pub pending_pull_bytes: usize,
     /// For each shard: entries handed to its rows and not yet applied. A pull waits behind at most this.
     pub apply_bytes: usize,
-    /// For each shard and follower: entries sent and not yet confirmed.
+    /// For each shard: the entries in one parcel of a copy, or in sixteen appends.
     pub replication_bytes: usize,
     /// For the node: applied entries kept in memory for replicas that lag.
     pub log_cache_bytes: usize,
@@ -106,6 +110,7 @@ impl Default for Limits {
             turn: Duration::from_millis(15),
             turn_bytes: 1 << 20,
             grant_lifetime: Duration::from_millis(500),
+            rate_period: Duration::from_millis(200),
             hot_rows_per_s: 50_000,
             threads: 1,
             row_bytes: u64::MAX,
@@ -114,6 +119,7 @@ impl Default for Limits {
             pull_bytes: MAX_PAYLOAD_BYTES,
             pending_push_bytes: 64 << 20,
             working_push_bytes: 1 << 20,
+            flight_bytes: 256 << 20,
             pending_pull_bytes: 64 << 20,
             apply_bytes: 1 << 20,
             replication_bytes: 16 << 20,

@@ -182,6 +182,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         queue_bytes: tiny(1 << 20, 16 << 20, usual.queue_bytes as u64) as usize,
         pending_push_bytes: tiny(300, 20_000, usual.pending_push_bytes as u64) as usize,
         working_push_bytes: tiny(100, 10_000, usual.working_push_bytes as u64) as usize,
+        flight_bytes: tiny(500, 40_000, usual.flight_bytes as u64) as usize,
         pending_pull_bytes: tiny(300, 20_000, usual.pending_pull_bytes as u64) as usize,
         apply_bytes: tiny(100, 10_000, usual.apply_bytes as u64) as usize,
         replication_bytes: tiny(500, 20_000, usual.replication_bytes as u64) as usize,

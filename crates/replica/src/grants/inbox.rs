@@ -152,8 +152,10 @@ impl<A, R> Inbox<A, R> {
     pub(crate) fn standing_grant(&self, push_bytes: usize, log_bytes: usize, bounds: InboxBounds) -> u64 {
         let sessions = (self.unanswered.len() + self.offers.askers() + self.grants.len()).max(1);
         let wanted_bytes = (2 * log_bytes / sessions).max(2 * push_bytes);
-        // While offers wait, the pushes that are granted fill the log.
-        let free_bytes = if self.offers.askers() == 0 { log_bytes } else { 0 };
+        // Behind a backlog, the log has no room for what is sent now.
+        let has_backlog =
+            self.offers.askers() > 0 || self.granted_bytes + self.unasked_bytes > bounds.half_bytes() / 2;
+        let free_bytes = if has_backlog { 0 } else { log_bytes };
         wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions) as u64
     }
 

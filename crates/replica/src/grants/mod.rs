@@ -1,10 +1,13 @@
 //! Flow control: whoever holds a queue grants room in it, in bytes.
 //!
 //! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every replica, in
-//! sockets and queues that know no priority. So only as much is let in as keeps a group busy. A backlog waits where it
+//! sockets and queues that know no priority. So only as much is let in as keeps a group busy, and a follower is sent only as
+//! much as keeps it busy ([`pipe`]). A backlog waits where it
 //! costs nothing: in the leader's [`inbox`], and mostly at the clients.
 
 mod inbox;
 mod line;
+mod pipe;
 
 pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
+pub(crate) use self::pipe::{Pipe, PipeBounds};

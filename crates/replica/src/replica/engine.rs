@@ -12,7 +12,7 @@ use super::log::{Log, outline};
 use crate::Limits;
 use crate::disk::Meta;
 
-/// Appends that may be on their way to one follower.
+/// Appends that may be on their way to one follower, for each [`Limits::replication_bytes`] of its room.
 pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 16;
 /// No honest term or index comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_INDEX: u64 = 1 << 62;

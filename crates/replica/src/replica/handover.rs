@@ -10,7 +10,7 @@ use embedps_protocol::{Address, Member, ReplicaId, ShardId};
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use super::throttle::TURNS_PER_ENTRY;
+use super::leader::TURNS_PER_ENTRY;
 use crate::consensus::Voters;
 use crate::context::Context;
 use crate::link::Ages;

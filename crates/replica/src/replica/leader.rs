@@ -11,20 +11,32 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
-    SessionId, ShardId, SignedClaim, Time,
+    ReplicaId, SessionId, ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
 use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
-use super::throttle::{Disk, SYNCS_PER_ENTRY, TURNS_PER_ENTRY, Throttle};
 use crate::Screened;
 use crate::context::{Asker, Context};
-use crate::grants::{Inbox, InboxBounds, Offer, Pusher};
+use crate::grants::{Inbox, InboxBounds, Offer, Pipe, PipeBounds, Pusher};
 use crate::reserve::Loan;
 use crate::spare;
 use crate::trust::Probation;
+
+/// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
+const SYNCS_PER_ENTRY: u32 = 3;
+/// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
+const USUAL_SYNC_TICKS: u32 = 2;
+/// Beyond this even the working bytes are too many.
+const LONG_SYNC_TICKS: u32 = 8;
+/// An entry waits for a turn on each of two nodes, too.
+pub(super) const TURNS_PER_ENTRY: u32 = 2;
+/// A follower has so many times the majority's working bytes, so that it is not the limit, and can catch up.
+const FOLLOWER_FACTOR: usize = 4;
+/// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
+const WORKING_REPLICAS: usize = 8;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
@@ -39,14 +51,16 @@ pub(super) struct Leader {
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     inbox: Inbox<Asker, (Asker, Proposal)>,
-    /// These two are in the log, and the throttle counts their bytes.
+    /// These two are in the log, and `majority` counts their bytes.
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Outcome)>,
     /// Sessions' next sequence numbers, as they will be at the end of the log.
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     /// The last map whose tables it has put into the log.
     pub(super) proposed_map: Option<Arc<ClusterMap>>,
-    pub(super) throttle: Throttle,
+    /// What is under way to a majority, and to each follower.
+    majority: Pipe,
+    pub(super) followers: BTreeMap<ReplicaId, Pipe>,
     /// What it may still admit, while its node slows down for [`super::stragglers`].
     pub(super) allowance_bytes: Option<f64>,
     /// When it was elected, or last tried to hand over.
@@ -77,7 +91,8 @@ impl Leader {
             unacknowledged: VecDeque::new(),
             next_sequences: BTreeMap::new(),
             proposed_map: None,
-            throttle: Throttle::default(),
+            majority: Pipe::default(),
+            followers: BTreeMap::new(),
             allowance_bytes: None,
             last_handover: now,
             aging: Aging::default(),
@@ -104,12 +119,14 @@ impl Leader {
 
     /// Of all that has been taken in and not yet answered.
     pub(super) fn pending_bytes(&self) -> usize {
-        self.inbox.bytes() + self.throttle.unanswered_bytes()
+        self.inbox.bytes() + self.majority.bytes()
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
         self.inbox.tick(cx.now);
-        self.throttle.tick(cx.now, cx.election_timeout());
+        for pipe in self.followers.values_mut().chain([&mut self.majority]) {
+            pipe.tick(cx.now, cx.limits.rate_period);
+        }
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
             spare::give_back(&mut self.unapplied);
             spare::give_back(&mut self.unacknowledged);
@@ -134,9 +151,15 @@ impl Leader {
 }
 
 /// A leader has one share of its node's queues: half for what waits, and half for what is in the log.
+fn half_share(cx: &Context, at_most_bytes: usize) -> usize {
+    cx.queue_bound(at_most_bytes.saturating_mul(2)).div_ceil(2)
+}
+
 fn inbox_bounds(cx: &Context) -> InboxBounds {
-    let bytes = cx.queue_bound(cx.limits.pending_push_bytes.saturating_mul(2)).div_ceil(2);
-    InboxBounds { bytes, grant_lifetime: cx.limits.grant_lifetime }
+    InboxBounds {
+        bytes: half_share(cx, cx.limits.pending_push_bytes),
+        grant_lifetime: cx.limits.grant_lifetime,
+    }
 }
 
 impl Proposal {
@@ -279,7 +302,7 @@ impl Replica {
                     let cost_bytes = REQUEST_COST_BYTES + command.extra_bytes() + payload.len();
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
-                    leader.throttle.admitted(cost_bytes);
+                    leader.majority.send(cx.now, index..=index, cost_bytes);
                     leader.allowance_bytes = leader.allowance_bytes.map(|bytes| bytes - cost_bytes as f64);
                     leader.unapplied.push_back(Pending {
                         index,
@@ -308,27 +331,46 @@ impl Replica {
     }
 
     fn standing_grant(&mut self, cx: &Context, push_bytes: usize) -> u64 {
-        let (disk, leader) = (self.disk(cx), self.leader_mut());
-        leader.inbox.standing_grant(
-            push_bytes,
-            leader.throttle.window_bytes(&cx.limits, disk),
-            inbox_bounds(cx),
-        )
+        let (bounds, leader) = (self.pipe_bounds(cx), self.leader_mut());
+        leader.inbox.standing_grant(push_bytes, leader.majority.room_bytes(bounds), inbox_bounds(cx))
     }
 
     /// Whether something waits to be admitted that now could be.
     pub(super) fn has_admissible(&self, cx: &Context) -> bool {
-        let disk = self.disk(cx);
         self.is_in_office()
             && self.leader.as_ref().is_some_and(|leader| {
-                leader.inbox.has_requests() && leader.throttle.has_room(&cx.limits, disk)
+                leader.inbox.has_requests() && leader.majority.has_room(self.pipe_bounds(cx))
             })
             && !self.has_spent_its_allowance()
             && !self.is_outrunning_its_learners(cx)
     }
 
-    pub(super) fn disk(&self, cx: &Context) -> Disk {
-        if self.durable { Disk { sync_time: cx.sync_time, replicas: cx.replicas } } else { Disk::default() }
+    pub(super) fn sync_time(&self, cx: &Context) -> Duration {
+        if self.durable { cx.sync_time } else { Duration::ZERO }
+    }
+
+    pub(super) fn pipe_bounds(&self, cx: &Context) -> PipeBounds {
+        let sharers = if self.durable { cx.replicas.div_ceil(WORKING_REPLICAS).max(1) } else { 1 };
+        // What is under way still enters a log that has become full.
+        let log_share_bytes =
+            if self.durable { cx.limits.log_bytes as usize / cx.replicas.max(1) } else { usize::MAX };
+        PipeBounds {
+            working_bytes: cx.limits.working_push_bytes / sharers,
+            max_bytes: half_share(cx, cx.limits.flight_bytes.min(log_share_bytes)),
+            travel_time: cx.limits.turn * (TURNS_PER_ENTRY + 1)
+                + self.sync_time(cx).min(cx.limits.tick * USUAL_SYNC_TICKS) * SYNCS_PER_ENTRY,
+            period: cx.limits.rate_period,
+            excess: self.sync_time(cx).div_duration_f64(cx.limits.tick * LONG_SYNC_TICKS).max(1.0),
+        }
+    }
+
+    pub(super) fn follower_bounds(&self, cx: &Context) -> PipeBounds {
+        let bounds = self.pipe_bounds(cx);
+        PipeBounds {
+            working_bytes: bounds.working_bytes * FOLLOWER_FACTOR,
+            travel_time: bounds.period,
+            ..bounds
+        }
     }
 
     /// Hurries the link to each follower that holds more than it knows to be committed.
@@ -348,7 +390,7 @@ impl Replica {
 
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
-        let disk = self.disk(cx);
+        let sync_time = self.sync_time(cx);
         while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
             && self.majority_knows(index)
         {
@@ -365,9 +407,9 @@ impl Replica {
             };
             let leader = self.leader_mut();
             leader.inbox.answered(pending.pusher);
-            leader.throttle.answered(pending.cost_bytes);
+            leader.majority.confirm(cx.now, index);
             let delay = (cx.now - pending.admitted)
-                .saturating_sub(disk.sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
+                .saturating_sub(sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
             cx.congestion.answered(&cx.limits, pending.cost_bytes, delay);
             self.respond(cx, pending.asker, result);
         }

@@ -44,7 +44,6 @@ mod state;
 mod status;
 mod stop;
 mod stragglers;
-mod throttle;
 mod vetting;
 
 use std::collections::VecDeque;

@@ -13,10 +13,13 @@ fn crowd(plan: &mut Plan) {
     (plan.limits.working_push_bytes, plan.client_limits.max_unacknowledged) = (4 << 10, 16);
 }
 
-/// Narrows the leader's links, and returns the times that each worker's acknowledgements take in the next 20 s, sorted.
-fn overload(world: &mut World, bytes_per_s: f64) -> Vec<Vec<Duration>> {
+fn narrow_the_leaders_links(world: &mut World, bytes_per_s: f64) {
     let [leader, followers @ ..] = cast(world);
     followers.into_iter().for_each(|node| world.narrow(leader, node, bytes_per_s));
+}
+
+/// The times that each worker's acknowledgements take in the next 20 s, sorted.
+fn acknowledgements(world: &mut World) -> Vec<Vec<Duration>> {
     let since = world.now();
     world.run_for(ms(20_000));
     (0..WORKERS).map(|worker| world.acknowledgements(worker, since)).collect()
@@ -32,15 +35,18 @@ fn the_worst_served_of_equal_workers_gets_half_the_medians_pushes_and_sends_few_
                 plan.limits.pending_push_bytes = inbox_bytes;
             },
             |world| {
+                narrow_the_leaders_links(world, 10e3);
+                // What was granted before is more than fits now, and is sent twice.
+                world.run_for(ms(5000));
                 let copies = |world: &World| world.coverage().get("client: push sent again").copied();
                 let before = copies(world).unwrap_or(0);
-                let mut saved: Vec<_> = overload(world, 10e3).iter().map(Vec::len).collect();
+                let mut saved: Vec<_> = acknowledgements(world).iter().map(Vec::len).collect();
                 saved.sort_unstable();
                 let (all, copies) = (saved.iter().sum::<usize>(), copies(world).unwrap_or(0) - before);
                 println!("{inbox_bytes}: {saved:?}, {copies} copies");
                 assert!(all < WORKERS * 2000 / 5, "the story needs five times the capacity");
                 assert!(saved[0] > 0 && 2 * saved[0] >= saved[WORKERS / 2], "{saved:?}");
-                assert!(copies < all as u64 / 10, "{copies} copies for {all} pushes");
+                assert!(copies < all as u64 / 50, "{copies} copies for {all} pushes");
             },
         );
     }
@@ -55,7 +61,8 @@ fn a_worker_with_small_steps_is_not_held_up_by_those_with_large_ones() {
             plan.workload.heavy_workers = WORKERS - 1;
         },
         |world| {
-            let mut times = overload(world, 200e3);
+            narrow_the_leaders_links(world, 200e3);
+            let mut times = acknowledgements(world);
             let light = times.pop().unwrap();
             let (slowest, heavy) = (*light.last().unwrap(), times[0][times[0].len() / 2]);
             println!("{} pushes, the slowest in {slowest:?}, against {heavy:?}", light.len());

@@ -103,7 +103,7 @@ pub(super) struct Window {
     longest_wait: Duration,
     /// The last part to be answered took too long to afford an entry node.
     is_slow: bool,
-    /// When the leader first said that it was busy, unless it has been replaced or has granted or answered all since.
+    /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
     busy_since: Option<Time>,
     round: Attempt,
     /// None until something is sent in this round.
@@ -491,7 +491,7 @@ impl Window {
 
     fn progress(&mut self, cx: &Context) {
         self.longest_wait = (self.longest_wait * 3 / 4).max(cx.now - self.waiting_since);
-        (self.waiting_since, self.failures) = (cx.now, 0);
+        (self.waiting_since, self.failures, self.busy_since) = (cx.now, 0, None);
         self.flight.iter_mut().for_each(|flight| (flight.delivery, flight.is_repeat) = (None, false));
     }
 
@@ -515,7 +515,6 @@ impl Window {
             );
         }
         if self.parts.is_empty() {
-            self.busy_since = None;
             self.new_round();
         }
         part

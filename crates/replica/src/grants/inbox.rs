@@ -109,6 +109,7 @@ impl<A, R> Inbox<A, R> {
     /// Says whether it may wait. A session has one offer, which keeps its place when it is repeated.
     pub(crate) fn offer(&mut self, now: Time, offer: Offer<A>, bounds: InboxBounds) -> bool {
         let session = offer.tag.session;
+        self.granted_bytes -= self.grants.remove(&session).map_or(0, |unused| unused.bytes);
         if let Some(earlier) = self.offers.last_of(session) {
             if earlier.tag.sequence <= offer.tag.sequence {
                 *earlier = offer;
@@ -125,10 +126,10 @@ impl<A, R> Inbox<A, R> {
     pub(crate) fn grant(&mut self, now: Time, bounds: InboxBounds, reserve: &Reserve) -> Option<Offer<A>> {
         let next = self.offers.next().filter(|_| self.granted_bytes < bounds.half_bytes())?;
         let (session, bytes) = (next.tag.session, next.bytes);
-        self.granted_bytes -= self.grants.remove(&session).map_or(0, |unused| unused.bytes);
         let loan = reserve.cover(bytes, bounds.half_bytes())?;
         self.granted_bytes += bytes;
-        self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, loan });
+        let earlier = self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, loan });
+        assert!(earlier.is_none(), "an offer ends its session's earlier grant");
         self.offers.pop()
     }
 
@@ -148,7 +149,7 @@ impl<A, R> Inbox<A, R> {
     }
 
     /// For a session whose last push had `push_bytes`: its share of twice the log's room, which keeps the log busy, or else
-    /// two such pushes. But all the shares together must fit.
+    /// two such pushes. But all the shares together must fit, and each must even if it arrives at once.
     pub(crate) fn standing_grant(&self, push_bytes: usize, log_bytes: usize, bounds: InboxBounds) -> u64 {
         let sessions = (self.unanswered.len() + self.offers.askers() + self.grants.len()).max(1);
         let wanted_bytes = (2 * log_bytes / sessions).max(2 * push_bytes);
@@ -156,7 +157,7 @@ impl<A, R> Inbox<A, R> {
         let has_backlog =
             self.offers.askers() > 0 || self.granted_bytes + self.unasked_bytes > bounds.half_bytes() / 2;
         let free_bytes = if has_backlog { 0 } else { log_bytes };
-        wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions) as u64
+        wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions).min(bounds.half_bytes()) as u64
     }
 
     /// A push that comes after its grant has lapsed counts as unasked.

@@ -62,8 +62,9 @@ struct Request {
 impl Copy {
     /// A slow follower may not keep up with the shard, and only the leader can slow that down.
     fn leave_slow_source(&mut self, cx: &Context, meta: &Meta, source: ReplicaId, leader: Option<ReplicaId>) {
-        let is_slow =
-            (self.parcel_time > cx.limits.peer_patience / 2 || self.lost_ground) && leader.is_some();
+        // Any source loses ground to a burst of pushes. If its parcels are prompt, no other would do better.
+        let lost_ground = self.lost_ground && self.parcel_time > cx.limits.tick;
+        let is_slow = (self.parcel_time > cx.limits.peer_patience / 2 || lost_ground) && leader.is_some();
         // A quick parcel that leaves it behind may only have been a small one.
         if is_slow || self.level {
             self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };

@@ -47,6 +47,8 @@ pub struct Limits {
     pub grant_lifetime: Duration,
     /// The time over which the rate of confirmations is counted. At most this time's worth of entries is under way.
     pub rate_period: Duration,
+    /// The time over which a node is found congested, and a straggler to gain.
+    pub congestion_period: Duration,
     /// A shard whose clients pull and push fewer rows than this is never hot, however idle the others are.
     pub hot_rows_per_s: u64,
 
@@ -111,6 +113,7 @@ impl Default for Limits {
             turn_bytes: 1 << 20,
             grant_lifetime: Duration::from_millis(500),
             rate_period: Duration::from_millis(200),
+            congestion_period: Duration::from_secs(2),
             hot_rows_per_s: 50_000,
             threads: 1,
             row_bytes: u64::MAX,

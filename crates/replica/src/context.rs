@@ -13,8 +13,8 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::congestion::Congestion;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
+use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};

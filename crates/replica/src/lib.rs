@@ -6,7 +6,6 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod config;
-mod congestion;
 mod consensus;
 mod context;
 pub mod disk;

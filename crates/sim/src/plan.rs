@@ -174,6 +174,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         pull_wait: ms(tiny(2, 200, 50)),
         disk_patience: ms(tiny(300, 1500, 2000)),
         peer_patience: ms(tiny(300, 1500, 2000)),
+        congestion_period: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
         catalog_patience: Limits::default().catalog_patience,
         turn_bytes: tiny(100, 10_000, usual.turn_bytes as u64) as usize,

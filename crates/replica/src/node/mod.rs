@@ -11,7 +11,6 @@ mod requests;
 mod roll_call;
 mod seeds;
 mod steward;
-mod stragglers;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use super::Node;
 use super::deadlines::{Debt, pace};
+use crate::grants::Need;
 use crate::replica::Replica;
 
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
@@ -11,6 +12,20 @@ use crate::replica::Replica;
 const LOG_PER_ROW_BYTE: u64 = 5;
 
 impl Node {
+    pub(super) fn wait_for_stragglers(&mut self) {
+        let (cx, mut need) = (&mut self.cx, Need::default());
+        cx.congestion.tick(cx.now, cx.limits.congestion_period);
+        self.replicas.values_mut().for_each(|replica| replica.follow_stragglers(cx, &mut need));
+        let is_busy = self.replicas.values().any(|replica| replica.has_entries_under_way());
+        let followers = cx.map.as_ref().map_or(0, |map| map.settings.replicas.saturating_sub(1));
+        if cx.congestion.decide(cx.now, &need, is_busy, followers) {
+            tracing::warn!("congested; taking fewer pushes for a while, so that other replicas can catch up");
+        }
+        if cx.congestion.is_waiting() {
+            cx.cover("congested node waits for a straggler");
+        }
+    }
+
     /// All that counts against the memory limit. A checkpoint's head is a second copy of its shard's state.
     pub(super) fn memory_bytes(&self) -> u64 {
         let head_bytes = self.checkpoints.values().map(|head| head.state.len() as u64);

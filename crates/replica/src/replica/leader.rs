@@ -35,6 +35,8 @@ const LONG_SYNC_TICKS: u32 = 8;
 pub(super) const TURNS_PER_ENTRY: u32 = 2;
 /// A follower has so many times the majority's working bytes, so that it is not the limit, and can catch up.
 const FOLLOWER_FACTOR: usize = 4;
+/// An entry is late if its majority takes this much longer than syncs and turns explain.
+const LATE_TICKS: u32 = 2;
 /// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
 const WORKING_REPLICAS: usize = 8;
 
@@ -61,8 +63,6 @@ pub(super) struct Leader {
     /// What is under way to a majority, and to each follower.
     majority: Pipe,
     pub(super) followers: BTreeMap<ReplicaId, Pipe>,
-    /// What it may still admit, while its node slows down for [`super::stragglers`].
-    pub(super) allowance_bytes: Option<f64>,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
@@ -93,7 +93,6 @@ impl Leader {
             proposed_map: None,
             majority: Pipe::default(),
             followers: BTreeMap::new(),
-            allowance_bytes: None,
             last_handover: now,
             aging: Aging::default(),
             checked: None,
@@ -252,6 +251,10 @@ impl Replica {
         (self.is_in_office() && !self.has_admissible(cx)).then(|| cx.now - arrived)
     }
 
+    pub(crate) fn has_entries_under_way(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.majority.bytes() > 0)
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.leader.is_some()
     }
@@ -303,7 +306,6 @@ impl Replica {
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.majority.send(cx.now, index..=index, cost_bytes);
-                    leader.allowance_bytes = leader.allowance_bytes.map(|bytes| bytes - cost_bytes as f64);
                     leader.unapplied.push_back(Pending {
                         index,
                         asker,
@@ -341,7 +343,7 @@ impl Replica {
             && self.leader.as_ref().is_some_and(|leader| {
                 leader.inbox.has_requests() && leader.majority.has_room(self.pipe_bounds(cx))
             })
-            && !self.has_spent_its_allowance()
+            && !cx.congestion.is_waiting()
             && !self.is_outrunning_its_learners(cx)
     }
 
@@ -410,7 +412,7 @@ impl Replica {
             leader.majority.confirm(cx.now, index);
             let delay = (cx.now - pending.admitted)
                 .saturating_sub(sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
-            cx.congestion.answered(&cx.limits, pending.cost_bytes, delay);
+            cx.congestion.answered(pending.cost_bytes, delay > cx.limits.tick * LATE_TICKS);
             self.respond(cx, pending.asker, result);
         }
     }

@@ -74,7 +74,6 @@ use self::row_work::RowWork;
 pub(crate) use self::sessions::opening;
 use self::source::Source;
 use self::state::State;
-pub(crate) use self::stragglers::Need;
 use crate::RowResult;
 use crate::consensus::{Complaints, ElectionTimer};
 use crate::context::{Asker, Context};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
-use super::stragglers::Chase;
+use crate::grants::Straggler;
 
 /// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
 const MAX_STRANGERS: usize = 16;
@@ -41,7 +41,7 @@ pub(super) struct Peer {
     pub(super) progress: u64,
     /// When that last changed.
     pub(super) progressed: Option<Time>,
-    pub(super) chase: Chase,
+    pub(super) straggler: Straggler,
     /// It has synced the log up to here, and knows that much to be committed.
     pub(super) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
@@ -102,7 +102,7 @@ impl Peers {
             stuck_since: None,
             progress: 0,
             progressed: None,
-            chase: Chase::default(),
+            straggler: Straggler::default(),
             knows: 0,
             told: 0,
             asked: None,

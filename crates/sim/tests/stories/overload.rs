@@ -11,6 +11,8 @@ const WORKERS: usize = 8;
 fn crowd(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.step, plan.workload.workers) = (1, ms(10), WORKERS);
     (plan.limits.working_push_bytes, plan.client_limits.max_unacknowledged) = (4 << 10, 16);
+    // Only the leader's links are narrowed here, so another leader would end the story.
+    plan.limits.slow_margin = Duration::from_secs(3600);
 }
 
 fn narrow_the_leaders_links(world: &mut World, bytes_per_s: f64) {

@@ -67,13 +67,13 @@ pub struct Limits {
     pub pending_push_bytes: usize,
     /// For each shard: pushes that are in the log and not yet answered, besides those that only travel or wait for a disk.
     pub working_push_bytes: usize,
-    /// For each shard: the same with those, however fast and far its replicas are. And as much for each follower.
+    /// For each shard: the same with those, however fast and far its replicas are.
     pub flight_bytes: usize,
     /// For each shard: rows that have been asked for and not yet read.
     pub pending_pull_bytes: usize,
     /// For each shard: entries handed to its rows and not yet applied. A pull waits behind at most this.
     pub apply_bytes: usize,
-    /// For each shard: the entries in one parcel of a copy, or in sixteen appends.
+    /// For each shard: the entries in one parcel of a copy, and those under way to a follower unless the majority has more.
     pub replication_bytes: usize,
     /// For the node: applied entries kept in memory for replicas that lag.
     pub log_cache_bytes: usize,

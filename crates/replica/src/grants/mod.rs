@@ -1,15 +1,17 @@
 //! Flow control: whoever holds a queue grants room in it, in bytes.
 //!
 //! Workers wait for pulls and not for pushes. But a push in the log is work that competes with pulls on every replica, in
-//! sockets and queues that know no priority. So only as much is let in as keeps a group busy, and a follower is sent only as
-//! much as keeps it busy ([`pipe`]). A backlog waits where it
-//! costs nothing: in the leader's [`inbox`], and mostly at the clients. [`stragglers`] says when a majority is not enough to go on.
+//! sockets and queues that know no priority. So only as much is let in as keeps a group busy ([`pipe`]), and each of its
+//! [`followers`]. A backlog waits where it costs nothing: in the leader's [`inbox`], and mostly at the clients.
+//! [`stragglers`] says when a majority is not enough to go on.
 
+mod followers;
 mod inbox;
 mod line;
 mod pipe;
 mod stragglers;
 
+pub(crate) use self::followers::Followers;
 pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
 pub(crate) use self::pipe::{Pipe, PipeBounds};
 pub(crate) use self::stragglers::{Congestion, Need, PERIODS_TO_GAIN, Straggler};

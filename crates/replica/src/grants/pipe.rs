@@ -1,4 +1,4 @@
-//! How many bytes may be under way to somebody who confirms them in order.
+//! How many bytes may be under way to a majority.
 //!
 //! Each confirmation is a grant. There is room for a few bytes to work on, and on top for those that only travel, at the rate
 //! that was lately confirmed. So neither distance nor a disk's syncs cap the rate, and whatever slows the far end shrinks
@@ -8,7 +8,6 @@
 //! the pipe's own making, so each cycle begins with less room than it calls for, as in TCP's BBR.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embedps_protocol::Time;
@@ -75,12 +74,8 @@ impl Pipe {
         self.bytes
     }
 
-    /// Whatever was sent earlier from the first of these indexes on is taken for lost.
-    pub(crate) fn send(&mut self, now: Time, indexes: RangeInclusive<u64>, bytes: usize) {
-        while let Some(lost) = self.sent.pop_back_if(|sent| sent.index >= *indexes.start()) {
-            self.bytes -= lost.bytes;
-        }
-        self.sent.push_back(Sent { index: *indexes.end(), bytes, at: now });
+    pub(crate) fn send(&mut self, now: Time, index: u64, bytes: usize) {
+        self.sent.push_back(Sent { index, bytes, at: now });
         (self.bytes, self.largest_bytes) = (self.bytes + bytes, self.largest_bytes.max(bytes));
     }
 
@@ -133,7 +128,7 @@ mod tests {
             }
             while pipe.has_room(BOUNDS) || due.is_empty() {
                 index += 1;
-                pipe.send(now, index..=index, BYTES);
+                pipe.send(now, index, BYTES);
                 idle_at = f64::max(idle_at, ms as f64) + BYTES as f64 / bytes_per_s * 1e3;
                 due.push_back((index, idle_at + delay_ms as f64));
             }

@@ -136,6 +136,11 @@ impl Replica {
             }
             RaftKind::AppendResponse => {
                 self.peers.knows(from, message.commit.index);
+                let is_progress = !message.reject && message.position.index > self.matched(from);
+                if let Some(leader) = self.leader.as_mut().filter(|it| is_progress && it.term == message.term)
+                {
+                    leader.followers.confirm(from);
+                }
             }
             _ => {}
         }
@@ -228,11 +233,6 @@ impl Replica {
                 if let (RaftKind::PreVote | RaftKind::Vote, Some(fourth)) = (ours.kind, self.fourth_voter(cx))
                 {
                     self.send_raft(cx, fourth, ours.clone());
-                }
-                if let (Some(leader), Some(last)) = (&mut self.leader, ours.entries.last()) {
-                    let bytes = ours.entries.iter().map(Entry::cost_bytes).sum();
-                    let pipe = leader.followers.entry(ReplicaId(message.to)).or_default();
-                    pipe.send(cx.now, ours.position.index + 1..=last.position.index, bytes);
                 }
                 self.send_raft(cx, ReplicaId(message.to), ours);
             }
@@ -331,7 +331,6 @@ impl Replica {
             raft.campaign(raft::CAMPAIGN_TRANSFER);
         }
         self.absorb(cx, Vec::new());
-        self.followers().into_iter().for_each(|follower| self.set_window(cx, follower));
         if self.has_entries_to_send() {
             cx.links.want_turn();
         }
@@ -348,47 +347,31 @@ impl Replica {
 
     /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
     pub(crate) fn send_entries(&mut self, cx: &mut Context) -> bool {
+        let (synced, bounds) = (self.log().synced, self.pipe_bounds(cx));
+        let newest_bytes =
+            self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
+        let Some((leader, raft)) = self.leader.as_ref().zip(self.engine.raft_mut()) else { return false };
+        // The library's window counts messages, and an entry is never split.
+        let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
+        // A follower must not be the limit where the majority has more room.
+        let window = window * leader.majority.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
         let mut has_sent = false;
-        for follower in self.followers() {
-            while self.send_next_append(cx, follower) {
+        for follower in self.state.members.members().map(|member| member.id).filter(|id| *id != self.meta.id)
+        {
+            let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
+            raft.adjust_max_inflight_msgs(follower.0, window.min(syncing));
+            let mut sent_from = 0;
+            while let Some(progress) = raft.prs().get(follower.0)
+                && (sent_from + 1..=synced).contains(&progress.next_idx)
+                && progress.next_idx > raft.store().base().index
+            {
+                sent_from = progress.next_idx;
+                raft.send_append(follower.0);
                 has_sent = true;
             }
         }
-        has_sent
-    }
-
-    /// Says whether there was one, and room for it.
-    fn send_next_append(&mut self, cx: &mut Context, follower: ReplicaId) -> bool {
-        let sendable = self.log().base().index + 1..=self.log().synced;
-        let Some(raft) = self.engine.raft_mut() else { return false };
-        let progress =
-            |raft: &raft::Raft<_>| raft.prs().get(follower.0).map(|it| (it.next_idx, it.is_paused()));
-        let before = progress(raft);
-        if !before.is_some_and(|(next, is_paused)| sendable.contains(&next) && !is_paused) {
-            return false;
-        }
-        raft.send_append(follower.0);
-        let has_moved = progress(raft) != before;
         self.absorb(cx, Vec::new());
-        self.set_window(cx, follower);
-        has_moved
-    }
-
-    /// The library's window counts messages, and the follower's room is in bytes. So that window is either ample or shut.
-    fn set_window(&mut self, cx: &Context, follower: ReplicaId) {
-        let (bounds, matched) = (self.follower_bounds(cx), self.matched(follower));
-        let (Some(leader), Some(raft)) = (&mut self.leader, self.engine.raft_mut()) else { return };
-        leader.followers.retain(|id, _| self.state.members.contains(*id));
-        let pipe = leader.followers.entry(follower).or_default();
-        pipe.confirm(cx.now, matched);
-        let ample = MAX_APPENDS_IN_FLIGHT * pipe.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
-        raft.adjust_max_inflight_msgs(follower.0, if pipe.has_room(bounds) { ample } else { 1 });
-    }
-
-    /// None, unless this replica leads.
-    fn followers(&self) -> Vec<ReplicaId> {
-        let members = self.state.members.members().map(|member| member.id);
-        members.filter(|id| self.leader.is_some() && *id != self.meta.id).collect()
+        has_sent
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {

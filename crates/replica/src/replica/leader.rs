@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
-    ReplicaId, SessionId, ShardId, SignedClaim, Time,
+    SessionId, ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
@@ -20,7 +20,7 @@ use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
 use crate::Screened;
 use crate::context::{Asker, Context};
-use crate::grants::{Inbox, InboxBounds, Offer, Pipe, PipeBounds, Pusher};
+use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds, Pusher};
 use crate::reserve::Loan;
 use crate::spare;
 use crate::trust::Probation;
@@ -33,8 +33,6 @@ const USUAL_SYNC_TICKS: u32 = 2;
 const LONG_SYNC_TICKS: u32 = 8;
 /// An entry waits for a turn on each of two nodes, too.
 pub(super) const TURNS_PER_ENTRY: u32 = 2;
-/// A follower has so many times the majority's working bytes, so that it is not the limit, and can catch up.
-const FOLLOWER_FACTOR: usize = 4;
 /// An entry is late if its majority takes this much longer than syncs and turns explain.
 const LATE_TICKS: u32 = 2;
 /// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
@@ -61,8 +59,8 @@ pub(super) struct Leader {
     /// The last map whose tables it has put into the log.
     pub(super) proposed_map: Option<Arc<ClusterMap>>,
     /// What is under way to a majority, and to each follower.
-    majority: Pipe,
-    pub(super) followers: BTreeMap<ReplicaId, Pipe>,
+    pub(super) majority: Pipe,
+    pub(super) followers: Followers,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
@@ -92,7 +90,7 @@ impl Leader {
             next_sequences: BTreeMap::new(),
             proposed_map: None,
             majority: Pipe::default(),
-            followers: BTreeMap::new(),
+            followers: Followers::default(),
             last_handover: now,
             aging: Aging::default(),
             checked: None,
@@ -123,9 +121,8 @@ impl Leader {
 
     pub(super) fn tick(&mut self, cx: &Context) {
         self.inbox.tick(cx.now);
-        for pipe in self.followers.values_mut().chain([&mut self.majority]) {
-            pipe.tick(cx.now, cx.limits.rate_period);
-        }
+        self.majority.tick(cx.now, cx.limits.rate_period);
+        self.followers.tick(cx.now, 2 * cx.limits.rate_period);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
             spare::give_back(&mut self.unapplied);
             spare::give_back(&mut self.unacknowledged);
@@ -305,7 +302,7 @@ impl Replica {
                     let cost_bytes = REQUEST_COST_BYTES + command.extra_bytes() + payload.len();
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
-                    leader.majority.send(cx.now, index..=index, cost_bytes);
+                    leader.majority.send(cx.now, index, cost_bytes);
                     leader.unapplied.push_back(Pending {
                         index,
                         asker,
@@ -363,15 +360,6 @@ impl Replica {
                 + self.sync_time(cx).min(cx.limits.tick * USUAL_SYNC_TICKS) * SYNCS_PER_ENTRY,
             period: cx.limits.rate_period,
             excess: self.sync_time(cx).div_duration_f64(cx.limits.tick * LONG_SYNC_TICKS).max(1.0),
-        }
-    }
-
-    pub(super) fn follower_bounds(&self, cx: &Context) -> PipeBounds {
-        let bounds = self.pipe_bounds(cx);
-        PipeBounds {
-            working_bytes: bounds.working_bytes * FOLLOWER_FACTOR,
-            travel_time: bounds.period,
-            ..bounds
         }
     }
 

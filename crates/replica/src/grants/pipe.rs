@@ -79,11 +79,12 @@ impl Pipe {
         (self.bytes, self.largest_bytes) = (self.bytes + bytes, self.largest_bytes.max(bytes));
     }
 
-    pub(crate) fn confirm(&mut self, now: Time, through: u64) {
+    pub(crate) fn confirm(&mut self, now: Time, through: u64, period: Duration) {
         while let Some(sent) = self.sent.pop_front_if(|sent| sent.index <= through) {
             self.bytes -= sent.bytes;
-            self.confirmed_bytes += sent.bytes;
             let delay = now - sent.at;
+            // A batch that took several periods must not pass for the work of one.
+            self.confirmed_bytes += (sent.bytes as f64 / delay.div_duration_f64(period).max(1.0)) as usize;
             self.least_delay = Some(self.least_delay.map_or(delay, |least| least.min(delay)));
         }
     }
@@ -123,7 +124,7 @@ mod tests {
             let now = start + Duration::from_millis(ms);
             pipe.tick(now, BOUNDS.period);
             while let Some((index, _)) = due.pop_front_if(|(_, at)| ms % turn_ms == 0 && *at <= ms as f64) {
-                pipe.confirm(now, index);
+                pipe.confirm(now, index, BOUNDS.period);
                 confirmed += if ms >= 9000 { BYTES } else { 0 };
             }
             while pipe.has_room(BOUNDS) || due.is_empty() {

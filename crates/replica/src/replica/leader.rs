@@ -397,7 +397,7 @@ impl Replica {
             };
             let leader = self.leader_mut();
             leader.inbox.answered(pending.pusher);
-            leader.majority.confirm(cx.now, index);
+            leader.majority.confirm(cx.now, index, cx.limits.rate_period);
             let delay = (cx.now - pending.admitted)
                 .saturating_sub(sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
             cx.congestion.answered(pending.cost_bytes, delay > cx.limits.tick * LATE_TICKS);

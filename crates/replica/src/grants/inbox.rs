@@ -6,8 +6,8 @@
 //!
 //! Granted and unasked requests each have half of the room, so neither kind can shut out the other.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{PushTag, SessionId, Time};
@@ -59,14 +59,25 @@ pub(crate) struct Inbox<A, R> {
     /// Of those, and of the granted pushes that wait.
     granted_bytes: usize,
     unasked_bytes: usize,
-    /// How many requests of each pusher have been taken in and not answered.
-    unanswered: BTreeMap<Pusher, usize>,
+    /// Who has pushed in this period, and how many had in the one before. Their next pushes may be in the sockets.
+    pushers: BTreeSet<u64>,
+    earlier_pushers: usize,
+    period_began: Time,
 }
 
 impl<A, R> Default for Inbox<A, R> {
     fn default() -> Self {
-        let (requests, offers, grants, unanswered) = Default::default();
-        Self { requests, offers, grants, granted_bytes: 0, unasked_bytes: 0, unanswered }
+        let (requests, offers, grants, pushers, period_began) = Default::default();
+        Self {
+            requests,
+            offers,
+            grants,
+            granted_bytes: 0,
+            unasked_bytes: 0,
+            pushers,
+            earlier_pushers: 0,
+            period_began,
+        }
     }
 }
 
@@ -77,7 +88,7 @@ impl InboxBounds {
 }
 
 impl<A, R> Inbox<A, R> {
-    /// Says whether there was room. If so, call [`Self::answered`] in the end.
+    /// Says whether there was room.
     pub(crate) fn take_in(
         &mut self,
         now: Time,
@@ -101,7 +112,6 @@ impl<A, R> Inbox<A, R> {
         } else {
             return false;
         };
-        *self.unanswered.entry(pusher).or_default() += 1;
         self.requests.join(now, pusher, bytes, Waiting { request, bytes, was_granted, loan });
         true
     }
@@ -140,18 +150,16 @@ impl<A, R> Inbox<A, R> {
         Some((request, loan))
     }
 
-    pub(crate) fn answered(&mut self, pusher: Pusher) {
-        let count = self.unanswered.get_mut(&pusher).expect("it was taken in");
-        *count -= 1;
-        if *count == 0 {
-            self.unanswered.remove(&pusher);
-        }
+    /// Only a session that is known to exist counts, so their bound is this set's too.
+    pub(crate) fn count_pusher(&mut self, session: SessionId) {
+        self.pushers.insert(session.index);
     }
 
     /// For a session whose last push had `push_bytes`: its share of twice the log's room, which keeps the log busy, or else
     /// two such pushes. But all the shares together must fit, and each must even if it arrives at once.
     pub(crate) fn standing_grant(&self, push_bytes: usize, log_bytes: usize, bounds: InboxBounds) -> u64 {
-        let sessions = (self.unanswered.len() + self.offers.askers() + self.grants.len()).max(1);
+        let waiting = self.requests.askers() + self.offers.askers() + self.grants.len();
+        let sessions = waiting.max(self.pushers.len()).max(self.earlier_pushers).max(1);
         let wanted_bytes = (2 * log_bytes / sessions).max(2 * push_bytes);
         // Behind a backlog, the log has no room for what is sent now.
         let has_backlog =
@@ -161,7 +169,10 @@ impl<A, R> Inbox<A, R> {
     }
 
     /// A push that comes after its grant has lapsed counts as unasked.
-    pub(crate) fn tick(&mut self, now: Time) {
+    pub(crate) fn tick(&mut self, now: Time, period: Duration) {
+        if now - self.period_began >= period {
+            (self.period_began, self.earlier_pushers) = (now, std::mem::take(&mut self.pushers).len());
+        }
         let lapsed = self.grants.extract_if(.., |_, grant| now >= grant.until);
         self.granted_bytes -= lapsed.map(|(_, grant)| grant.bytes).sum::<usize>();
     }
@@ -215,7 +226,6 @@ mod tests {
             assert!(inbox.bytes() <= BOUNDS.bytes / 2 + PUSH_BYTES);
             assert!(inbox.standing_grant(PUSH_BYTES, 1 << 20, BOUNDS) < PUSH_BYTES as u64);
             let (client, _) = inbox.pop().unwrap();
-            inbox.answered(Some(session(client)));
             served[client as usize] += 1;
             offer(&mut inbox, client, PUSH_BYTES);
             // Asking more often gains nothing.
@@ -234,7 +244,7 @@ mod tests {
         assert_eq!([(); 3].map(|()| inbox.grant(now, BOUNDS, &reserve).is_some()), [true, true, false]);
         let mut arrives = |client| inbox.take_in(now, (Some(session(client)), 20 << 20, 0), BOUNDS, &reserve);
         assert_eq!([7, 8, 9, 0].map(&mut arrives), [true, true, false, true]);
-        inbox.tick(now + BOUNDS.grant_lifetime);
+        inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
         assert_eq!(inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker), Some(2));
     }
 

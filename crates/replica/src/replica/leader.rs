@@ -50,7 +50,7 @@ pub(super) struct Leader {
     /// Of the entry that opened the term. Until it is applied, the state may lack earlier leaders' entries.
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
-    inbox: Inbox<Asker, (Asker, Proposal)>,
+    pub(super) inbox: Inbox<Asker, (Asker, Proposal)>,
     /// These two are in the log, and `majority` counts their bytes.
     unapplied: VecDeque<Pending>,
     unacknowledged: VecDeque<(Pending, Outcome)>,
@@ -73,7 +73,6 @@ pub(super) struct Leader {
 struct Pending {
     index: u64,
     asker: Asker,
-    pusher: Pusher,
     cost_bytes: usize,
     admitted: Time,
     _loan: Loan,
@@ -120,7 +119,7 @@ impl Leader {
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
-        self.inbox.tick(cx.now);
+        self.inbox.tick(cx.now, 2 * cx.limits.rate_period);
         self.majority.tick(cx.now, cx.limits.rate_period);
         self.followers.tick(cx.now, 2 * cx.limits.rate_period);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
@@ -284,7 +283,7 @@ impl Replica {
         while self.has_admissible(cx)
             && let Some(((asker, proposal), _loan)) = self.leader_mut().inbox.pop()
         {
-            let (tag, pusher) = (proposal.tag(), proposal.pusher());
+            let tag = proposal.tag();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
                 Proposal::Push { tag, tables_version, batch, screened, .. } => {
@@ -303,18 +302,10 @@ impl Replica {
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.majority.send(cx.now, index, cost_bytes);
-                    leader.unapplied.push_back(Pending {
-                        index,
-                        asker,
-                        pusher,
-                        cost_bytes,
-                        admitted: cx.now,
-                        _loan,
-                    });
+                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += 1;
-                    self.leader_mut().inbox.answered(pusher);
                     self.respond(cx, asker, Err(decline));
                 }
             }
@@ -396,7 +387,6 @@ impl Replica {
                 Outcome::Other(answer) => Ok(answer),
             };
             let leader = self.leader_mut();
-            leader.inbox.answered(pending.pusher);
             leader.majority.confirm(cx.now, index, cx.limits.rate_period);
             let delay = (cx.now - pending.admitted)
                 .saturating_sub(sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);

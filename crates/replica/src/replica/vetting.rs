@@ -55,6 +55,7 @@ impl Replica {
         }
         let map = cx.map.clone().ok_or(Decline::Uninitialized)?;
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
+        self.leader_mut().inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
         match verdict.and_then(|()| self.check_memory(cx, &batch)) {
             Ok(()) => Ok((Command::Push(tag), batch)),

@@ -66,6 +66,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [056: The link](056-link.md)
 - [057: The early commit](057-early-commit.md)
 - [059: A worker's lag is counted in pushes](059-bounded-lag.md)
+- [060: Grants](060-grants.md)
 - [062: One measure of a node's health](062-delay.md)
 - [063: Voters stand by rank](063-elections-by-rank.md)
 - [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)

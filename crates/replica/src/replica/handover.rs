@@ -72,7 +72,7 @@ impl Replica {
         }
         let voters = self.voters(cx);
         let delay = voters.slow_leader(leader);
-        let has_lasted = self.complaints.suspect(cx.now, delay.is_some()) >= 8 * cx.limits.slow_span;
+        let has_lasted = self.complaints.suspect(cx.now, delay.is_some()) >= 4 * cx.limits.slow_span;
         let Some(delay) = delay.filter(|_| has_lasted || !voters.are_mostly_slow()) else { return };
         let complaint = Complaint { leader, term: self.meta.term, delay };
         for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {

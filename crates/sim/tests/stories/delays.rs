@@ -24,7 +24,9 @@ fn narrow_uplinks(world: &mut World, nodes: &[usize], bytes_per_s: f64) {
 
 #[test]
 fn a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second() {
-    for (shards, times, may_keep_up) in [(1, 100, false), (4, 20, true), (4, 40, false), (4, 100, false)] {
+    for (shards, times, may_keep_up) in
+        [(1, 100, false), (4, 20, true), (4, 40, true), (4, 60, false), (4, 100, false)]
+    {
         tell(busy(shards), |world| {
             let ([slowed, ..], since) = (cast(world), world.now());
             world.slow_down(slowed, times);

@@ -11,6 +11,9 @@ pub struct Limits {
     pub resend: Duration,
     /// A node that leaves a probe unanswered for this long is steered round.
     pub silence: Duration,
+    /// An answer within this time earns retries back. With a laxer measure, clients fill their link's queue until it
+    /// drops packets, and connections with them.
+    pub prompt: Duration,
     /// A shard that fails for this long is unavailable. It must outlast an election.
     pub outage: Duration,
     /// The shortest time between two requests for the map.
@@ -50,6 +53,7 @@ impl Default for Limits {
             max_backoff: Duration::from_millis(200),
             resend: Duration::from_secs(1),
             silence: Duration::from_millis(30),
+            prompt: Duration::from_millis(200),
             outage: Duration::from_secs(2),
             map_period: Duration::from_millis(250),
             min_hedge: Duration::from_millis(8),

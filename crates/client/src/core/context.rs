@@ -7,6 +7,7 @@ use embedps_protocol::{Address, Op, Request, ShardId, Time};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::budget::{Budget, Retry};
 use super::entry::Entries;
 use super::map::MapState;
 use super::nodes::Nodes;
@@ -31,6 +32,7 @@ pub(super) struct Context {
     pub routes: BTreeMap<ShardId, Route>,
     pub trouble: Option<Trouble>,
     pub entries: Entries,
+    pub budget: Budget,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -50,6 +52,7 @@ impl Context {
             routes: BTreeMap::new(),
             trouble: None,
             entries: Entries::new(seed),
+            budget: Budget::default(),
             last_serial: 0,
             next_wake_all: now,
         }
@@ -93,6 +96,11 @@ impl Context {
         let waiting: Vec<_> = self.timers.by_task.keys().copied().collect();
         self.next_wake_all = self.now + Duration::from_millis((waiting.len() / WAKES_PER_MS) as u64);
         waiting.into_iter().for_each(|task| self.wake(task));
+    }
+
+    /// Asks the retry budget. Whoever is told yes must send, and whoever is told no asks again later.
+    pub(super) fn may_retry(&mut self, retry: Retry) -> bool {
+        self.budget.borrow(retry, &self.limits) || self.budget.trickle(self.now, retry, &self.limits)
     }
 
     /// When to try again after this many failures in a row.

@@ -4,6 +4,7 @@
 //! the refreshing of the map. An input changes a task's state and wakes it; the task then sends whatever its
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
+mod budget;
 mod claims;
 mod context;
 mod entry;
@@ -104,12 +105,11 @@ pub struct Core {
 impl Core {
     /// A client that fetches the map from one of `seeds`. It takes no calls until [`Core::map`] is there.
     pub fn new(seeds: Vec<Address>, limits: Limits, seed: u64, now: Time) -> Self {
-        let pulls = Pulls::new(&limits);
         let mut cx = Context::new(seeds, limits, seed, now);
         cx.wake(Task::Map);
         Self {
             cx,
-            pulls,
+            pulls: Pulls::default(),
             pushes: Pushes::default(),
             tables: TableCalls::default(),
             closed: false,

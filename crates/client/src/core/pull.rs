@@ -1,9 +1,8 @@
 //! Gets each part of a pull from whichever replica answers first, so that no pull depends on one node.
 //!
 //! A part goes to the entry node of its replica set. It goes to another at once if that one declines or loses its
-//! connection. If it is merely late it is *hedged*, within a budget, so that overload does not feed itself;
-//! once a probe has shown the node to be silent, it is *rescued*. Rescues have a budget too, because under overload
-//! every node looks silent now and then. It holds a whole pull, and without it a silence must last much longer.
+//! connection. If it is merely late it is *hedged*, as far as the retry budget allows. That allows more once a probe
+//! has shown the node to be silent, and more again when the silence has lasted.
 //!
 //! Every copy is sent after the pull was called, and carries the claims for the pushes saved by then. So
 //! whichever answer comes first is fresh enough and holds the client's own pushes.
@@ -17,39 +16,31 @@ use embedps_protocol::{Address, Answer, Claims, Decline, Op, Refusal, ShardId, T
 use embedps_table::{Table, batch};
 use rand::Rng;
 
+use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::entry::Message;
 use super::latency::Latency;
 use super::slices::Slices;
 use super::{CallId, Output, Skip, claims};
-use crate::{Error, Limits, Outage, PullPlan, Pulled};
+use crate::{Error, Outage, PullPlan, Pulled};
 
 /// A node hangs up on a read token that sends much more than this at once.
 const MAX_KEY_BYTES: usize = MAX_READ_REQUEST_BYTES / 2;
 /// The copies of a part whose answers are still accepted.
 const MAX_COPIES: usize = 8;
-/// The rescues that each part earns, and the fewest that can be saved up.
-const RESCUE_SHARE: f64 = 0.05;
-const MIN_RESCUE_BURST: f64 = 16.0;
-/// With none left, a node has this many times as long to answer a probe.
-const PATIENCE_WITHOUT_RESCUES: u32 = 8;
+/// A part is taken for lost when its node has had so many times as long as it needs to answer a probe.
+const SILENCES_UNTIL_LOST: u32 = 8;
 
 const UNVERIFIED: &str = "it has changed its leader too often since this client's last push to tell whether it still \
                           holds that; the next pull goes ahead without the check";
 
+#[derive(Default)]
 pub(super) struct Pulls {
     calls: BTreeMap<CallId, Call>,
     parts: BTreeMap<u64, Part>,
     /// For a shard that is failing, a part that outlives its call, cut down to one key, to notice the recovery.
     canaries: BTreeMap<ShardId, u64>,
     latency: Latency,
-    budget: Budget,
-}
-
-struct Budget {
-    hedges: f64,
-    rescues_spent: f64,
-    rescue_burst: f64,
 }
 
 struct Call {
@@ -82,6 +73,8 @@ struct Part {
     /// Sent and not answered, oldest first.
     copies: Vec<Sent>,
     attempts: Attempt,
+    /// A copy has been declined since the last was sent, which pays for the next.
+    is_answered: bool,
     /// The nodes that have declined since the last pause ended.
     declined: Vec<Address>,
     pauses: u32,
@@ -97,13 +90,6 @@ struct Sent {
 }
 
 impl Pulls {
-    pub(super) fn new(limits: &Limits) -> Self {
-        let (calls, parts, canaries, latency) = Default::default();
-        let budget =
-            Budget { hedges: limits.hedge_burst, rescues_spent: 0.0, rescue_burst: MIN_RESCUE_BURST };
-        Self { calls, parts, canaries, latency, budget }
-    }
-
     pub(super) fn start(
         &mut self,
         cx: &mut Context,
@@ -138,6 +124,7 @@ impl Pulls {
                 deadline,
                 copies: Vec::new(),
                 attempts: 0,
+                is_answered: false,
                 declined: Vec::new(),
                 pauses: 0,
                 paused_until: None,
@@ -154,10 +141,7 @@ impl Pulls {
             serials.push(serial);
             cx.stats.pulls += 1;
         }
-        let (budget, parts) = (&mut self.budget, serials.len() as f64);
-        budget.hedges = (budget.hedges + parts * cx.limits.hedge_share).min(cx.limits.hedge_burst);
-        budget.rescues_spent = (budget.rescues_spent - parts * RESCUE_SHARE).max(0.0);
-        budget.rescue_burst = budget.rescue_burst.max(parts);
+        cx.budget.pull_began(serials.len(), &cx.limits);
         let (tables, pulled) = (plan.tables.clone(), Pulled::default());
         let (lull_at, has_shared_messages) = (cx.now, messages.iter().any(|it| it.parts.len() > 1));
         if let Some(late_after) = messages.iter().map(|message| self.late_after(cx, message.bytes)).min() {
@@ -216,7 +200,7 @@ impl Pulls {
         }
         // A probe's answer may have to queue behind rows.
         let patience = cx.limits.silence.max(2 * self.latency.usual(part.message_bytes));
-        Some(part.advance(cx, serial, late_after, patience, &mut self.budget).min(give_up_at))
+        Some(part.advance(cx, serial, late_after, patience).min(give_up_at))
     }
 
     pub(super) fn handle(
@@ -229,6 +213,8 @@ impl Pulls {
         let Some(part) = self.parts.get_mut(&serial) else { return };
         let Some(at) = part.copies.iter().position(|copy| copy.attempt == attempt) else { return };
         let (call, shard) = (part.call, part.shard);
+        part.is_answered = true;
+        cx.note_round_trip(cx.now - part.copies[at].at);
         match result {
             Ok(Answer::Rows(rows)) if rows.len() == part.answer_bytes || call.is_none() => {
                 if part.is_timed {
@@ -239,7 +225,6 @@ impl Pulls {
                     }
                     self.latency.record(part.message_bytes, cx.now - part.copies[at].at);
                 }
-                cx.note_round_trip(cx.now - part.copies[at].at);
                 cx.route(shard).unavailable_at = None;
                 let Some(rows) = part.slices.add(rows) else { return self.go_on(cx, serial) };
                 self.remove(cx, serial);
@@ -380,14 +365,7 @@ impl Part {
     }
 
     /// Sends a copy if one is called for, and says when to look again.
-    fn advance(
-        &mut self,
-        cx: &mut Context,
-        serial: u64,
-        late_after: Duration,
-        patience: Duration,
-        budget: &mut Budget,
-    ) -> Time {
+    fn advance(&mut self, cx: &mut Context, serial: u64, late_after: Duration, patience: Duration) -> Time {
         let (now, shard) = (cx.now, self.shard);
         while let Some(at) = self.copies.iter().position(|it| it.connection != cx.nodes.connection(&it.node))
         {
@@ -395,9 +373,7 @@ impl Part {
         }
         // The copies that may still be answered soon.
         let lost_after = cx.limits.resend.max(4 * late_after);
-        let may_rescue = budget.rescues_spent < budget.rescue_burst;
-        let silence = if may_rescue { patience } else { patience * PATIENCE_WITHOUT_RESCUES };
-        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, silence);
+        let is_live = |copy: &&Sent| now < copy.at + lost_after && !cx.is_silent(&copy.node, shard, patience);
         let live: Vec<_> =
             self.copies.iter().filter(is_live).map(|copy| (copy.node.clone(), copy.at)).collect();
         let late_at = live.last().map(|(_, at)| *at + late_after);
@@ -417,14 +393,13 @@ impl Part {
             let is_lost = now >= last.at + lost_after;
             free.retain(|node| is_lost && self.copies.iter().all(|copy| copy.node != *node));
         }
-        let may_send = live.is_empty() || budget.hedges >= 1.0;
-        match self.quickest(cx, free).filter(|_| may_send) {
-            Some(node) => {
-                if !live.is_empty() {
-                    budget.hedges -= 1.0;
-                } else if may_rescue && !self.copies.is_empty() {
-                    budget.rescues_spent += 1.0;
-                }
+        let retry = self.copies.last().filter(|_| !self.is_answered).map(|last| match live.is_empty() {
+            false => Retry::Hedge,
+            true if now < last.at + lost_after.min(patience * SILENCES_UNTIL_LOST) => Retry::AroundSilence,
+            true => Retry::Resend,
+        });
+        match self.quickest(cx, free) {
+            Some(node) if retry.is_none_or(|retry| cx.may_retry(retry)) => {
                 self.send(cx, serial, node);
                 now + late_after
             }
@@ -434,7 +409,7 @@ impl Part {
                 self.pauses += 1;
                 *self.paused_until.insert(cx.backoff(self.pauses - 1))
             }),
-            None => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
+            _ => now + (patience / 2).max((now - self.started) / 8).min(cx.limits.max_backoff),
         }
     }
 
@@ -461,7 +436,7 @@ impl Part {
         if self.copies.len() == MAX_COPIES {
             self.forget_copy(cx, 0);
         }
-        self.attempts = self.attempts.wrapping_add(1);
+        (self.attempts, self.is_answered) = (self.attempts.wrapping_add(1), false);
         let Self { shard, tables_version, attempts: attempt, .. } = *self;
         let op =
             Op::Pull { shard, claims: self.claims.clone(), tables_version, hedge, keys: self.keys.clone() };

@@ -63,7 +63,10 @@ impl Context {
     /// A node has answered, or refused a connection, after so long. It is prompt within the longest backoff.
     /// With a laxer measure, clients fill their link's queue until it drops packets, and connections with them.
     pub(super) fn note_round_trip(&mut self, took: Duration) {
-        if took <= self.limits.max_backoff {
+        if self.budget.answered(self.now, took, &self.limits) {
+            self.wake_all();
+        }
+        if took <= self.limits.prompt {
             if self.is_swamped() {
                 self.wake_all();
             }

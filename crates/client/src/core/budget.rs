@@ -1,0 +1,139 @@
+//! The retry budget: what a client may send without having had an answer.
+//!
+//! First tries are free, and so is one more try for each answer, since neither can outgrow the work. All else is sent
+//! because something is late, which under overload is everything, and would keep it so after the load has gone. So it
+//! is borrowed here, and must be earned back:
+//!
+//! - A copy of a pull that may yet be answered is a bet. First tries earn those back, so they stay a small share.
+//! - Probes, resends and new connections are repairs. Prompt answers earn those back, since they show that the way is
+//!   clear. A client that nobody answers in time soon has only a trickle, and then speeds up as TCP's slow start does.
+
+use std::time::Duration;
+
+use embedps_protocol::Time;
+
+use crate::Limits;
+
+/// All amounts are in requests for rows. A question is much smaller, but may take a new connection.
+const QUESTION_PRICE: f64 = 0.25;
+const MAX_REPAIRS: f64 = 16.0;
+const EARNED_BY_PROMPT_ANSWER: f64 = 2.0;
+/// Beyond the hedges, there is room to go round silent nodes with a whole pull, and with at least so many parts.
+const MIN_ROOM_AROUND_SILENCE: f64 = 16.0;
+/// On a large cluster, hedges can be saved up for this share of a pull.
+const HEDGED_SHARE_OF_PULL: f64 = 0.125;
+/// The trickle: so many probes and as many resends in each [`Limits::resend`], and a map in each [`Limits::outage`].
+const TRICKLE: u32 = 3;
+
+/// Why something is to be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Retry {
+    /// A pull is late.
+    Hedge,
+    /// A pull is late, and its node has ignored a probe. Under overload every node does so now and then.
+    AroundSilence,
+    /// A request is taken for lost.
+    Resend,
+    /// A node has not answered the last probe, or its connection has failed.
+    Probe,
+    /// The map may be out of date.
+    Map,
+}
+
+#[derive(Default)]
+pub(super) struct Budget {
+    bets: f64,
+    repairs: f64,
+    widest_pull_parts: f64,
+    has_refused_resend: bool,
+    last_prompt_answer: Option<Time>,
+    /// When the trickle next allows a resend, a probe and a map. Each has its own, so that none starves another.
+    next_trickle: [Time; 3],
+}
+
+impl Budget {
+    pub(super) fn pull_began(&mut self, parts: usize, limits: &Limits) {
+        self.bets = (self.bets - parts as f64 * limits.hedge_share).max(0.0);
+        self.widest_pull_parts = self.widest_pull_parts.max(parts as f64);
+    }
+
+    /// A node has answered, or refused a connection, after so long. Says whether a resend has been waiting for that.
+    pub(super) fn answered(&mut self, now: Time, took: Duration, limits: &Limits) -> bool {
+        if took > limits.prompt {
+            return false;
+        }
+        self.repairs = (self.repairs - EARNED_BY_PROMPT_ANSWER).max(0.0);
+        self.last_prompt_answer = Some(now);
+        std::mem::take(&mut self.has_refused_resend)
+    }
+
+    pub(super) fn has_prompt_answer_since(&self, time: Time) -> bool {
+        self.last_prompt_answer >= Some(time)
+    }
+
+    /// Says whether there was room for it.
+    pub(super) fn borrow(&mut self, retry: Retry, limits: &Limits) -> bool {
+        let hedges = limits.hedge_burst.max(self.widest_pull_parts * HEDGED_SHARE_OF_PULL) - self.repairs;
+        let (debt, price, limit) = match retry {
+            Retry::Hedge => (&mut self.bets, 1.0, hedges),
+            Retry::AroundSilence => {
+                (&mut self.bets, 1.0, hedges + self.widest_pull_parts.max(MIN_ROOM_AROUND_SILENCE))
+            }
+            Retry::Resend => (&mut self.repairs, 1.0, MAX_REPAIRS),
+            Retry::Probe | Retry::Map => (&mut self.repairs, QUESTION_PRICE, MAX_REPAIRS),
+        };
+        let fits = *debt + price <= limit;
+        *debt += if fits { price } else { 0.0 };
+        self.has_refused_resend |= !fits && retry == Retry::Resend;
+        fits
+    }
+
+    /// For a repair that there is no room for: says whether it is time for one all the same.
+    pub(super) fn trickle(&mut self, now: Time, retry: Retry, limits: &Limits) -> bool {
+        let (kind, period) = match retry {
+            Retry::Hedge | Retry::AroundSilence => return false,
+            Retry::Resend => (0, limits.resend / TRICKLE),
+            Retry::Probe => (1, limits.resend / TRICKLE),
+            Retry::Map => (2, limits.outage),
+        };
+        let is_due = now >= self.next_trickle[kind];
+        if is_due {
+            self.next_trickle[kind] = now + period;
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn exhaust(budget: &mut Budget, retry: Retry) -> usize {
+        (0..).take_while(|_| budget.borrow(retry, &Limits::default())).count()
+    }
+
+    #[test]
+    fn hedges_leave_room_to_go_round_a_silent_node_and_only_first_tries_earn_them_back() {
+        let (mut budget, limits) = (Budget::default(), Limits::default());
+        budget.pull_began(512, &limits);
+        assert_eq!(
+            (exhaust(&mut budget, Retry::Hedge), exhaust(&mut budget, Retry::AroundSilence)),
+            (64, 512)
+        );
+        budget.answered(Time::default(), Duration::ZERO, &limits);
+        assert_eq!(exhaust(&mut budget, Retry::AroundSilence), 0);
+        budget.pull_began(512, &limits);
+        assert_eq!((exhaust(&mut budget, Retry::Hedge), exhaust(&mut budget, Retry::AroundSilence)), (0, 23));
+    }
+
+    #[test]
+    fn repairs_crowd_out_hedges_and_only_prompt_answers_earn_them_back() {
+        let (mut budget, limits) = (Budget::default(), Limits::default());
+        assert_eq!((exhaust(&mut budget, Retry::Probe), exhaust(&mut budget, Retry::Hedge)), (64, 0));
+        budget.pull_began(100, &limits);
+        budget.answered(Time::default(), 2 * limits.prompt, &limits);
+        assert_eq!(exhaust(&mut budget, Retry::Probe), 0);
+        budget.answered(Time::default(), limits.prompt, &limits);
+        assert_eq!(exhaust(&mut budget, Retry::Resend), 2);
+    }
+}

@@ -25,8 +25,6 @@ pub struct Limits {
     pub hedge_share: f64,
     /// The hedges that can be saved up.
     pub hedge_burst: f64,
-    /// A replica that has declined is the last choice for its shard. After this long it is probed.
-    pub shun: Duration,
 
     /// When a shard's oldest push has waited this long, the other replicas are asked who leads.
     pub push_late: Duration,
@@ -59,7 +57,6 @@ impl Default for Limits {
             min_hedge: Duration::from_millis(8),
             hedge_share: 0.045,
             hedge_burst: 16.0,
-            shun: Duration::from_millis(200),
             push_late: Duration::from_millis(150),
             relay_sets: 16,
             max_relayed_bytes: 64 << 10,

@@ -208,7 +208,7 @@ fn draw_client_limits(dice: &mut Dice) -> embedps_client::Limits {
         resend: ms(tiny(100, 800, 1000)),
         outage: ms(tiny(500, 2000, 2000)),
         min_hedge: ms(tiny(1, 8, 8)),
-        shun: ms(tiny(10, 1000, 1000)),
+        prompt: ms(tiny(10, 1000, 200)),
         push_late: ms(tiny(30, 150, 150)),
         relay_sets: tiny(1, 2, usual.relay_sets as u64) as usize,
         in_flight_bytes: tiny(100, 10_000, usual.in_flight_bytes as u64) as usize,

@@ -16,6 +16,8 @@ use super::context::{Attempt, Context, Topic};
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
+/// A node that declines a pull counts as at least so many times as slow as usual, and so is avoided for a second or two.
+const DECLINE_SLOWNESS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Nodes(BTreeMap<Address, Node>);
@@ -59,6 +61,10 @@ pub struct Pace {
 }
 
 impl Node {
+    fn learn(&mut self, now: Time, times_usual: f64) {
+        self.slowness = (0.75 * self.slowness(now) + 0.25 * (times_usual.clamp(0.5, 50.0) - 1.0), now);
+    }
+
     fn slowness(&self, now: Time) -> f64 {
         let half_lives = (now - self.slowness.1).div_duration_f64(SLOWNESS_HALF_LIFE);
         self.slowness.0 / f64::from(1u32 << (half_lives as u32).min(31))
@@ -131,9 +137,13 @@ impl Nodes {
     }
 
     pub(super) fn pull_took(&mut self, now: Time, address: &Address, took: Duration, usual: Duration) {
-        let (node, ratio) = (self.node(address), took.div_duration_f64(usual));
+        let node = self.node(address);
         node.pace.pull = if node.pace.pull.is_zero() { took } else { (7 * node.pace.pull + took) / 8 };
-        node.slowness = (0.75 * node.slowness(now) + 0.25 * (ratio.clamp(0.5, 50.0) - 1.0), now);
+        node.learn(now, took.div_duration_f64(usual));
+    }
+
+    pub(super) fn pull_declined(&mut self, now: Time, address: &Address, took: Duration, usual: Duration) {
+        self.node(address).learn(now, took.div_duration_f64(usual).max(DECLINE_SLOWNESS));
     }
 
     /// In proportion to how long a small pull takes there.

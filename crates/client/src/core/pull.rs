@@ -249,9 +249,7 @@ impl Pulls {
             _ => {
                 let copy = part.forget_copy(cx, at);
                 let (took, usual) = (cx.now - copy.at, self.latency.usual(part.message_bytes));
-                if took > usual {
-                    cx.nodes.pull_took(cx.now, &copy.node, took, usual);
-                }
+                cx.nodes.pull_declined(cx.now, &copy.node, took, usual);
                 part.declined.push(copy.node);
                 cx.wake(Task::Pull(serial));
             }
@@ -414,13 +412,13 @@ impl Part {
     }
 
     /// It does not depend on what else is under way, so the parts of one message stay together.
-    fn quickest(&self, cx: &mut Context, mut nodes: Vec<Address>) -> Option<Address> {
+    fn quickest(&self, cx: &Context, mut nodes: Vec<Address>) -> Option<Address> {
         nodes.sort_unstable();
         let first = self.rotation.checked_rem(nodes.len())?;
         nodes.rotate_left(first);
         let ranked = nodes.into_iter().map(|node| {
             let tried = self.copies.iter().any(|copy| copy.node == node);
-            ((tried, cx.is_shunned(self.shard, &node)), cx.nodes.pace(cx.now, &node), node)
+            (tried, cx.nodes.pace(cx.now, &node), node)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., node)| node)
     }

@@ -50,7 +50,7 @@ pub(super) struct Way {
 impl Route {
     /// Whether a pull may simply be sent to the entry node.
     pub(super) fn is_untroubled(&self) -> bool {
-        self.unavailable_at.is_none() && !self.is_unverified && self.declines.is_empty()
+        self.unavailable_at.is_none() && !self.is_unverified
     }
 }
 
@@ -165,17 +165,6 @@ impl Context {
             }
         }
         Some(as_of)
-    }
-
-    /// Whether the node's last word on the shard was to decline. If that was a while ago it is asked again, by
-    /// a probe: a real pull would keep a worker waiting for as long as a slow node takes to say no.
-    pub(super) fn is_shunned(&mut self, shard: ShardId, node: &Address) -> bool {
-        let declines = self.routes.get(&shard).map_or(&[][..], |route| &route.declines);
-        let Some((_, at, _)) = declines.iter().find(|(from, ..)| from == node) else { return false };
-        if self.now >= *at + self.limits.shun {
-            self.probe(node, shard);
-        }
-        true
     }
 
     /// Straight to the leader, or through another member, or `None` while it must be searched for.

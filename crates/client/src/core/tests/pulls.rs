@@ -75,6 +75,26 @@ fn a_paused_node_costs_one_short_wait_and_is_avoided_until_it_answers_a_probe() 
 }
 
 #[test]
+fn a_replica_that_declines_is_seldom_asked_and_gets_its_share_back() {
+    let mut story = Story::new(1, Limits::default());
+    let asked = [Err(Decline::Behind), row()].map(|answer_of_b| {
+        let mut asked = 0;
+        for _ in 0..200 {
+            story.pull(&[0], Skip::Nothing, FOREVER);
+            while let Some(sent) = story.sent.pop() {
+                let is_b = sent.0.as_str() == "b";
+                asked += usize::from(is_b);
+                story.reply(&sent, if is_b { answer_of_b.clone() } else { row() });
+            }
+            assert_eq!(story.pulled(), []);
+            story.wait_ms(100);
+        }
+        asked
+    });
+    assert!(asked[0] <= 12 && asked[1] >= 40, "{asked:?}");
+}
+
+#[test]
 fn hedges_to_nodes_that_are_merely_slow_stay_within_the_budget() {
     let mut story = Story::new(1, Limits::default());
     for step in 0..1000 {

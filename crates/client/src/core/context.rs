@@ -12,7 +12,6 @@ use super::entry::Entries;
 use super::map::MapState;
 use super::nodes::Nodes;
 use super::routes::{Route, Way};
-use super::swamp::Trouble;
 use super::{CallId, Output, Stats};
 use crate::Limits;
 
@@ -30,7 +29,6 @@ pub(super) struct Context {
     pub map: MapState,
     pub nodes: Nodes,
     pub routes: BTreeMap<ShardId, Route>,
-    pub trouble: Option<Trouble>,
     pub entries: Entries,
     pub budget: Budget,
     last_serial: u64,
@@ -50,7 +48,6 @@ impl Context {
             map: MapState::new(seeds),
             nodes: Nodes::default(),
             routes: BTreeMap::new(),
-            trouble: None,
             entries: Entries::new(seed),
             budget: Budget::default(),
             last_serial: 0,
@@ -101,6 +98,12 @@ impl Context {
     /// Asks the retry budget. Whoever is told yes must send, and whoever is told no asks again later.
     pub(super) fn may_retry(&mut self, retry: Retry) -> bool {
         self.budget.borrow(retry, &self.limits) || self.budget.trickle(self.now, retry, &self.limits)
+    }
+
+    pub(super) fn note_round_trip(&mut self, took: Duration) {
+        if self.budget.answered(self.now, took, &self.limits) {
+            self.wake_all();
+        }
     }
 
     /// When to try again after this many failures in a row.

@@ -12,6 +12,7 @@ use embedps_protocol::{
 use embedps_table::Table;
 use rand::seq::IndexedRandom;
 
+use super::budget::Retry;
 use super::context::{Context, Task, Topic};
 
 /// The wait for a seed that does not answer doubles at most this often.
@@ -73,7 +74,7 @@ impl MapState {
 impl Context {
     /// Asks some node for its map soon. Whoever still suspects the map afterwards calls this again.
     pub(super) fn doubt_map(&mut self) {
-        if !self.is_swamped() && !std::mem::replace(&mut self.map.wanted, true) {
+        if !std::mem::replace(&mut self.map.wanted, true) {
             self.wake(Task::Map);
         }
     }
@@ -95,6 +96,10 @@ impl Context {
         if self.now < self.map.not_before {
             return Some(self.map.not_before);
         }
+        if self.map.shown.is_none() && !self.may_retry(Retry::Map) {
+            self.map.wanted = false;
+            return None;
+        }
         let drawn = self.draw_node();
         let node = self.map.shown.take().map(|(_, node)| node).or(drawn)?;
         self.map.forget_past_claims();
@@ -110,7 +115,7 @@ impl Context {
     }
 
     /// Silent nodes are drawn too, though less often: after a long outage they may be the only ones left.
-    pub(super) fn draw_node(&mut self) -> Option<Address> {
+    fn draw_node(&mut self) -> Option<Address> {
         let known: Vec<_> = self.map.current.as_ref()?.nodes.keys().chain(&self.map.seeds).collect();
         let drawn = known.choose_multiple(&mut self.rng, 2).min_by_key(|node| self.nodes.is_doubted(node));
         drawn.map(|node| (*node).clone())

@@ -17,7 +17,6 @@ mod pull;
 mod push;
 mod routes;
 mod slices;
-mod swamp;
 mod tables;
 #[cfg(test)]
 pub(crate) mod tests;

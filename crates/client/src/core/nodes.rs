@@ -7,11 +7,12 @@
 //! A connection keeps its order, so a probe's answer also shows that the node has read all that was sent before.
 //! Until then a request may still be queued on this machine, and a copy would only queue behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::{Address, Op, ShardId, Time};
 
+use super::budget::Retry;
 use super::context::{Attempt, Context, Topic};
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
@@ -20,7 +21,11 @@ const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
 const DECLINE_SLOWNESS: f64 = 8.0;
 
 #[derive(Default)]
-pub(super) struct Nodes(BTreeMap<Address, Node>);
+pub(super) struct Nodes {
+    known: BTreeMap<Address, Node>,
+    /// Probes that the retry budget had no room for, one for each node. They share its trickle in this order.
+    deferred: VecDeque<(Address, ShardId)>,
+}
 
 #[derive(Default)]
 struct Node {
@@ -32,6 +37,7 @@ struct Node {
     probe_answered: Attempt,
     /// One probe at a time is timed: its number, and when it was sent.
     timed: Option<(Attempt, Time)>,
+    is_deferred: bool,
     /// Since when it has been probed without a break, and in vain.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
@@ -61,6 +67,10 @@ pub struct Pace {
 }
 
 impl Node {
+    fn owes_answer(&self) -> bool {
+        self.probed_since.is_some() || self.probe_sent != self.probe_answered
+    }
+
     fn learn(&mut self, now: Time, times_usual: f64) {
         self.slowness = (0.75 * self.slowness(now) + 0.25 * (times_usual.clamp(0.5, 50.0) - 1.0), now);
     }
@@ -73,7 +83,7 @@ impl Node {
 
 impl Nodes {
     fn node(&mut self, address: &Address) -> &mut Node {
-        self.0.entry(address.clone()).or_default()
+        self.known.entry(address.clone()).or_default()
     }
 
     /// Says whether any task has been waiting for this.
@@ -84,36 +94,31 @@ impl Nodes {
         std::mem::take(&mut node.missed)
     }
 
-    /// The probe being timed may have been lost, and would make the next one's answer look late.
-    pub(super) fn time_next_probe(&mut self, address: &Address) {
-        self.node(address).timed = None;
-    }
-
     pub(super) fn mark(&self, address: &Address) -> Mark {
-        Mark(self.0.get(address).map_or(0, |node| node.probe_sent))
+        Mark(self.known.get(address).map_or(0, |node| node.probe_sent))
     }
 
     /// Whether it has answered a probe that was sent after the mark.
     pub(super) fn has_read(&self, address: &Address, mark: Mark) -> bool {
-        self.0.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
+        self.known.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
     }
 
     pub(super) fn connection(&self, address: &Address) -> u32 {
-        self.0.get(address).map_or(0, |node| node.connection)
+        self.known.get(address).map_or(0, |node| node.connection)
     }
 
     /// Whether it owes the answer to a probe.
     pub(super) fn is_doubted(&self, address: &Address) -> bool {
-        self.0.get(address).is_some_and(|node| node.probed_since.is_some())
+        self.known.get(address).is_some_and(|node| node.probed_since.is_some())
     }
 
     /// Since when it is known to have been silent. An old failure says nothing of a node not probed since.
     pub(super) fn silent_since(&self, address: &Address) -> Option<Time> {
-        self.0.get(address)?.watched_since
+        self.known.get(address)?.watched_since
     }
 
     pub(super) fn failure(&self, address: &Address) -> Option<&str> {
-        self.0.get(address)?.failure.as_deref()
+        self.known.get(address)?.failure.as_deref()
     }
 
     pub(super) fn pull_sent(&mut self, address: &Address) {
@@ -130,7 +135,7 @@ impl Nodes {
 
     /// Of the nodes that have been asked for rows, the slowest first.
     pub(super) fn paces(&self) -> Vec<(Address, Pace)> {
-        let asked = self.0.iter().filter(|(_, node)| node.pace != Pace::default());
+        let asked = self.known.iter().filter(|(_, node)| node.pace != Pace::default());
         let mut paces: Vec<_> = asked.map(|(address, node)| (address.clone(), node.pace)).collect();
         paces.sort_by_key(|(_, pace)| std::cmp::Reverse(pace.pull));
         paces
@@ -148,12 +153,12 @@ impl Nodes {
 
     /// In proportion to how long a small pull takes there.
     pub(super) fn pace(&self, now: Time, address: &Address) -> f64 {
-        self.0.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
+        self.known.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
     }
 
     /// In proportion to how long one more pull would take there. None while it owes the answer to a probe.
     pub(super) fn cost(&self, now: Time, address: &Address) -> Option<f64> {
-        let Some(node) = self.0.get(address) else { return Some(1.0) };
+        let Some(node) = self.known.get(address) else { return Some(1.0) };
         let pace = 1.0 + node.slowness(now).max(0.0);
         node.probed_since.is_none().then(|| f64::from(node.pulls_in_flight + 1) * pace)
     }
@@ -183,7 +188,7 @@ impl Context {
     /// Whether its connection has failed, or it has ignored a probe for `patience`. If so it is probed again,
     /// and its answer will wake every task.
     pub(super) fn is_silent(&mut self, address: &Address, shard: ShardId, patience: Duration) -> bool {
-        let Some(node) = self.nodes.0.get_mut(address) else { return false };
+        let Some(node) = self.nodes.known.get_mut(address) else { return false };
         let silent = node.failure.is_some() || node.probed_since.is_some_and(|at| at + patience <= self.now);
         if silent {
             node.missed = true;
@@ -194,10 +199,6 @@ impl Context {
 
     /// Probes the node, unless that was done just now. The pace slows as the silence lasts.
     pub(super) fn probe(&mut self, address: &Address, shard: ShardId) {
-        self.note_trouble(shard);
-        if self.is_swamped() && self.nodes.is_doubted(address) {
-            return;
-        }
         let (now, limits, node) = (self.now, &self.limits, self.nodes.node(address));
         let silence = now - node.probed_since.unwrap_or(now);
         // On a connection that stands, the last probe is most likely still waiting its turn.
@@ -207,16 +208,41 @@ impl Context {
             node.watched_since.take_if(|_| node.last_probe.is_some_and(|last| last + limits.resend <= now));
             node.watched_since.get_or_insert(now);
             node.last_probe = Some(now);
-            node.probed_since.get_or_insert(now);
-            self.ask_who_leads(address, shard);
+            if self.ask_who_leads(address, shard) {
+                self.nodes.node(address).probed_since.get_or_insert(now);
+            }
         }
     }
 
-    /// Sends what a probe sends, without holding a silence against the node.
-    pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) {
+    /// Sends what a probe sends, without holding a silence against the node. Says whether the budget allowed it.
+    pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) -> bool {
+        let node = self.nodes.node(address);
+        if !node.owes_answer() || self.budget.borrow(Retry::Probe, &self.limits) {
+            self.send_probe(address, shard);
+            return true;
+        }
+        if !std::mem::replace(&mut node.is_deferred, true) {
+            self.nodes.deferred.push_back((address.clone(), shard));
+        }
+        if self.budget.trickle(self.now, Retry::Probe, &self.limits) {
+            while let Some((next, shard)) = self.nodes.deferred.pop_front() {
+                let node = self.nodes.node(&next);
+                node.is_deferred = false;
+                if node.owes_answer() {
+                    self.send_probe(&next, shard);
+                    return next == *address;
+                }
+            }
+        }
+        false
+    }
+
+    fn send_probe(&mut self, address: &Address, shard: ShardId) {
         let node = self.nodes.node(address);
         let number = node.probe_sent.wrapping_add(1);
         node.probe_sent = number;
+        // That one may have been lost, and would make this one's answer look late.
+        node.timed.take_if(|(_, sent)| self.now - *sent > self.limits.prompt);
         node.timed.get_or_insert((number, self.now));
         self.send(address, Topic::Probe(shard), number, Op::FindLeader { shard });
     }

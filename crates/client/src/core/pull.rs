@@ -386,10 +386,9 @@ impl Part {
         let mut free = cx.replicas(shard);
         free.retain(|node| !self.declined.contains(node) && live.iter().all(|(busy, _)| busy != node));
         free.retain(|node| !cx.is_silent(node, shard, patience));
-        // A swamped client still tries each replica once, when the last copy is taken for lost.
-        if let Some(last) = self.copies.last().filter(|_| cx.is_swamped()) {
-            let is_lost = now >= last.at + lost_after;
-            free.retain(|node| is_lost && self.copies.iter().all(|copy| copy.node != *node));
+        // While all answers are late, one copy for each replica is enough.
+        if self.copies.last().is_some_and(|last| !cx.budget.has_prompt_answer_since(last.at)) {
+            free.retain(|node| self.copies.iter().all(|copy| copy.node != *node));
         }
         let retry = self.copies.last().filter(|_| !self.is_answered).map(|last| match live.is_empty() {
             false => Retry::Hedge,

@@ -209,8 +209,7 @@ impl Context {
         others.retain(|node| {
             Some(node) != leader.as_ref() && !self.is_silent(node, shard, self.limits.silence)
         });
-        let may_ask = (is_overdue || !is_there) && !self.is_swamped();
-        if let Some(node) = others.choose(&mut self.rng).filter(|_| may_ask) {
+        if let Some(node) = others.choose(&mut self.rng).filter(|_| is_overdue || !is_there) {
             self.ask_who_leads(node, shard);
         }
         if let Some(leader) = &leader {

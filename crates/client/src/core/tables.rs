@@ -10,6 +10,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
 use embedps_table::{Table, TableSpec};
 
+use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::routes::Way;
 use super::{CallId, Output};
@@ -205,7 +206,7 @@ impl Call {
             old.leader.node != way.leader.node
                 || old.relay.is_some() != way.relay.is_some()
                 || *connection != cx.nodes.connection(old.first_stop())
-                || *lost_at <= cx.now
+                || (*lost_at <= cx.now && cx.may_retry(Retry::Resend))
         });
         if self.sent.is_none() {
             let op = match &self.stage {

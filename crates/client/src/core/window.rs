@@ -18,6 +18,7 @@ use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId
 use rand::Rng;
 
 use super::CallId;
+use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Lag;
 use super::nodes::Mark;
@@ -135,7 +136,9 @@ impl Flight {
             && (leader.term == now.leader.term || leader.term == 0)
             && self.is_detour == now.relay.is_some()
             && self.connection == cx.nodes.connection(self.way.first_stop())
-            && !relay.as_ref().is_some_and(|relay| cx.is_silent(relay, shard, patience))
+            && !relay
+                .as_ref()
+                .is_some_and(|relay| cx.is_silent(relay, shard, patience) && cx.may_retry(Retry::Resend))
     }
 
     /// Called while the oldest part is late, before each probe.
@@ -223,7 +226,7 @@ impl Window {
             let is_held_up = flight.way.relay.is_some()
                 && !flight.is_detour
                 && cx.now - self.parts[0].admitted >= cx.limits.relay_patience;
-            if !flight.is_on_course(cx, self.shard, &way) || is_held_up {
+            if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_round();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
@@ -373,6 +376,7 @@ impl Window {
             Ok(Answer::Saved { claim, credit_bytes }) => {
                 self.credit_bytes = credit_bytes as usize;
                 let (part, serial) = (self.take(cx, at), cx.serial());
+                cx.note_round_trip(cx.now - part.admitted);
                 let first_sent = part.sent.map_or(0, |sent| sent.serial);
                 cx.route(self.shard).claims.acknowledged(claim, first_sent, serial);
                 vec![(part, Outcome::Saved { index: claim.claim.position.index })]

@@ -2,7 +2,7 @@
 
 use embedps_protocol::SessionId;
 
-use super::swamp::large_cluster;
+use super::slow_link::large_cluster;
 use super::*;
 
 const SHARDS: u32 = 40;

@@ -7,7 +7,7 @@ mod leeway;
 mod many_faults;
 mod pulls;
 mod pushes;
-mod swamp;
+mod slow_link;
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A swamped client may be slow, but must not stall while nodes that could serve it answer.
+//! A client that gets no prompt answer may be slow, but must not stall while nodes that could serve it answer.
 
 use std::collections::VecDeque;
 
@@ -71,7 +71,7 @@ fn a_client_on_a_slow_link_notices_that_a_shard_is_back() {
 }
 
 #[test]
-fn a_prompt_scout_counts_though_earlier_probes_were_lost() {
+fn a_prompt_answer_counts_though_earlier_probes_were_lost() {
     let shards: Vec<_> = (0..60).collect();
     let waits_ms = (0..10).map(|seed| {
         let (mut story, mut link) = (large_cluster(60, seed), SlowLink::default());

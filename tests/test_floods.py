@@ -4,6 +4,7 @@ import secrets
 import socket
 import struct
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -87,6 +88,15 @@ def test_strangers_on_both_ports_use_up_nothing_and_lock_nobody_out(
             assert slow.recv(12) == (b"HTTP/1.0 400" if tls else b"HTTP/1.0 200")
         load.finish()
     assert "cannot accept" not in node.log.read_text()
+
+
+def test_more_callers_than_there_are_seats_wait_their_turn(start_cluster: StartCluster) -> None:
+    node = start_cluster(1, init_arguments=None, token=SECRET).nodes[0]
+    limit_descriptors(node)
+    with ExitStack() as closing:
+        callers = [closing.enter_context(node.dial()) for _ in range(DESCRIPTORS // 8 + 16)]
+        time.sleep(0.1)
+        assert all(prove(caller, SECRET, AS_OWNER) for caller in callers)
 
 
 def test_a_silent_stranger_is_dropped(start_cluster: StartCluster) -> None:

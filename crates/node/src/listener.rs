@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Connection, Credentials, Error, Purpose};
+use embedps_protocol::Role;
 use embedps_protocol::peer::Lane;
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
@@ -62,17 +63,20 @@ pub(crate) fn spawn(
     });
     lobby::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
         let door = door.clone();
-        async move { door.admit(stream, from, ConnectionId(number)).await.unwrap_or_else(|e| ended(from, &e)) }
+        async move {
+            door.admit(stream, from, ConnectionId(number)).await.map_err(|e| ended(from, &e)).unwrap_or(false)
+        }
     })
 }
 
 impl Door {
+    /// Says whether others may be kept waiting for callers like this one. Readers must not be able to hold anybody up.
     async fn admit(
         self: Arc<Self>,
         stream: TcpStream,
         from: SocketAddr,
         id: ConnectionId,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         // The workers poll the socket from the start, so that it never has to wait for the lobby's thread later.
         let stream = {
             let _entered = self.workers.enter();
@@ -80,11 +84,11 @@ impl Door {
         };
         let (purpose, connection) = embedps_net::accept(stream, self.own.get(), &self.credentials).await?;
         let _entered = self.workers.enter();
-        let door = self.clone();
+        let (door, role) = (self.clone(), connection.pass.role);
         self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
             door.serve(id, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
         });
-        Ok(())
+        Ok(role > Role::Read)
     }
 
     async fn serve(&self, id: ConnectionId, purpose: Purpose, connection: Connection) -> Result<(), Error> {

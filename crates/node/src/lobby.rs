@@ -1,7 +1,9 @@
 //! Holds the connections of strangers: a bounded number, on a thread that does nothing else.
 //!
-//! When it is full, the newcomer still gets in, and the host with the most connections loses its oldest. So
-//! sockets that are held open in silence lock nobody out, and a flood from one host pushes out only itself.
+//! When it is full, newcomers wait in the kernel's queue, since all the workers of a job may call at once. But the wait
+//! is paid for by callers who turn out to be welcome. Without those, the newcomer gets in at once, and the host with the
+//! most connections loses its oldest. So sockets that are held open in silence lock nobody out, and a flood from one
+//! host pushes out only itself.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +17,9 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 /// After a failed `accept`, which most likely lacked a descriptor.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// The longest wait for a free seat that can be saved up, and what each welcome caller adds to it.
+const MAX_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_PER_WELCOME: Duration = Duration::from_millis(10);
 /// Between two complaints in the log, which a caller must not be able to flood.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 
@@ -24,13 +29,15 @@ type Seat = (IpAddr, u64);
 #[derive(Default)]
 struct Lobby {
     /// Also those that have been pushed out and have not yet closed their socket.
-    tasks: JoinSet<Seat>,
+    tasks: JoinSet<(Seat, bool)>,
     hosts: BTreeMap<IpAddr, BTreeMap<u64, AbortHandle>>,
     seated: usize,
+    patience: Duration,
 }
 
-/// Runs `attend` for each caller, on a new thread, until the process ends. It gets the caller's number too.
-pub(crate) fn spawn<F: Future<Output = ()> + Send + 'static>(
+/// Runs `attend` for each caller, on a new thread, until the process ends. It gets the caller's number too,
+/// and says whether the caller was welcome.
+pub(crate) fn spawn<F: Future<Output = bool> + Send + 'static>(
     name: &str,
     listener: TcpListener,
     seats: usize,
@@ -46,7 +53,7 @@ pub(crate) fn spawn<F: Future<Output = ()> + Send + 'static>(
     Ok(())
 }
 
-async fn run<F: Future<Output = ()> + Send + 'static>(
+async fn run<F: Future<Output = bool> + Send + 'static>(
     listener: TcpListener,
     seats: usize,
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F,
@@ -59,6 +66,7 @@ async fn run<F: Future<Output = ()> + Send + 'static>(
         }
         match accepted {
             Ok((stream, from)) => {
+                lobby.wait_for_seat(seats).await;
                 if lobby.seated >= seats {
                     complain(format_args!(
                         "{seats} strangers are waiting, so the busiest host's are dropped"
@@ -82,11 +90,21 @@ async fn run<F: Future<Output = ()> + Send + 'static>(
 }
 
 impl Lobby {
-    fn seat(&mut self, (host, number): Seat, visit: impl Future<Output = ()> + Send + 'static) {
-        let task = self.tasks.spawn(async move {
-            visit.await;
-            (host, number)
-        });
+    async fn wait_for_seat(&mut self, seats: usize) {
+        if self.seated <= seats / 2 {
+            self.patience = MAX_PATIENCE;
+        }
+        while self.seated >= seats && !self.patience.is_zero() {
+            let began = Instant::now();
+            let ended = tokio::time::timeout(self.patience, self.tasks.join_next()).await;
+            self.patience = self.patience.saturating_sub(began.elapsed());
+            let Ok(Some(ended)) = ended else { return };
+            self.vacate(ended);
+        }
+    }
+
+    fn seat(&mut self, (host, number): Seat, visit: impl Future<Output = bool> + Send + 'static) {
+        let task = self.tasks.spawn(async move { ((host, number), visit.await) });
         self.hosts.entry(host).or_default().insert(number, task);
         self.seated += 1;
     }
@@ -98,13 +116,14 @@ impl Lobby {
         });
         if let Some((_, seat, task)) = oldest.max_by_key(|(count, seat, _)| (*count, !seat.1)) {
             task.abort();
-            self.vacate(Ok(seat));
+            self.vacate(Ok((seat, false)));
         }
     }
 
     /// A task that was aborted has already lost its seat.
-    fn vacate(&mut self, ended: Result<Seat, JoinError>) {
-        let Ok((host, number)) = ended else { return };
+    fn vacate(&mut self, ended: Result<(Seat, bool), JoinError>) {
+        let Ok(((host, number), was_welcome)) = ended else { return };
+        self.patience = MAX_PATIENCE.min(self.patience + PATIENCE_PER_WELCOME * u32::from(was_welcome));
         let Some(tasks) = self.hosts.get_mut(&host) else { return };
         self.seated -= usize::from(tasks.remove(&number).is_some());
         if tasks.is_empty() {

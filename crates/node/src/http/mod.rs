@@ -93,7 +93,11 @@ pub(crate) fn spawn(
         .with_state(Arc::new(site));
     lobby::spawn("http", listener, connections, move |stream, _, _| {
         let answering = answer(stream, credentials.clone(), routes.clone());
-        async { drop(tokio::time::timeout(CONNECTION_LIFE, answering).await) }
+        // Anybody may ask here, so an answer shows nothing about the caller.
+        async {
+            let _ = tokio::time::timeout(CONNECTION_LIFE, answering).await;
+            false
+        }
     })
 }
 

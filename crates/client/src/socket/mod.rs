@@ -70,11 +70,13 @@ impl Client {
     ///
     /// Nodes that cannot be reached are tried until the timeout. A wrong secret or version fails at once, and so
     /// do addresses of two clusters. If that shows only later, every call fails from then on.
-    pub async fn connect(config: Config, timeout: Duration) -> Result<Self, Error> {
+    pub async fn connect(mut config: Config, timeout: Duration) -> Result<Self, Error> {
         let seeds = config.addresses.clone();
         if seeds.is_empty() {
             return Err(Error::Invalid("no address was given".into()));
         }
+        // All the workers of a job are given the same list, and must not all ask its first node for the whole map.
+        config.addresses.rotate_left(embedps_net::random() as usize % seeds.len());
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
         let (client, started) = (Self(Arc::new(Owner(Driver::start(config, credentials)))), Instant::now());

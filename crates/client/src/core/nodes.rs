@@ -7,6 +7,7 @@
 //! A connection keeps its order, so a probe's answer also shows that the node has read all that was sent before.
 //! Until then a request may still be queued on this machine, and a copy would only queue behind it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -22,7 +23,10 @@ const DECLINE_SLOWNESS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Nodes {
-    known: BTreeMap<Address, Node>,
+    known: Vec<Node>,
+    numbers: BTreeMap<Address, usize>,
+    /// A step looks each entry node up dozens of times in a row, and comparing names is dear.
+    last_found: RefCell<Option<(Address, usize)>>,
     /// Probes that the retry budget had no room for, one for each node. They share its trickle in this order.
     deferred: VecDeque<(Address, ShardId)>,
 }
@@ -82,8 +86,25 @@ impl Node {
 }
 
 impl Nodes {
+    fn number(&self, address: &Address) -> Option<usize> {
+        let last = &mut *self.last_found.borrow_mut();
+        if last.as_ref().is_none_or(|(last, _)| last != address) {
+            *last = Some((address.clone(), *self.numbers.get(address)?));
+        }
+        last.as_ref().map(|(_, number)| *number)
+    }
+
+    fn get(&self, address: &Address) -> Option<&Node> {
+        Some(&self.known[self.number(address)?])
+    }
+
     fn node(&mut self, address: &Address) -> &mut Node {
-        self.known.entry(address.clone()).or_default()
+        let number = self.number(address).unwrap_or_else(|| {
+            self.numbers.insert(address.clone(), self.known.len());
+            self.known.push(Node::default());
+            self.known.len() - 1
+        });
+        &mut self.known[number]
     }
 
     /// Says whether any task has been waiting for this.
@@ -95,30 +116,30 @@ impl Nodes {
     }
 
     pub(super) fn mark(&self, address: &Address) -> Mark {
-        Mark(self.known.get(address).map_or(0, |node| node.probe_sent))
+        Mark(self.get(address).map_or(0, |node| node.probe_sent))
     }
 
     /// Whether it has answered a probe that was sent after the mark.
     pub(super) fn has_read(&self, address: &Address, mark: Mark) -> bool {
-        self.known.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
+        self.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
     }
 
     pub(super) fn connection(&self, address: &Address) -> u32 {
-        self.known.get(address).map_or(0, |node| node.connection)
+        self.get(address).map_or(0, |node| node.connection)
     }
 
     /// Whether it owes the answer to a probe.
     pub(super) fn is_doubted(&self, address: &Address) -> bool {
-        self.known.get(address).is_some_and(|node| node.probed_since.is_some())
+        self.get(address).is_some_and(|node| node.probed_since.is_some())
     }
 
     /// Since when it is known to have been silent. An old failure says nothing of a node not probed since.
     pub(super) fn silent_since(&self, address: &Address) -> Option<Time> {
-        self.known.get(address)?.watched_since
+        self.get(address)?.watched_since
     }
 
     pub(super) fn failure(&self, address: &Address) -> Option<&str> {
-        self.known.get(address)?.failure.as_deref()
+        self.get(address)?.failure.as_deref()
     }
 
     pub(super) fn pull_sent(&mut self, address: &Address) {
@@ -135,7 +156,11 @@ impl Nodes {
 
     /// Of the nodes that have been asked for rows, the slowest first.
     pub(super) fn paces(&self) -> Vec<(Address, Pace)> {
-        let asked = self.known.iter().filter(|(_, node)| node.pace != Pace::default());
+        let asked = self
+            .numbers
+            .iter()
+            .map(|(address, at)| (address, &self.known[*at]))
+            .filter(|(_, node)| node.pace != Pace::default());
         let mut paces: Vec<_> = asked.map(|(address, node)| (address.clone(), node.pace)).collect();
         paces.sort_by_key(|(_, pace)| std::cmp::Reverse(pace.pull));
         paces
@@ -153,12 +178,12 @@ impl Nodes {
 
     /// In proportion to how long a small pull takes there.
     pub(super) fn pace(&self, now: Time, address: &Address) -> f64 {
-        self.known.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
+        self.get(address).map_or(1.0, |node| 1.0 + node.slowness(now).max(0.0))
     }
 
     /// In proportion to how long one more pull would take there. None while it owes the answer to a probe.
     pub(super) fn cost(&self, now: Time, address: &Address) -> Option<f64> {
-        let Some(node) = self.known.get(address) else { return Some(1.0) };
+        let Some(node) = self.get(address) else { return Some(1.0) };
         let pace = 1.0 + node.slowness(now).max(0.0);
         node.probed_since.is_none().then(|| f64::from(node.pulls_in_flight + 1) * pace)
     }
@@ -188,7 +213,7 @@ impl Context {
     /// Whether its connection has failed, or it has ignored a probe for `patience`. If so it is probed again,
     /// and its answer will wake every task.
     pub(super) fn is_silent(&mut self, address: &Address, shard: ShardId, patience: Duration) -> bool {
-        let Some(node) = self.nodes.known.get_mut(address) else { return false };
+        let node = self.nodes.node(address);
         let silent = node.failure.is_some() || node.probed_since.is_some_and(|at| at + patience <= self.now);
         if silent {
             node.missed = true;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Outbox};
-use embedps_protocol::{Address, Request, Time};
+use embedps_protocol::{Address, Time};
 use embedps_table::Table;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -22,7 +22,7 @@ use crate::{CallId, Core, Error, Outcome, Output, Pulled, PushReport};
 const MAX_FAILURES: usize = 1024;
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
-/// More requests than this are handed to their connections by a task of the runtime.
+/// More connections than this are woken by a task of the runtime.
 const MAX_DIRECT_WAKES: usize = 16;
 
 pub(super) struct Driver {
@@ -202,17 +202,24 @@ impl Driver {
 
     /// Writers are woken only when all requests are queued, so that those for one node leave together. Woken one
     /// by one from a caller's thread, hundreds of them would each take the core from it for one write.
-    fn wake_writers(&self, filled: Vec<Outbox>) {
+    fn wake_writers(&self, filled: Vec<(Address, Outbox)>) {
         if filled.len() <= MAX_DIRECT_WAKES {
-            filled.iter().for_each(Outbox::wake_writer);
+            filled.iter().for_each(|(_, outbox)| outbox.wake_writer());
         } else {
-            self.runtime.spawn(async move { filled.iter().for_each(Outbox::wake_writer) });
+            self.runtime.spawn(async move { filled.iter().for_each(|(_, outbox)| outbox.wake_writer()) });
         }
     }
 
-    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<Outbox>) {
+    fn carry_out(self: &Arc<Self>, state: &mut State, output: Output, filled: &mut Vec<(Address, Outbox)>) {
         match output {
-            Output::Send(node, request) => filled.push(self.queue(state, node, request)),
+            Output::Send(node, request) => {
+                // The requests for one entry node mostly follow each other.
+                if filled.last().is_none_or(|(last, _)| *last != node) {
+                    filled.push((node.clone(), self.outbox(state, node)));
+                }
+                // A request that does not fit is lost like any other, and the core sends it again.
+                let _ = filled[filled.len() - 1].1.queue(request);
+            }
             Output::Pulled(call, result) => {
                 if let Some(Waiter::Pull(sender)) = state.waiters.remove(&call) {
                     let _ = sender.send(result);
@@ -241,7 +248,7 @@ impl Driver {
         }
     }
 
-    fn queue(self: &Arc<Self>, state: &mut State, node: Address, request: Request) -> Outbox {
+    fn outbox(self: &Arc<Self>, state: &mut State, node: Address) -> Outbox {
         let State { core, seeds, links, tasks, .. } = state;
         let is_seed = || seeds.contains(&node) && core.map().is_none_or(|map| !map.nodes.contains_key(&node));
         // The address has turned out to be a member's name too. As a seed, it may have led to any node.
@@ -257,8 +264,6 @@ impl Driver {
             tasks.push(task.abort_handle());
             Link { callee, task: task.abort_handle(), outbox, failure: None }
         });
-        // A request that does not fit is lost like any other, and the core sends it again.
-        let _ = link.outbox.queue(request);
         link.outbox.clone()
     }
 

@@ -76,3 +76,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
+- [066: The entry node](066-entry-node.md)
+- [067: The retry budget](067-retry-budget.md)

@@ -23,6 +23,8 @@ goes directly. Among many sets it relays anyway, since there its own core is the
 
 **What failed.** With every uplink choked, relays doubled the load, and a leader gave way in `leaders_stay_when_the_entries_of_all_are_choked`. An entry node
 can answer probes while its way to a leader is stuck. So a push that it has had for 500 ms goes directly, as do later ones until one is quick again.
+Among few sets that was still too long: relayed bytes piled up unevenly behind equally narrow uplinks, and leaders were voted out for it. There it is
+100 ms; at 200 ms, a node that had lost half its CPU still kept its shards.
 And a worker whose window never empties would have kept the direct way for ever, so a round may now change to the longer way behind small parts.
 
 **Thousands of clients at once.** The seeds and the catalog's nodes dropped connections, because the lobby for strangers ([024](024-security.md)) accepted

@@ -33,6 +33,7 @@ pub struct Limits {
     /// ...with up to this much for each leader. With fewer sets it is half as much.
     pub max_relayed_bytes: usize,
     /// A push that an entry node has had for this long is sent directly, as are later ones until they are quicker.
+    /// With fewer sets it is a fifth of this.
     pub relay_patience: Duration,
     /// For each shard: pushes sent and not yet answered.
     pub in_flight_bytes: usize,

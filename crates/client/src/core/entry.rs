@@ -10,6 +10,7 @@
 //! Nothing here bears on safety: any replica may be asked, and a relay is only part of the network.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use embedps_protocol::{Address, ClusterMap, ShardId};
 use rand::{Rng, SeedableRng};
@@ -109,6 +110,12 @@ impl Entries {
             leaders.len() > 1 && message.bytes <= leaders.len() * most_bytes
         });
         messages
+    }
+
+    /// How long a push may take before entry nodes are left out. Among few sets they save little, and each carries a
+    /// large share of all pushes, which would tip a narrow link or a busy node over.
+    pub(super) fn patience(&self, limits: &Limits) -> Duration {
+        if self.sets.len() >= limits.relay_sets { limits.relay_patience } else { limits.relay_patience / 5 }
     }
 
     /// Takes in the index at which a push was saved, which tells whether others push too.

@@ -225,7 +225,7 @@ impl Window {
             // An entry node may answer probes while its way to the leader is choked, and it adds to a narrow link's load.
             let is_held_up = flight.way.relay.is_some()
                 && !flight.is_detour
-                && cx.now - self.parts[0].admitted >= cx.limits.relay_patience;
+                && cx.now - self.parts[0].admitted >= cx.entries.patience(&cx.limits);
             if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_round();
@@ -502,7 +502,7 @@ impl Window {
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         self.lag.remove(&part.batch);
-        self.is_slow = cx.now - part.admitted >= cx.limits.relay_patience;
+        self.is_slow = cx.now - part.admitted >= cx.entries.patience(&cx.limits);
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

@@ -211,6 +211,10 @@ impl Node {
     }
 
     fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: Vec<Address>) -> Verdict {
+        // It will soon either serve or step down. A group that was rolled back can elect leaders in vain for ever.
+        if self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
+            return Verdict::Pending;
+        }
         if self.holding(shard) == Holding::Serving {
             return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
         }

@@ -251,6 +251,11 @@ impl Replica {
         self.leader.as_ref().is_some_and(|leader| leader.majority.bytes() > 0)
     }
 
+    /// It has won an election, but no majority has taken an entry from it yet.
+    pub(crate) fn is_unconfirmed_leader(&self) -> bool {
+        self.is_leader() && self.engine.raft().is_some_and(|raft| !raft.commit_to_current_term())
+    }
+
     pub(crate) fn is_leader(&self) -> bool {
         self.leader.is_some()
     }

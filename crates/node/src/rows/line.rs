@@ -124,6 +124,8 @@ fn is_long(job: &RowJob) -> bool {
     match job {
         RowJob::Apply { batch, .. } => batch.len() > LONG_BATCH_BYTES,
         RowJob::Gather { keys, .. } => keys.len() > LONG_KEYS_BYTES,
+        RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
+        RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
         // These two may give gigabytes back to the kernel.
         RowJob::Reset { .. } => true,
         RowJob::ChangeTables { changes, .. } => !changes.dropped.is_empty(),

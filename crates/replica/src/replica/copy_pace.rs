@@ -16,6 +16,8 @@ const SLOW_PIECES_IN_A_ROW: u32 = 3;
 /// After this long, one whole piece tests the way again.
 const GENTLE_TICKS: u32 = 40;
 const SMALL_PIECES_PER_PIECE: u32 = 4;
+/// Pulls wait while a piece is cut, which at this many times the usual size takes a few milliseconds.
+const MAX_SCALE: usize = 8;
 /// Of the time by which a small piece was slow.
 const REST_FACTOR: u32 = 2;
 /// Keeps a copy going however slow its pieces are.
@@ -23,29 +25,50 @@ const MAX_REST_TICKS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct CopyPace {
-    /// The last piece: for whom, since when, and whether it is small.
-    under_way: Option<(ReplicaId, Time, bool)>,
+    under_way: Option<UnderWay>,
     slow_pieces: u32,
     gentle_until: Time,
     resting_until: Time,
 }
 
+struct UnderWay {
+    copier: ReplicaId,
+    began: Time,
+    is_small: bool,
+    /// How many times the usual size it has, unless it is small.
+    scale: u32,
+}
+
 impl CopyPace {
-    /// Returns how many bytes it may have.
-    pub(super) fn begin_piece(&mut self, now: Time, limits: &Limits, copier: ReplicaId) -> usize {
+    /// Returns how many bytes it may have. A piece waits behind the shard's pushes at both ends, and a shard with more
+    /// `threads` has more of those under way, so its pieces are larger.
+    pub(super) fn begin_piece(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        copier: ReplicaId,
+        threads: usize,
+    ) -> usize {
         let is_small = now < self.gentle_until;
-        self.under_way = Some((copier, now, is_small));
-        limits.piece_bytes.div_ceil(if is_small { SMALL_PIECES_PER_PIECE as usize } else { 1 })
+        let scale = threads.min(MAX_SCALE);
+        self.under_way = Some(UnderWay { copier, began: now, is_small, scale: scale as u32 });
+        if is_small {
+            limits.piece_bytes.div_ceil(SMALL_PIECES_PER_PIECE as usize)
+        } else {
+            limits.piece_bytes * scale
+        }
     }
 
     pub(super) fn fetched(&mut self, now: Time, limits: &Limits, copier: ReplicaId, in_use: bool) {
-        let Some((_, began, is_small)) = self.under_way.take_if(|(to, ..)| *to == copier) else { return };
+        let piece = self.under_way.take_if(|piece| piece.copier == copier);
+        let Some(UnderWay { began, is_small, scale, .. }) = piece else { return };
         let (took, slow) = (now - began, limits.tick / SLOW_PIECES_PER_TICK);
         if is_small {
             let delay = took.saturating_sub(slow / SMALL_PIECES_PER_PIECE);
             self.resting_until = now + (delay * REST_FACTOR).min(limits.tick * MAX_REST_TICKS);
         } else {
-            self.slow_pieces = if in_use && took > slow { self.slow_pieces.saturating_add(1) } else { 0 };
+            self.slow_pieces =
+                if in_use && took > slow * scale { self.slow_pieces.saturating_add(1) } else { 0 };
             if self.slow_pieces >= SLOW_PIECES_IN_A_ROW {
                 self.gentle_until = now + limits.tick * GENTLE_TICKS;
             }
@@ -68,7 +91,8 @@ mod tests {
         let (mut pace, limits, copier) = (CopyPace::default(), Limits::default(), ReplicaId(1));
         let (mut now, mut busy) = (Time::default(), Duration::ZERO);
         while now - Time::default() < Duration::from_secs(10) {
-            let took = Duration::from_secs_f64(pace.begin_piece(now, &limits, copier) as f64 / bytes_per_s);
+            let took =
+                Duration::from_secs_f64(pace.begin_piece(now, &limits, copier, 1) as f64 / bytes_per_s);
             (now, busy) = (now + took, busy + took);
             pace.fetched(now, &limits, copier, in_use);
             now = now.max(pace.resting_until);

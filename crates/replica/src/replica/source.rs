@@ -90,8 +90,9 @@ impl Replica {
             if fetch.rows_from == Cursor::END || !level {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
             } else {
-                let (ticket, max_bytes) =
-                    (cx.ticket(), self.source.pace.begin_piece(cx.now, &cx.limits, copier));
+                let ticket = cx.ticket();
+                let max_bytes =
+                    self.source.pace.begin_piece(cx.now, &cx.limits, copier, cx.threads_per_shard());
                 self.source.cutting.insert(copier, (ticket, fetch.nonce, parcel));
                 cx.rows(
                     self.shard,

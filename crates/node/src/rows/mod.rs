@@ -1,14 +1,16 @@
 //! Runs each shard's row jobs, on as many threads at once as its [`Line`] has work for.
 //!
 //! Tasks take turns of about a millisecond, first come first served, and after a few turns the sockets and
-//! the driver run. So a heartbeat waits for those few however many shards are busy, and a hot shard gets no
-//! more of a thread than its neighbours. A step too long for a turn goes to a thread that the kernel can interrupt.
+//! the driver run. So a heartbeat waits for those few however many shards are busy. A shard gets further tasks only
+//! while there are threads without one, so a hot shard takes little from its neighbours. A step too long for a turn
+//! goes to a thread that the kernel can interrupt.
 //!
 //! The lines have no bound here, because the node bounds in bytes the work that it hands out.
 
 mod line;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -31,6 +33,8 @@ pub(crate) struct Rows {
     shards: BTreeMap<ShardId, Arc<Shard>>,
     threads: usize,
     turns: Arc<Semaphore>,
+    /// Of all shards.
+    tasks: Arc<AtomicUsize>,
     inbox: Inbox,
 }
 
@@ -78,7 +82,7 @@ impl Shard {
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
         let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
-        Self { shards: BTreeMap::new(), threads, turns, inbox }
+        Self { shards: BTreeMap::new(), threads, turns, tasks: Arc::default(), inbox }
     }
 
     pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {
@@ -94,10 +98,17 @@ impl Rows {
                 drop(state);
                 state = shard.give_back(step.run());
             }
-        } else if state.tasks < state.line.len().min(self.threads) {
+        } else if state.tasks == 0
+            || (state.tasks < state.line.len() && self.tasks.load(Relaxed) < self.threads)
+        {
             state.tasks += 1;
             drop(state);
-            tokio::spawn(work(shard.clone(), self.turns.clone()));
+            self.tasks.fetch_add(1, Relaxed);
+            let (working, tasks) = (work(shard.clone(), self.turns.clone()), self.tasks.clone());
+            tokio::spawn(async move {
+                working.await;
+                tasks.fetch_sub(1, Relaxed);
+            });
         }
     }
 }

@@ -71,6 +71,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [063: Voters stand by rank](063-elections-by-rank.md)
 - [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
+- [068: The cost of a row, a third time](068-the-cost-of-a-row.md)
+- [069: Stripes](069-stripes.md)
+- [070: Less memory: float16 weights, and small tables](070-float16-and-small-tables.md)
 - [071: The log packs floats, in place of copying them](071-packing-the-log.md)
 - [072: Every replica keeps logging, and keeps its own checkpoints](072-fewer-disk-bytes.md)
 - [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)

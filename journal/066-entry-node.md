@@ -31,3 +31,9 @@ And a worker whose window never empties would have kept the direct way for ever,
 faster than it could shake hands, filled up, and pushed out callers in the middle of a sound handshake. It could not tell a crowd from a flood. Now callers wait
 in the kernel's queue for as long as handshakes keep succeeding: a second at first, and 10 ms more for each. Those with a read token earn nothing, or
 they could hold up nodes. Also every client asked the first seed for the whole map; each now starts at a random one.
+
+On one loaded machine, 3,000 clients called three one-core nodes with 1 GiB each. Before, all three dropped callers. Afterwards none did in one run, and one
+did in another, with the machine more loaded still. So a node that cannot finish 100 handshakes a second still drops some, and their clients call again.
+
+**Not measured.** What the entry node gains in speed, on an idle machine or on many. A profile of a standard step over 160 nodes and 512 shards, on the
+loaded machine, had 30% of the client's time in the kernel, 17% in rows and about 9% in the allocator.

@@ -26,5 +26,5 @@ asked for. Its probe's answer pays for it. And resends that found no room only l
 
 **The price.** A replica that declines for one shard is avoided for all of its shards, and gets a real pull every second or two in place of a probe.
 
-**Missed.** The aim was half the lines, and the client's core has about as many as before. The budget's rules are fewer, but whole messages need more
+**Missed.** The aim was half the lines, and with the entry node the client's core has about 200 more than before. The budget's rules are fewer, but whole messages need more
 bookkeeping than places did. The overloaded link of 040 was not measured again; its stories pass unchanged.

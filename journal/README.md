@@ -77,6 +77,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [071: The log packs floats, in place of copying them](071-packing-the-log.md)
 - [072: Every replica keeps logging, and keeps its own checkpoints](072-fewer-disk-bytes.md)
 - [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)
+- [074: Placement weighs bytes](074-placement-weighs-bytes.md)
+- [075: A replica is judged by what it gains](075-stalled-replicas.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
 - [066: The entry node](066-entry-node.md)

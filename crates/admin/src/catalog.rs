@@ -1,4 +1,4 @@
-//! The operations that the catalog decides: draining a node, and dropping a table.
+//! The operations that the catalog decides: draining a node, pausing repairs, and dropping a table.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,8 +23,10 @@ impl Admin {
         let survey = self.survey_from(self.latest_map().await?).await;
         let mut map = survey.map;
         check_known(&map, node)?;
-        let others =
-            map.nodes.iter().filter(|(other, info)| *other != node && info.state == NodeState::Active);
+        let others = map
+            .nodes
+            .iter()
+            .filter(|(other, info)| *other != node && info.state == NodeState::Active && !info.stalled);
         let left = others.filter(|(other, _)| survey.reports.contains_key(other)).count();
         // The catalog has three replicas even where shards have one, and never shrinks.
         let (catalog, replicas) = (&map.catalog.target, map.settings.replicas as usize);
@@ -58,7 +60,11 @@ impl Admin {
             }
             confirmed |= state == Some(NodeState::Draining);
             let stalled = status.groups().any(|group| !group.serving);
-            let remark = if stalled { "; some shards do not serve, see `embedps status`" } else { "" };
+            let remark = match status.shortfall {
+                _ if stalled => "; some shards do not serve, see `embedps status`",
+                Some(_) => "; some replicas fit nowhere, see `embedps status`",
+                None => "",
+            };
             progress(&format!("replicas left on {node}: {held}{remark}"));
             sleep(DRAIN_POLL).await;
         }
@@ -69,6 +75,21 @@ impl Admin {
         let map = self.latest_map().await?;
         check_known(&map, node)?;
         self.set_node_state(map, node, NodeState::Active).await
+    }
+
+    /// Pauses or resumes repairs, or changes the grace period. Returns both as they then are.
+    pub async fn set_repairs(
+        &self,
+        paused: Option<bool>,
+        grace: Option<Duration>,
+    ) -> Result<(bool, Duration), Error> {
+        let mut map = self.latest_map().await?;
+        if paused.is_some() || grace.is_some() {
+            self.ask_catalog(map, Op::SetRepairs { paused, grace }, Instant::now() + CATALOG_PATIENCE)
+                .await?;
+            map = self.latest_map().await?;
+        }
+        Ok((map.repairs_paused, map.settings.grace))
     }
 
     /// Deletes the table and all its rows.

@@ -10,6 +10,7 @@ mod group;
 mod init;
 mod lately;
 mod outliers;
+mod placement;
 mod plan;
 mod problems;
 mod recover;

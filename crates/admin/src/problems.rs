@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, NodeState, Phase, Settings, ShardId};
+use embedps_protocol::{Address, ClusterMap, NodeState, Phase, ShardId};
 
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
@@ -12,11 +12,7 @@ const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile
 const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/recovery.md";
 
 /// The gravest first.
-pub(crate) fn list(
-    settings: &Settings,
-    nodes: &[NodeStatus],
-    groups: &BTreeMap<ShardId, Group>,
-) -> Vec<String> {
+pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<ShardId, Group>) -> Vec<String> {
     let mut causes = BTreeMap::<(bool, String), Vec<ShardId>>::new();
     for group in groups.values().filter(|group| !group.is_healthy()) {
         causes.entry((group.leader().is_some(), cause(group, nodes))).or_default().push(group.id);
@@ -31,10 +27,15 @@ pub(crate) fn list(
         })
         .collect();
     problems.extend(causes.into_iter().map(|((_, cause), ids)| format!("{}: {cause}", group_names(&ids))));
-    let grace = settings.grace;
-    problems.extend(silent(nodes, |node| !node.turned_away && node.state == NodeState::Active).map(|(nodes, why)| {
-        format!("{nodes}: no answer{why}. Restart it, or after {grace:?} of silence its replicas are rebuilt elsewhere")
-    }));
+    let settings = &map.settings;
+    let otherwise = match map.repairs_paused {
+        true => "resume repairs to have its replicas rebuilt elsewhere".into(),
+        false => format!("after {:?} of silence its replicas are rebuilt elsewhere", settings.grace),
+    };
+    problems.extend(
+        silent(nodes, |node| !node.turned_away && node.state == NodeState::Active)
+            .map(|(nodes, why)| format!("{nodes}: no answer{why}. Restart it, or {otherwise}")),
+    );
 
     let mut note = |applies: &dyn Fn(&NodeStatus) -> bool, what: &str| {
         let struck: Vec<_> = nodes.iter().filter(|node| applies(node)).map(|node| &node.address).collect();

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Counters, Durability, Load, Member, NodeReport, NodeState, Phase, ShardId,
+    Address, ClusterMap, Counters, Durability, Load, Member, NodeInfo, NodeReport, NodeState, Phase, ShardId,
+    Shortfall,
 };
 use embedps_table::{TableId, TableSpec};
 use serde::{Serialize, Serializer};
 
 use crate::group::{Group, groups};
-use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, problems};
+use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers, placement, problems};
 
 /// The whole cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -21,7 +22,7 @@ pub struct Status {
     pub moving: bool,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
-    /// Slow nodes and hot shards, and what to do about them. They cost time, but break no promise.
+    /// Slow nodes, hot shards and risks, and what to do about them. They break no promise.
     pub warnings: Vec<String>,
     pub cluster: String,
     pub map_version: u64,
@@ -29,6 +30,9 @@ pub struct Status {
     pub replicas: u32,
     pub durability: Durability,
     pub grace_s: f64,
+    pub repairs_paused: bool,
+    /// The repairs and drains that wait for memory.
+    pub shortfall: Option<Shortfall>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<GroupStatus>,
     pub catalog: GroupStatus,
@@ -52,6 +56,8 @@ pub struct NodeStatus {
     pub turned_away: bool,
     pub zone: String,
     pub state: NodeState,
+    /// Whether it gets no new replicas, because one has lagged there and gained nothing.
+    pub stalled: bool,
     /// The shards that count it among their members.
     pub replicas: usize,
     /// The shards that it leads.
@@ -144,7 +150,7 @@ impl Status {
 
         let mut nodes = BTreeMap::new();
         for (address, info) in &map.nodes {
-            nodes.insert(address, NodeStatus::of(address, &info.zone, info.state, reports.get(address)));
+            nodes.insert(address, NodeStatus::of(address, info, reports.get(address)));
         }
         for (address, silence) in silences {
             if let Some(node) = nodes.get_mut(address) {
@@ -164,7 +170,11 @@ impl Status {
         let (times, loads) = (outliers::times(reports), lately::loads(reports));
         nodes.iter_mut().for_each(|node| node.times = times.get(&node.address).copied().unwrap_or_default());
         shards.iter_mut().for_each(|shard| shard.load = loads.get(&shard.id).copied().unwrap_or_default());
-        let warnings = outliers::mark(&mut nodes, &mut shards);
+        let mut warnings = placement::warnings(map);
+        warnings.extend(outliers::mark(&mut nodes, &mut shards));
+        let shortfall = catalog.leader.as_ref().and_then(|leader| reports.get(leader)?.shortfall.clone());
+        let mut problems = problems::list(map, &nodes, &groups);
+        problems.extend(placement::problems(shortfall.as_ref()));
 
         let mut rows = BTreeMap::<TableId, u64>::new();
         for (table, count) in groups.values().filter_map(Group::foremost).flat_map(|replica| &replica.rows) {
@@ -180,13 +190,15 @@ impl Status {
         Self {
             healthy,
             moving: groups.values().any(Group::is_moving),
-            problems: problems::list(&map.settings, &nodes, &groups),
+            problems,
             warnings,
             cluster: map.cluster.to_string(),
             map_version: map.version,
             replicas: map.settings.replicas,
             durability: map.settings.durability,
             grace_s: map.settings.grace.as_secs_f64(),
+            repairs_paused: map.repairs_paused,
+            shortfall,
             nodes,
             shards,
             catalog,
@@ -203,7 +215,7 @@ impl Status {
 }
 
 impl NodeStatus {
-    fn of(address: &Address, zone: &str, state: NodeState, report: Option<&NodeReport>) -> Self {
+    fn of(address: &Address, info: &NodeInfo, report: Option<&NodeReport>) -> Self {
         let mut load = Load::default();
         report.iter().flat_map(|report| &report.activity.loads).for_each(|(_, shard)| load += *shard);
         Self {
@@ -211,8 +223,9 @@ impl NodeStatus {
             up: report.is_some(),
             why_silent: None,
             turned_away: false,
-            zone: zone.to_owned(),
-            state,
+            zone: info.zone.clone(),
+            state: info.state,
+            stalled: info.stalled,
             replicas: 0,
             leads: 0,
             uptime_s: report.map_or(0.0, |report| report.uptime.as_secs_f64()),

@@ -47,7 +47,7 @@ impl Display for Status {
         }
 
         let shown = select(self.nodes.iter(), |node| {
-            let is_unwell = node.slow || node.out_of_memory || node.disk_trouble;
+            let is_unwell = node.slow || node.stalled || node.out_of_memory || node.disk_trouble;
             (!node.up || node.state != NodeState::Active || is_unwell, node.load.rows_per_s())
         });
         let head =
@@ -125,6 +125,7 @@ fn node_line(node: &NodeStatus) -> [String; 11] {
     let state = match (node.up, node.state) {
         (true, NodeState::Draining) if node.replicas == 0 => "drained",
         (true, NodeState::Draining) => "draining",
+        (true, _) if node.stalled => "STALLED",
         (true, _) if node.slow => "SLOW",
         (true, _) => "up",
         (false, _) if node.turned_away => "unknown",

@@ -6,7 +6,7 @@ use embedps_admin::Force;
 use embedps_net::Credentials;
 use embedps_protocol::Role;
 
-use crate::args::{self, TableAction, TokenRole};
+use crate::args::{self, RepairsAction, TableAction, TokenRole};
 use crate::{Outcome, show, tell};
 
 pub(crate) async fn init(args: args::Init) -> Outcome {
@@ -58,6 +58,16 @@ pub(crate) async fn drain(args: args::Drain) -> Outcome {
         admin.drain(&node, tell).await?;
         show(format_args!("{node} is empty, and can be shut down.\n"))
     }
+}
+
+pub(crate) async fn repairs(args: args::Repairs) -> Outcome {
+    let paused = args.action.map(|action| action == RepairsAction::Pause);
+    if paused.is_some() || args.grace.is_some() {
+        Credentials::from_env()?.require_owner()?;
+    }
+    let (paused, grace) = args.cluster.admin()?.set_repairs(paused, args.grace).await?;
+    let state = if paused { "paused" } else { "on" };
+    show(format_args!("Repairs are {state}. The grace period is {grace:?}.\n"))
 }
 
 pub(crate) async fn recover(args: args::Recover) -> Outcome {

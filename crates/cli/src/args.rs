@@ -57,6 +57,11 @@ pub(crate) enum Command {
     ///
     /// It waits until the node is empty. The move goes on if the command is interrupted.
     Drain(Drain),
+    /// Pause or resume repairs, or change the grace period; with no arguments, show both
+    ///
+    /// While repairs are paused, no node is given up however long it is away, and replicas move only for a drain
+    /// or to relieve a full node. Pause them before maintenance that takes longer than the grace period.
+    Repairs(Repairs),
     /// Bring back shards that have lost their majority for good; MAY LOSE PUSHES
     ///
     /// It says what may be lost, and asks before it changes anything. If the missing nodes can be started
@@ -239,6 +244,22 @@ pub(crate) struct Drain {
     /// Let the node take its share again
     #[arg(long)]
     pub(crate) undo: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Repairs {
+    #[command(flatten)]
+    pub(crate) cluster: Cluster,
+    pub(crate) action: Option<RepairsAction>,
+    /// How long a node may be silent, or a replica stalled, before replicas are rebuilt elsewhere
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    pub(crate) grace: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum RepairsAction {
+    Pause,
+    Resume,
 }
 
 #[derive(Args)]

@@ -45,6 +45,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Verify(args) => block_on(admin::verify(args)),
         Command::Tables(args) => block_on(admin::tables(args)),
         Command::Drain(args) => block_on(admin::drain(args)),
+        Command::Repairs(args) => block_on(admin::repairs(args)),
         Command::Recover(args) => block_on(admin::recover(args)),
         Command::Export(args) => block_on(transfer::export(args)),
         Command::Import(args) => block_on(transfer::import(args)),

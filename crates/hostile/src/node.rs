@@ -197,7 +197,7 @@ impl<'a> Attack<'a> {
             _ => forge(&mut self.dice),
         };
         match op {
-            Some(Op::SetNodeState { .. } | Op::Recover { .. }) if !as_operator => {}
+            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::Recover { .. }) if !as_operator => {}
             // That many shards are allowed, and take seconds.
             Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
             Some(op) => {

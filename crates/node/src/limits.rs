@@ -10,7 +10,6 @@ use embedps_replica::Limits;
 use crate::machine::{Disk, descriptor_limit};
 use crate::quota::{Quota, Quotas};
 
-const GIB: u64 = 1 << 30;
 /// What a stranger's connection can hold at worst, under TLS.
 const STRANGER_BYTES: usize = 64 << 10;
 /// All the workers of a job may connect at once.
@@ -34,8 +33,8 @@ pub(crate) struct Budget {
 
 impl Budget {
     pub(crate) fn new(memory_bytes: u64) -> Self {
-        let slack_bytes = (memory_bytes / 2).min(GIB + memory_bytes / 10);
-        Self { row_bytes: memory_bytes - slack_bytes, slack_bytes }
+        let row_bytes = embedps_protocol::row_limit_bytes(memory_bytes);
+        Self { row_bytes, slack_bytes: memory_bytes - row_bytes }
     }
 
     /// For each of the inbox's three queues.
@@ -79,6 +78,7 @@ impl Budget {
         let usual = Limits::default();
         Limits {
             row_bytes: self.row_bytes,
+            overdraft_bytes: self.slack_bytes / 4,
             log_cache_bytes: self.share(6, usual.log_cache_bytes),
             queue_bytes: self.share(3, usize::MAX),
             reserve_bytes: self.share(8, usize::MAX),
@@ -113,6 +113,8 @@ pub(crate) fn default_log_bytes(disk: Disk, present_log_bytes: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const GIB: u64 = 1 << 30;
 
     #[test]
     fn rows_and_all_full_buffers_fit_in_memory() {

@@ -12,6 +12,7 @@ pub mod peer;
 mod report;
 mod request;
 mod role;
+mod room;
 mod time;
 
 pub use activity::{Activity, Event, HotId, Load};
@@ -20,13 +21,14 @@ pub use history::{
     Claim, ClaimKeys, History, HistoryId, Holder, Lineage, Loss, Progress, Reign, SignedClaim, Verdict,
 };
 pub use map::{
-    Change, ClusterMap, Durability, MapDelta, MapUpdate, Member, Membership, NodeInfo, NodeState, Placement,
-    Settings,
+    Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,
+    NodeState, Placement, Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
+pub use room::{Shortfall, memory_limit_for, row_limit_bytes};
 pub use time::Time;
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.

@@ -25,7 +25,7 @@ pub enum Durability {
     Memory,
 }
 
-/// What `embedps init` fixes.
+/// What `embedps init` sets. Only the grace period can be changed later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// From 1 to [`Settings::MAX_SHARDS`].
@@ -34,7 +34,7 @@ pub struct Settings {
     pub replicas: u32,
     /// Of the shards. The catalog is always on disk.
     pub durability: Durability,
-    /// How long a node may be silent before its replicas are rebuilt elsewhere.
+    /// How long a node may be silent, or a replica stalled, before replicas are rebuilt elsewhere.
     pub grace: Duration,
 }
 
@@ -162,6 +162,34 @@ pub struct NodeInfo {
     pub state: NodeState,
     /// The process that `embedps init` found here, which alone may create the node's first replicas.
     pub founder: Option<u64>,
+    /// The memory that its rows may take.
+    pub limit_bytes: u64,
+    /// Whether a replica here has lagged and gained nothing for the grace period. The node then gets no others
+    /// until it has worked for a while.
+    pub stalled: bool,
+}
+
+impl NodeInfo {
+    /// Of a node that has just joined.
+    pub fn new(zone: String, limit_bytes: u64) -> Self {
+        Self { zone, state: NodeState::Active, founder: None, limit_bytes, stalled: false }
+    }
+
+    /// The name of the nodes that may fail together with this one: its zone, or without one its host.
+    pub fn failure_domain<'a>(&'a self, address: &'a Address) -> FailureDomain<'a> {
+        match self.zone.as_str() {
+            "" => FailureDomain::Host(address.host()),
+            zone => FailureDomain::Zone(zone),
+        }
+    }
+}
+
+/// Nodes that may fail together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum FailureDomain<'a> {
+    Zone(&'a str),
+    Host(&'a str),
 }
 
 /// Everything the catalog decides.
@@ -176,6 +204,8 @@ pub struct ClusterMap {
     /// Seeds the hashes that spread IDs over shards and segments.
     pub seed: u64,
     pub settings: Settings,
+    /// Whether an operator has paused repairs and balancing.
+    pub repairs_paused: bool,
     pub nodes: BTreeMap<Address, NodeInfo>,
     /// By shard number.
     pub shards: Vec<Placement>,
@@ -200,6 +230,11 @@ pub enum Change {
         id: TableId,
         version: u64,
         lr: f32,
+    },
+    /// Changes what is given, and keeps the rest.
+    Repairs {
+        paused: Option<bool>,
+        grace: Option<Duration>,
     },
 }
 
@@ -300,6 +335,10 @@ impl ClusterMap {
                     self.tables.version = self.tables.version.saturating_add(1);
                     self.tables.tables.retain(|table| table.id != *id);
                 }
+            }
+            Change::Repairs { paused, grace } => {
+                self.repairs_paused = paused.unwrap_or(self.repairs_paused);
+                self.settings.grace = grace.unwrap_or(self.settings.grace);
             }
             Change::SetRate { id, version, lr } => {
                 if let Some(table) = self.tables.tables.iter_mut().find(|table| table.id == *id)

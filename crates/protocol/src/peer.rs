@@ -97,13 +97,7 @@ pub enum Note {
         body: Body,
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive.
-    /// `groups` are the memberships that this node's leaders know and its map does not.
-    Announce {
-        zone: String,
-        groups: Vec<(ShardId, Membership)>,
-        /// The rows a second that clients have pulled from and pushed to this node since it last said so.
-        loads: Vec<(ShardId, u32)>,
-    },
+    Announce(Box<Announcement>),
     /// Answers an announcement. `leads` is whether the sender leads the catalog.
     Welcome {
         leads: bool,
@@ -152,6 +146,43 @@ pub enum Note {
     },
 }
 
+/// What the catalog needs to know of a node to place replicas.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Empty if none was given.
+    pub zone: String,
+    /// The memberships that this node's leaders know and its map does not.
+    pub groups: Vec<(ShardId, Membership)>,
+    /// The rows a second that clients have pulled from and pushed to this node since it last said so.
+    pub loads: Vec<(ShardId, u32)>,
+    /// The memory that its rows may take.
+    pub limit_bytes: u64,
+    /// What they take, without the replicas that are still being copied or loaded.
+    pub used_bytes: u64,
+    /// What each of the others takes, or would take elsewhere.
+    pub sizes: Vec<(ShardId, u64)>,
+    /// The replicas that have lagged this node's leaders, and gained nothing, for the grace period.
+    pub stalled: Vec<(ShardId, Address)>,
+    /// For how long this process has heard from the catalog, and had no trouble with its disk.
+    pub working_for: Duration,
+}
+
+/// How far a replica has come on its way into its group. Later steps are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Headway {
+    /// It has no rows yet.
+    #[default]
+    Nothing,
+    /// It has loaded or copied the rows before this.
+    Rows(Cursor),
+    /// It has all rows, and has applied the log up to here.
+    Log(u64),
+    /// It has written the rows before this to the checkpoint that a copy needs.
+    Checkpoint(Cursor),
+    /// It lacks nothing but the group's trust.
+    Whole,
+}
+
 /// What a node has of a group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {
@@ -170,6 +201,8 @@ pub enum LobbyNote {
     /// This node is waiting for a cluster.
     Waiting {
         zone: String,
+        /// The memory that its rows may take.
+        limit_bytes: u64,
         /// Drawn at each start.
         process: u64,
         /// The node that the sender takes for the host.
@@ -244,6 +277,7 @@ pub enum Body {
     /// The sender is a member, but not in the group for now. `stuck` asks to be replaced.
     Away {
         stuck: bool,
+        headway: Headway,
     },
     /// The newest membership that the sender knows.
     Members(Membership),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Address, Loss, Member, Membership, Position, ReplicaId, ShardId};
+use crate::{Activity, Address, Loss, Member, Membership, Position, ReplicaId, ShardId, Shortfall};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct NodeReport {
     pub counters: Counters,
     pub replicas: Vec<ReplicaReport>,
     pub relics: Vec<Relic>,
+    /// From the catalog's leader, while some moves wait for memory.
+    pub shortfall: Option<Shortfall>,
     /// Filled in by the node's driver.
     pub activity: Activity,
 }

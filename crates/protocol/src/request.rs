@@ -109,6 +109,8 @@ pub enum Op {
     Scan { shard: ShardId, claims: Claims, from: Cursor },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's credit.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
+    /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
+    SetRepairs { paused: Option<bool>, grace: Option<Duration> },
 }
 
 impl Op {

@@ -39,6 +39,7 @@ impl Op {
             | Self::ReadDigest { .. }
             | Self::DropTable { .. }
             | Self::SetNodeState { .. }
+            | Self::SetRepairs { .. }
             | Self::Init { .. }
             | Self::Recover { .. } => Role::Owner,
         }

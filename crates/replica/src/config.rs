@@ -57,6 +57,8 @@ pub struct Limits {
     pub threads: usize,
     /// The memory that rows, sessions and tables may take before the node's shards refuse pushes.
     pub row_bytes: u64,
+    /// How far beyond that a node may go to take back what it held. Pushes under way had taken it beyond, too.
+    pub overdraft_bytes: u64,
     /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
     pub queue_bytes: usize,
     /// For the node, on top of that: pulls that are larger than their shard's whole queue. And as much for pushes.
@@ -117,6 +119,7 @@ impl Default for Limits {
             hot_rows_per_s: 50_000,
             threads: 1,
             row_bytes: u64::MAX,
+            overdraft_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             reserve_bytes: usize::MAX,
             pull_bytes: MAX_PAYLOAD_BYTES,

@@ -8,7 +8,7 @@ use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
     Address, Answer, Claim, ClaimKeys, ClusterId, ClusterMap, Counters, Decline, LeaderHint, MapDelta,
-    Response, ShardId, SignedClaim, Time,
+    Membership, Response, ShardId, SignedClaim, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -57,6 +57,8 @@ pub(crate) struct Context {
     /// The stop has got as far as writing the replicas that are in memory to the disk.
     pub(crate) saving: bool,
     pub(crate) out_of_memory: bool,
+    /// Whether it has used up [`Limits::overdraft_bytes`] too.
+    pub(crate) overdrawn: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
     pub(crate) congestion: Congestion,
@@ -108,6 +110,7 @@ impl Context {
             stopping: false,
             saving: false,
             out_of_memory: false,
+            overdrawn: false,
             log_full: false,
             congestion: Congestion::default(),
             delays: Delays::default(),
@@ -275,6 +278,16 @@ impl Context {
     /// Whether the disk is full, hung, or too slow to lead from.
     pub(crate) fn disk_trouble(&self) -> bool {
         self.disk_wait() > self.limits.disk_patience
+    }
+
+    /// Whether the node's memory allows a copy that makes it a new member of this group.
+    ///
+    /// If nobody gives way for it, the place was this node's own before it lost its disk, and the group has no other.
+    pub(crate) fn has_room_to_join(&self, shard: ShardId, members: &Membership) -> bool {
+        let placement = self.map.as_ref().and_then(|map| map.placement(shard));
+        let is_returning =
+            || placement.is_some_and(|it| members.voters.iter().all(|voter| it.target.contains(&voter.node)));
+        shard == ShardId::CATALOG || !self.out_of_memory || (!self.overdrawn && is_returning())
     }
 
     /// The age of the oldest write that is not synced.

@@ -181,8 +181,14 @@ impl World {
 
     /// Starts a node on a new machine, and returns its number.
     pub fn add_node(&mut self) -> usize {
+        self.add_node_with(self.plan.memory_limit(self.machines.len()))
+    }
+
+    /// As [`Self::add_node`], with this much memory for its rows.
+    pub fn add_node_with(&mut self, row_bytes: u64) -> usize {
         let node = self.machines.len();
         self.install_machine();
+        self.machines[node].row_bytes = row_bytes;
         self.announce(node, "fault: node added");
         self.start(node);
         node

@@ -155,6 +155,9 @@ impl World {
             if !fits {
                 return Err(format!("the map is wrong about a node: {node} is {state:?}"));
             }
+            if map.nodes.get(node).is_some_and(|info| info.stalled) {
+                return Err(format!("a node that works is still held to be stalled: {node}"));
+            }
             if reports.get(node).is_some_and(|report| report.map_version != map.version) {
                 return Err(format!("a node's map stays old: {node}"));
             }

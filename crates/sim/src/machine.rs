@@ -91,7 +91,7 @@ impl World {
             disk: Disk::default(),
             cpu: Cpu::default(),
             process: None,
-            row_bytes: self.plan.limits.row_bytes,
+            row_bytes: self.plan.memory_limit(number),
             destroyed: false,
             draining: false,
             starts: 0,
@@ -316,7 +316,7 @@ impl World {
             self.ledger.saw_applied(batch);
         }
         // The replicas of a shard divide their rows differently, and must be identical all the same.
-        let striping = Striping { stripes: [1, 2, 16][pid.node % 3], min_rows: 10 };
+        let striping = Striping { stripes: self.plan.stripes[pid.node % 3], min_rows: 10 };
         let rows = (self.process(pid.node).rows.entry(shard))
             .or_insert_with(|| Rows { worker: RowWorker::new(striping), ..Rows::default() });
         rows.busy_until = rows.busy_until.max(now) + takes;

@@ -15,6 +15,7 @@ use crate::{Cut, DiskHealth, Host, Image, LeftBehind, Moment, World};
 
 /// The nemesis adds no node beyond this many machines, and destroys none that it could not replace.
 const MAX_MACHINES: usize = 14;
+const PURCHASE_PAUSE: Duration = ms(10_000);
 const AIM_PATIENCE: Duration = ms(600);
 
 /// A kind of fault.
@@ -100,6 +101,9 @@ impl<'a> Nemesis<'a> {
         let end = world.now + world.plan.torment;
         let snapshots = (0..world.machines.len()).map(|node| (node, world.snapshot(node))).collect();
         let mut nemesis = Self { world, model: FaultModel::default(), sequels: Agenda::default(), snapshots };
+        if nemesis.world.plan.tight_memory {
+            nemesis.tighten_memory();
+        }
         while nemesis.world.now < end {
             let gap = nemesis.world.plan.fault_gap;
             let gap = nemesis.world.dice.span(gap / 16..=gap * 4);
@@ -110,6 +114,7 @@ impl<'a> Nemesis<'a> {
         }
         nemesis.wait(ms(500));
         nemesis.world.mend_all();
+        let mut next_purchase = nemesis.world.now;
         nemesis.world.eventually(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
@@ -118,9 +123,29 @@ impl<'a> Nemesis<'a> {
             if limited.len() > 1 && limited.iter().all(|node| is_pinned(world, *node)) {
                 world.add_node();
             }
+            // And as `status` says, if a repair or a drain fits nowhere. The node may take a while to be heard of.
+            let is_short = world.status().is_some_and(|status| status.shortfall.is_some());
+            if is_short && !limited.is_empty() && world.now >= next_purchase {
+                next_purchase = world.now + PURCHASE_PAUSE;
+                world.add_node();
+            }
             let complaint = format!("the cluster never heals enough for a restart: of {limited:?}");
             limited.is_empty().then_some(()).ok_or(complaint)
         });
+    }
+
+    /// From full to half full, so that some repairs and drains fit and others do not.
+    fn tighten_memory(&mut self) {
+        let world = &mut *self.world;
+        let most_bytes = world.reports().values().map(|report| report.row_bytes).max().unwrap_or(0);
+        let (usual, unequal_share) =
+            (world.dice.between(most_bytes..=2 * most_bytes), world.dice.pick(&[0.0, 0.4]));
+        for node in 0..world.machines.len() {
+            let other = world.dice.between(usual / 2..=2 * usual);
+            let limit = if world.dice.chance(unequal_share) { other } else { usual };
+            world.set_memory_limit(node, limit);
+        }
+        self.follow_up(Sequel::Roll(0));
     }
 
     fn wait(&mut self, span: Duration) {
@@ -440,15 +465,16 @@ impl<'a> Nemesis<'a> {
     }
 }
 
-/// Restarts the node without its limit, if the fault model allows a restart. Says whether it has none now.
+/// Restarts the node with its usual limit, if the fault model allows a restart. Says whether it has that now.
 fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> bool {
-    let is_limited = world.machines[node].row_bytes != u64::MAX && !world.machines[node].destroyed;
+    let usual = world.plan.memory_limit(node);
+    let is_limited = world.machines[node].row_bytes != usual && !world.machines[node].destroyed;
     if is_limited && !model.admit(world, &[node], &[Harm::Crash]) {
         return false;
     }
     if is_limited {
         world.crash(node);
-        world.set_memory_limit(node, u64::MAX);
+        world.set_memory_limit(node, usual);
         world.start(node);
     }
     true
@@ -478,6 +504,9 @@ fn move_sole_copies(world: &mut World, node: usize) {
         if !std::mem::replace(&mut world.machines[node].draining, true) {
             world.replenish();
         }
-        world.set_node_state(world.machines[node].address.clone(), NodeState::Draining);
+        if world.try_drain(node).is_err() {
+            world.add_node();
+            world.run_for(ms(2000));
+        }
     }
 }

@@ -167,13 +167,26 @@ impl World {
 
     /// As `embedps drain`, but does not wait for the node to be empty.
     pub fn drain(&mut self, node: usize) {
-        self.machines[node].draining = true;
-        self.set_node_state(self.machines[node].address.clone(), NodeState::Draining);
+        self.try_drain(node).unwrap_or_else(|why| panic!("a drain is refused: {why}"));
     }
 
-    pub(crate) fn set_node_state(&mut self, node: Address, state: NodeState) {
-        let op = Op::SetNodeState { node, state };
-        self.insist("a change of a node's state", |world| world.leader(ShardId::CATALOG), &op);
+    /// As [`Self::drain`], where the catalog may refuse.
+    pub fn try_drain(&mut self, node: usize) -> Result<(), String> {
+        self.machines[node].draining = true;
+        let op = Op::SetNodeState { node: self.machines[node].address.clone(), state: NodeState::Draining };
+        match self.repeat("a drain", |world| world.leader(ShardId::CATALOG), &op) {
+            Answer::Refused(refusal) => Err(refusal.to_string()),
+            _ => Ok(()),
+        }
+    }
+
+    /// As `embedps repairs`.
+    pub fn set_repairs(&mut self, paused: Option<bool>, grace: Option<Duration>) {
+        self.insist(
+            "a change to repairs",
+            |world| world.leader(ShardId::CATALOG),
+            &Op::SetRepairs { paused, grace },
+        );
     }
 
     /// As `embedps recover`. The catalog may refuse only because it has given the node up, and forgotten it.

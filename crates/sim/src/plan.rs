@@ -25,6 +25,12 @@ pub struct Plan {
     pub settings: Settings,
     /// Of every node.
     pub limits: Limits,
+    /// The nodes take turns in these limits for their rows. With none, all have that of `limits`.
+    pub memory_limits: Vec<u64>,
+    /// And in these numbers of stripes for a table.
+    pub stripes: [usize; 3],
+    /// Whether the nemesis begins by restarting the nodes with little more memory than they use.
+    pub tight_memory: bool,
     /// Of every worker.
     pub client_limits: embedps_client::Limits,
     /// What the workers do.
@@ -81,6 +87,9 @@ impl Plan {
             zones: 0,
             settings: Settings { shards: 4, replicas: 3, durability: Durability::Disk, grace: ms(60_000) },
             limits: Limits { piece_bytes: 256, ..Limits::default() },
+            memory_limits: Vec::new(),
+            stripes: [1, 2, 16],
+            tight_memory: false,
             // These workers never wait. They drop a push that finds its window full, and the load would fall.
             client_limits: embedps_client::Limits { max_unacknowledged: 300, ..Default::default() },
             workload: Workload {
@@ -132,6 +141,14 @@ impl Plan {
                 grace: dice.span(ms(1200)..=ms(8000)),
             },
             limits: draw_limits(dice),
+            // Ample, so that only the shares differ.
+            memory_limits: match seed % 17 {
+                0 | 1 => vec![8 << 30, 9 << 30, 2 << 30, 16 << 30],
+                2 => vec![1 << 30, 3 << 30],
+                _ => Vec::new(),
+            },
+            stripes: [1, 2, 16],
+            tight_memory: seed % 19 < 3,
             client_limits: draw_client_limits(dice),
             workload: Workload {
                 workers: dice.pick(&[1, 2, 2, 3]),
@@ -154,6 +171,11 @@ impl Plan {
             torment: ms(dice.between(4_000..=20_000)),
             disaster: dice.chance(0.1),
         }
+    }
+
+    /// What the node's rows may take, unless a fault has changed that.
+    pub(crate) fn memory_limit(&self, node: usize) -> u64 {
+        node.checked_rem(self.memory_limits.len()).map_or(self.limits.row_bytes, |at| self.memory_limits[at])
     }
 
     /// A node stops taking pushes at its limit. Beyond it lie only those already under way, the small entries

@@ -1,15 +1,15 @@
 //! How a node finds its cluster, keeps out of any other, and tells the catalog that it is alive.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use embedps_protocol::peer::{Frame, LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Identity, Membership, ShardId, Time};
+use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
+use embedps_protocol::{Address, ClusterMap, Identity, Membership, Time};
 
 use super::Node;
 use super::lobby::Lobby;
 use super::seeds::Seeds;
 use crate::context::Context;
-use crate::replica::Sender;
 use crate::{Config, Output};
 
 /// After this many announcements without a word, a node counts as down.
@@ -22,6 +22,11 @@ const SEED_ANNOUNCEMENTS: u64 = 8;
 /// The first announcements of a node without a cluster come this many times as often, and are this many.
 const EAGER_ANNOUNCEMENTS: u32 = 4;
 
+/// How long a node may be silent, or a replica stalled. Announcements must have had their chance, whatever is set.
+pub(super) fn grace(cx: &Context, map: &ClusterMap) -> Duration {
+    map.settings.grace.max(cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS)
+}
+
 pub(super) struct Discovery {
     pub(super) seeds: Seeds,
     pub(super) lobby: Lobby,
@@ -30,6 +35,8 @@ pub(super) struct Discovery {
     last_announcement: Option<Time>,
     announcements: u64,
     catalog_leader: Option<(Address, Time)>,
+    /// See [`Announcement::working_for`].
+    working_since: Option<Time>,
 }
 
 impl Discovery {
@@ -42,6 +49,7 @@ impl Discovery {
             last_announcement: None,
             announcements: 0,
             catalog_leader: None,
+            working_since: None,
         }
     }
 
@@ -61,6 +69,7 @@ impl Discovery {
     pub(super) fn welcomed(&mut self, by: &Address, leads: bool, now: Time) {
         if leads {
             self.catalog_leader = Some((by.clone(), now));
+            self.working_since.get_or_insert(now);
         } else {
             self.catalog_leader.take_if(|(leader, _)| leader == by);
         }
@@ -131,6 +140,9 @@ impl Node {
         let per_s = |(shard, rows)| (shard, (rows as f64 / span.as_secs_f64()) as u32);
         let loads = rows.filter(|(_, rows)| *rows > 0).map(per_s).collect();
         discovery.catalog_leader.take_if(|(_, heard)| cx.now - *heard > period * 2);
+        if discovery.catalog_leader.is_none() || cx.disk_trouble() {
+            discovery.working_since = None;
+        }
 
         discovery.announcements += 1;
         let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
@@ -145,9 +157,32 @@ impl Node {
         // A seed that the map has forgotten may return empty. It should hear of its cluster before `init` finds it.
         let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
         recipients.extend(discovery.seeds.names(Some(map.cluster)).filter(is_due).cloned());
-        let note = Note::Announce { zone: self.zone.clone(), groups, loads };
-        recipients.iter().for_each(|node| cx.send(node, note.clone()));
+        let grace = grace(cx, map);
+        let note = Note::Announce(Box::new(Announcement { groups, loads, ..self.condition(grace) }));
+        recipients.iter().for_each(|node| self.cx.send(node, note.clone()));
         true
+    }
+
+    /// The part of an announcement that says how things are, and not what has happened since the last.
+    fn condition(&self, grace: Duration) -> Announcement {
+        let mut it = Announcement {
+            zone: self.zone.clone(),
+            limit_bytes: self.cx.limits.row_bytes,
+            used_bytes: self.memory_bytes(),
+            working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
+            ..Announcement::default()
+        };
+        for (shard, replica) in &self.replicas {
+            let bytes = replica.row_bytes() + replica.state_bytes();
+            if replica.has_all_rows() {
+                // A copy ends with a checkpoint, whose head holds the state once more.
+                it.sizes.push((*shard, bytes + replica.state_bytes()));
+            } else {
+                it.used_bytes -= bytes;
+            }
+            it.stalled.extend(replica.stalled_for(grace).map(|node| (*shard, node.clone())));
+        }
+        it
     }
 
     /// Any frame from a node that has a map makes the waiting one ask for it.
@@ -158,17 +193,11 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_announce(
-        &mut self,
-        sender @ &Sender { node, .. }: &Sender,
-        zone: String,
-        groups: Vec<(ShardId, Membership)>,
-        loads: Vec<(ShardId, u32)>,
-    ) {
+    pub(super) fn handle_announce(&mut self, node: &Address, announcement: Announcement) {
         if self.cx.map.is_some() {
             self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {
-                steward.hear(self.cx.now, sender, zone, groups, loads);
+                steward.hear(self.cx.now, node, announcement);
             }
         }
     }

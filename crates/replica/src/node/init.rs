@@ -82,6 +82,7 @@ fn first_map(
         lineage: Lineage::starting_at(FIRST_POSITION),
         seed,
         settings,
+        repairs_paused: false,
         nodes,
         shards,
         catalog,

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{LobbyNote, Note};
-use embedps_protocol::{Address, Decline, NodeInfo, NodeState, Time};
+use embedps_protocol::{Address, Decline, NodeInfo, Time};
 
 use super::discovery::SILENT_ANNOUNCEMENTS;
 use super::seeds::Seeds;
@@ -60,16 +60,19 @@ impl Lobby {
 
     pub(super) fn greet(&self, cx: &mut Context, node: &Address, wants_answer: bool) {
         let (zone, process, host) = (self.zone.clone(), self.process, self.host(cx));
-        let pledge = self.pledged_to(node);
-        cx.send(node, Note::Lobby(LobbyNote::Waiting { zone, process, host, pledge, wants_answer }));
+        let (pledge, limit_bytes) = (self.pledged_to(node), cx.limits.row_bytes);
+        cx.send(
+            node,
+            Note::Lobby(LobbyNote::Waiting { zone, limit_bytes, process, host, pledge, wants_answer }),
+        );
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, from: &Address, note: LobbyNote) {
         match note {
             _ if *from == cx.address => {}
-            LobbyNote::Waiting { zone, process, host, pledge, wants_answer } => {
+            LobbyNote::Waiting { zone, limit_bytes, process, host, pledge, wants_answer } => {
                 if self.guests.len() < MAX_GUESTS || self.guests.contains_key(from) {
-                    let guest = Guest { info: founder(zone, process), heard: cx.now, pledge };
+                    let guest = Guest { info: founder(zone, limit_bytes, process), heard: cx.now, pledge };
                     self.guests.insert(from.clone(), guest);
                 }
                 if let Some(round) = pledge.filter(|round| self.pledged_to(&cx.address) != Some(*round)) {
@@ -108,7 +111,7 @@ impl Lobby {
             return Err(Decline::Redirect(host));
         }
         let guests = self.guests.iter().map(|(node, guest)| (node.clone(), guest.info.clone()));
-        let own = (host.clone(), founder(self.zone.clone(), self.process));
+        let own = (host.clone(), founder(self.zone.clone(), cx.limits.row_bytes, self.process));
         let founders: BTreeMap<_, _> = guests.chain([own]).collect();
         if founders.len() < wanted as usize {
             return Err(Decline::TooFewNodes { found: founders.into_keys().collect() });
@@ -143,6 +146,6 @@ impl Lobby {
     }
 }
 
-fn founder(zone: String, process: u64) -> NodeInfo {
-    NodeInfo { zone, state: NodeState::Active, founder: Some(process) }
+fn founder(zone: String, limit_bytes: u64, process: u64) -> NodeInfo {
+    NodeInfo { founder: Some(process), ..NodeInfo::new(zone, limit_bytes) }
 }

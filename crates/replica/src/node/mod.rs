@@ -123,7 +123,7 @@ impl Node {
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }
-            Note::Announce { zone, groups, loads } => self.handle_announce(sender, zone, groups, loads),
+            Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
@@ -167,8 +167,7 @@ impl Node {
             return;
         }
         self.bury(shard);
-        let has_room = !self.cx.out_of_memory || shard == ShardId::CATALOG;
-        if has_room && !self.replicas.contains_key(&shard) {
+        if self.cx.has_room_to_join(shard, &members) && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
         self.with(shard, |replica, cx| replica.handle_invite(cx, node, leader, members));
@@ -412,6 +411,7 @@ impl Node {
                 .iter()
                 .map(|(shard, head)| Relic { shard: *shard, position: head.position })
                 .collect(),
+            shortfall: self.steward.as_ref().and_then(Steward::shortfall),
             activity: Default::default(),
         }
     }
@@ -420,6 +420,7 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use embedps_protocol::codec::encode;
+    use embedps_protocol::peer::Announcement;
 
     use super::*;
     use crate::Limits;
@@ -430,7 +431,7 @@ mod tests {
         let config =
             Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
         let mut node = Node::new(config, Found::default(), 1, Time::default());
-        let note = Note::Announce { zone: "z".repeat(50_000), groups: Vec::new(), loads: Vec::new() };
+        let note = Note::Announce(Box::new(Announcement { zone: "z".repeat(50_000), ..Default::default() }));
         (0..100).for_each(|_| node.cx.send(&"b".into(), note.clone()));
         let sizes: Vec<_> = (node.poll(Time::default()))
             .filter_map(|output| {

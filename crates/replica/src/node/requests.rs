@@ -134,10 +134,18 @@ impl Node {
             },
             Op::DropTable { id } => edit(vec![Change::DropTable(id)]),
             Op::SetRate { id, version, lr } => edit(vec![Change::SetRate { id, version, lr }]),
-            Op::SetNodeState { node, state } => match set_state(map, node, state) {
-                Ok(change) => edit(vec![change]),
-                Err(why) => return refuse(why),
-            },
+            Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
+            Op::SetNodeState { node, state } => {
+                if state == NodeState::Draining
+                    && let Some(objection) = self.object_to_drain(&node)
+                {
+                    return Some(objection.map(|why| Answer::Refused(Refusal::Invalid(why))));
+                }
+                match set_state(map, node, state) {
+                    Ok(change) => edit(vec![change]),
+                    Err(why) => return refuse(why),
+                }
+            }
         };
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
     }

@@ -4,125 +4,170 @@
 //! cost time, but no data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use embedps_protocol::peer::Note;
+use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
-    Address, Change, ClusterMap, Membership, NodeInfo, NodeState, Progress, ShardId, Time,
+    Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, ShardId, Shortfall, Time,
 };
 
 use super::Node;
-use super::discovery::SILENT_ANNOUNCEMENTS;
+use super::discovery::{SILENT_ANNOUNCEMENTS, grace};
 use crate::context::Context;
-use crate::placement::{self, Heat, Weights};
-use crate::replica::Sender;
+use crate::placement::{self, Facts, Heat, Quarantine, Usage};
 
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
     since: Time,
     last_round: Time,
-    /// The zone of each node that has announced itself, and when it last did.
-    heard: BTreeMap<Address, (String, Time)>,
+    heard: BTreeMap<Address, Heard>,
     groups: BTreeMap<ShardId, Membership>,
     /// What the shards' leaders have reported since the last round.
     pub(super) progress: BTreeMap<ShardId, Progress>,
-    /// What each node that is up last announced.
-    loads: BTreeMap<Address, Vec<(ShardId, u32)>>,
-    /// The nodes that last said that they are at their memory limit.
-    full: BTreeSet<Address>,
     heat: Heat,
+    quarantine: Quarantine,
     next_sample: Time,
     /// When the nodes that have not been heard are next called on.
     next_call: Time,
-    /// A version of the map, the nodes that were up and the weights, for which there was nothing to do.
-    settled: (u64, BTreeSet<Address>, Weights),
+    /// A version of the map, and the facts, for which there was nothing to do.
+    settled: (u64, Facts),
+    shortfall: Option<Shortfall>,
+}
+
+struct Heard {
+    /// When the node last announced itself, and what.
+    at: Time,
+    said: Announcement,
+    /// When it last ended a silence as long as the grace period, unless that was before this leader's time.
+    returned: Option<Time>,
 }
 
 impl Steward {
-    pub(super) fn hear(
-        &mut self,
-        now: Time,
-        &Sender { node, out_of_memory, .. }: &Sender,
-        zone: String,
-        groups: Vec<(ShardId, Membership)>,
-        loads: Vec<(ShardId, u32)>,
-    ) {
-        self.heard.insert(node.clone(), (zone, now));
-        self.groups.extend(groups);
-        let is_news = if out_of_memory { self.full.insert(node.clone()) } else { self.full.remove(node) };
-        if is_news {
-            self.settled = Default::default();
+    pub(super) fn hear(&mut self, now: Time, node: &Address, mut said: Announcement) {
+        self.groups.extend(std::mem::take(&mut said.groups));
+        let returned = self.heard.get(node).and_then(|heard| heard.returned);
+        self.heard.insert(node.clone(), Heard { at: now, said, returned });
+    }
+
+    pub(super) fn shortfall(&self) -> Option<Shortfall> {
+        self.shortfall.clone()
+    }
+
+    /// Until every node has had time to find this leader, the ones that are up are not known.
+    fn knows_who_is_up(&self, cx: &Context, map: &ClusterMap) -> bool {
+        cx.now - self.since >= down_after(cx, map)
+    }
+
+    fn facts(&self, cx: &Context, map: &ClusterMap) -> Facts {
+        let mut facts = Facts { weights: self.heat.weights(), ..Facts::default() };
+        for (node, Heard { said, .. }) in self.up(cx, map) {
+            let usage = Usage { used_bytes: said.used_bytes, sizes: said.sizes.clone() };
+            facts.up.insert(node.clone(), usage);
+            facts.stalled.extend(said.stalled.iter().cloned());
         }
-        self.loads.insert(node.clone(), loads);
+        facts
+    }
+
+    fn up(&self, cx: &Context, map: &ClusterMap) -> impl Iterator<Item = (&Address, &Heard)> + use<'_> {
+        let (now, down_after) = (cx.now, down_after(cx, map));
+        self.heard.iter().filter(move |(_, heard)| now - heard.at <= down_after)
     }
 
     /// Samples the shards' loads once in each period of announcements.
-    fn weigh(&mut self, cx: &Context, map: &ClusterMap, up: &BTreeSet<Address>) -> Weights {
+    fn weigh(&mut self, cx: &Context, map: &ClusterMap) {
         if cx.now >= self.next_sample {
             self.next_sample = cx.now + cx.announce_period(map.nodes.len());
-            self.loads.retain(|node, _| up.contains(node));
             let mut sums = vec![0; map.shards.len()];
-            for (shard, rows_per_s) in self.loads.values().flatten() {
+            for (shard, rows_per_s) in self.up(cx, map).flat_map(|(_, heard)| &heard.said.loads) {
                 sums.get_mut(shard.0 as usize).into_iter().for_each(|sum| *sum += u64::from(*rows_per_s));
             }
             self.heat.sample(&sums, cx.limits.hot_rows_per_s);
         }
-        self.heat.weights()
     }
 
-    fn decide(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
-        let down_after = cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS;
-        let grace = map.settings.grace.max(down_after);
-        self.heard.retain(|_, (_, heard)| cx.now - *heard <= grace);
-        let up: BTreeSet<Address> = self
-            .heard
-            .iter()
-            .filter(|(_, (_, heard))| cx.now - *heard <= down_after)
-            .map(|(node, _)| node.clone())
-            .collect();
-
+    fn decide(&mut self, cx: &mut Context, map: &ClusterMap) -> Vec<Change> {
+        self.weigh(cx, map);
+        let facts = self.facts(cx, map);
         let mut changes = Vec::new();
         for (shard, members) in std::mem::take(&mut self.groups) {
             if map.placement(shard).is_some_and(|placement| members.is_newer_than(&placement.members)) {
                 changes.push(Change::Members(shard, members));
             }
         }
-        for node in &up {
-            let (zone, known) = (&self.heard[node].0, map.nodes.get(node));
-            if known.is_none_or(|info| info.state == NodeState::Dead || info.zone != *zone) {
-                let state = known.map(|info| info.state).filter(|state| *state == NodeState::Draining);
-                tracing::info!(%node, "a node has joined or returned");
-                let info =
-                    NodeInfo { zone: zone.clone(), state: state.unwrap_or(NodeState::Active), founder: None };
-                changes.push(Change::Node(node.clone(), Some(info)));
-            }
-        }
-        if cx.now - self.since > grace {
-            for (node, info) in map.nodes.iter().filter(|(node, _)| !self.heard.contains_key(node)) {
-                if info.state == NodeState::Active {
-                    tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
-                    changes.push(Change::Node(
-                        node.clone(),
-                        Some(NodeInfo { state: NodeState::Dead, ..info.clone() }),
-                    ));
-                } else if is_empty(map, node) {
-                    changes.push(Change::Node(node.clone(), None));
-                }
-            }
-        }
-        let weights = self.weigh(cx, map, &up);
-        let situation = (map.version, up, weights);
-        // Until every node has had time to find this leader, the ones that are up are not known.
-        let is_settled = changes.is_empty() && self.settled == situation;
-        if cx.now - self.since >= down_after && !is_settled {
+        changes.extend(self.judge_the_heard(cx, map, &facts));
+        changes.extend(self.judge_the_silent(cx, map));
+
+        let is_settled =
+            changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
+        if self.knows_who_is_up(cx, map) && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
-            changes.extend(placement::plan(&next, &situation.1, &self.full, &situation.2));
+            self.shortfall = placement::shortfall(&next, &facts);
+            changes.extend(placement::plan(&next, &facts));
             if changes.is_empty() {
-                self.settled = situation;
+                self.settled = (map.version, facts);
             }
         }
         changes
     }
+
+    fn judge_the_heard(&mut self, cx: &mut Context, map: &ClusterMap, facts: &Facts) -> Vec<Change> {
+        let grace = grace(cx, map);
+        let blamed: BTreeSet<_> = facts.to_blame(map).collect();
+        let mut changes = Vec::new();
+        for (node, heard) in self.heard.iter_mut().filter(|(node, _)| facts.up.contains_key(node)) {
+            let (known, said) = (map.nodes.get(node), &heard.said);
+            let mut info = NodeInfo::new(said.zone.clone(), said.limit_bytes);
+            match known {
+                Some(known) if known.state != NodeState::Dead => {
+                    (info.state, info.founder) = (known.state, known.founder);
+                    // What its replicas missed while it was dead is no fault of the node that has returned.
+                    let is_blamed =
+                        blamed.contains(node) && heard.returned.is_none_or(|at| cx.now - at > grace);
+                    info.stalled = match known.stalled {
+                        true => self.quarantine.holds(cx.now, grace, node, is_blamed, said.working_for),
+                        false => is_blamed && !map.repairs_paused,
+                    };
+                    if info.stalled && !known.stalled {
+                        tracing::warn!(%node, ?grace, "a replica has lagged and gained nothing; rebuilding it elsewhere");
+                        cx.cover("node with a stalled replica");
+                        self.quarantine.begin(cx.now, grace, node);
+                    } else if known.stalled && !info.stalled {
+                        tracing::info!(%node, "the node works again, and may be given replicas");
+                    }
+                }
+                _ => {
+                    tracing::info!(%node, "a node has joined or returned");
+                    heard.returned = Some(cx.now);
+                }
+            }
+            if known != Some(&info) {
+                changes.push(Change::Node(node.clone(), Some(info)));
+            }
+        }
+        changes
+    }
+
+    fn judge_the_silent(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
+        let grace = grace(cx, map);
+        self.heard.retain(|node, heard| cx.now - heard.at <= grace || map.nodes.contains_key(node));
+        let last_heard = |node| self.heard.get(node).map_or(self.since, |heard| heard.at.max(self.since));
+        let mut changes = Vec::new();
+        for (node, info) in map.nodes.iter().filter(|(node, _)| cx.now - last_heard(node) > grace) {
+            if info.state == NodeState::Active && !map.repairs_paused {
+                tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
+                let info = NodeInfo { state: NodeState::Dead, ..info.clone() };
+                changes.push(Change::Node(node.clone(), Some(info)));
+            } else if info.state != NodeState::Active && is_empty(map, node) {
+                changes.push(Change::Node(node.clone(), None));
+            }
+        }
+        changes
+    }
+}
+
+fn down_after(cx: &Context, map: &ClusterMap) -> Duration {
+    cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS
 }
 
 fn is_empty(map: &ClusterMap, node: &Address) -> bool {
@@ -132,6 +177,30 @@ fn is_empty(map: &ClusterMap, node: &Address) -> bool {
 }
 
 impl Node {
+    /// Why the node may not be drained, or why that cannot be said now. Only the catalog's leader can object.
+    pub(super) fn object_to_drain(&self, node: &Address) -> Option<Result<String, Decline>> {
+        let catalog = self.replicas.get(&ShardId::CATALOG).filter(|catalog| catalog.is_leader())?;
+        // A change that is still in the log may be another drain.
+        let Some((steward, map)) = self.steward.as_ref().zip(catalog.settled_map()) else {
+            return Some(Err(Decline::Busy));
+        };
+        let info = map.nodes.get(node).filter(|info| info.state == NodeState::Active)?;
+        let facts = steward.facts(&self.cx, map);
+        if !steward.knows_who_is_up(&self.cx, map) && map.nodes.keys().any(|it| !facts.up.contains_key(it)) {
+            return Some(Err(Decline::Busy));
+        }
+        let mut next = map.clone();
+        next.edit(&Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Draining, ..info.clone() })));
+        let after = placement::shortfall(&next, &facts)?;
+        (placement::shortfall(map, &facts).as_ref() != Some(&after)).then(|| {
+            Ok(format!(
+                "the replicas of {node} do not fit on the other nodes, counting the drains and repairs that are \
+                 under way. {}",
+                after.remedy()
+            ))
+        })
+    }
+
     pub(super) fn tend_cluster(&mut self) {
         let cx = &mut self.cx;
         let Some(catalog) = self.replicas.get_mut(&ShardId::CATALOG).filter(|catalog| catalog.is_leader())
@@ -145,8 +214,8 @@ impl Node {
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),
-            loads: BTreeMap::new(),
-            full: BTreeSet::new(),
+            quarantine: Quarantine::default(),
+            shortfall: None,
             heat: Heat::default(),
             next_sample: cx.now,
             next_call: cx.now,
@@ -163,7 +232,10 @@ impl Node {
             // An idle node may know only of a catalog that has since been recovered elsewhere.
             if cx.now >= steward.next_call {
                 steward.next_call = cx.now + cx.announce_period(map.nodes.len());
-                let unheard = map.nodes.keys().filter(|node| !steward.heard.contains_key(node));
+                let (now, grace) = (cx.now, grace(cx, map));
+                let is_unheard =
+                    |node: &&Address| steward.heard.get(node).is_none_or(|it| now - it.at > grace);
+                let unheard = map.nodes.keys().filter(is_unheard);
                 unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             }
             let changes = steward.decide(cx, map);

@@ -81,6 +81,8 @@ impl Node {
             replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
         self.cx.out_of_memory = out_of_memory;
+        self.cx.overdrawn =
+            memory_bytes.saturating_sub(self.cx.limits.row_bytes) > self.cx.limits.overdraft_bytes;
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();

@@ -3,6 +3,8 @@
 //! The nodes are divided into replica sets that share no node, so that each node has the fewest partners, and a
 //! client reaches all shards through one node of each set. Nodes that are left over join a set as its spares. With
 //! three replicas, and zones that differ by at most one node, that makes one set of four or five.
+//!
+//! Nodes of one size go together, and each set gets shards by its size.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -10,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use embedps_protocol::{Address, NodeInfo};
 
 use super::heat::Scale;
+use super::room;
 use super::{Zones, catalog_replicas, leaders};
 
 /// So many shards divide evenly among up to ten nodes.
@@ -21,13 +24,18 @@ pub(crate) fn initial(
     shards: u32,
     replicas: u32,
 ) -> (Vec<Vec<Address>>, Vec<Address>) {
-    let zones = Zones::new(nodes);
+    // Numbered by size, because sets are made of nodes with neighbouring numbers.
+    let sizes = room::sizes(&Vec::from_iter(nodes.values().map(|info| info.limit_bytes)));
+    let mut by_size: Vec<_> = sizes.into_iter().zip(nodes).collect();
+    by_size.sort_by_key(|(size, _)| *size);
+    let (sizes, nodes): (Vec<_>, Vec<_>) = by_size.into_iter().unzip();
+    let zones = Zones::new(nodes.iter().copied());
     let sets = replica_sets(&zones, replicas as usize);
-    let counts = shards_of_sets(&zones, &sets, shards as usize, replicas as usize);
+    let counts = shards_of_sets(&zones, &sizes, &sets, shards as usize, replicas as usize);
 
     let (mut targets, mut by_load) = (Vec::new(), Vec::new());
     for (number, (set, count)) in sets.iter().zip(counts).enumerate() {
-        let shares = shares(&zones.among(set), count, replicas as usize);
+        let shares = shares(&zones, &sizes, set, count, replicas as usize);
         targets.extend(fill(set, &shares, count));
         let busiest = shares.iter().copied().max();
         by_load.extend(set.iter().zip(shares).map(|(node, share)| ((busiest, number, share), *node)));
@@ -41,7 +49,7 @@ pub(crate) fn initial(
     let by_load: Vec<usize> = by_load.into_iter().map(|(_, node)| node).collect();
     let catalog = zones.spread(&by_load, catalog_replicas(nodes.len(), replicas));
 
-    let addresses: Vec<&Address> = nodes.keys().collect();
+    let addresses: Vec<&Address> = nodes.iter().map(|(address, _)| *address).collect();
     let named = |target: Vec<usize>| target.into_iter().map(|node| addresses[node].clone()).collect();
     (targets.into_iter().map(named).collect(), named(catalog))
 }
@@ -82,16 +90,31 @@ fn replica_sets(zones: &Zones, replicas: usize) -> Vec<Vec<usize>> {
     sets
 }
 
-/// How many shards each set gets. Each shard goes where the busiest node then has the fewest.
-fn shards_of_sets(zones: &Zones, sets: &[Vec<usize>], shards: usize, replicas: usize) -> Vec<usize> {
-    let busiest_in_sample = |set: &Vec<usize>| match set.len() == replicas {
-        true => SAMPLE_SHARDS,
-        false => shares(&zones.among(set), SAMPLE_SHARDS, replicas).into_iter().max().unwrap_or(0),
+/// How many shards each set gets. Each shard goes where the busiest node then has the fewest for its size.
+fn shards_of_sets(
+    zones: &Zones,
+    sizes: &[usize],
+    sets: &[Vec<usize>],
+    shards: usize,
+    replicas: usize,
+) -> Vec<usize> {
+    let busiest_in_sample = |set: &Vec<usize>| {
+        let shares = match set.len() == replicas {
+            true => vec![SAMPLE_SHARDS; replicas],
+            false => shares(zones, sizes, set, SAMPLE_SHARDS, replicas),
+        };
+        let nodes = shares.into_iter().zip(set.iter().map(|node| sizes[*node]));
+        nodes.max_by_key(|(share, size)| room::level(*share, 1, *size)).unwrap_or((0, 1))
     };
-    let rates: Vec<usize> = sets.iter().map(busiest_in_sample).collect();
+    let rates: Vec<(usize, usize)> = sets.iter().map(busiest_in_sample).collect();
     // Among equals a set with spares comes first, or some of its nodes would fall two behind.
     let bid = |set: usize, count: usize| {
-        Reverse(((count * rates[set]).div_ceil(SAMPLE_SHARDS), Reverse(sets[set].len()), set))
+        let (share, size) = rates[set];
+        Reverse((
+            room::level((count * share).div_ceil(SAMPLE_SHARDS), 1, size),
+            Reverse(sets[set].len()),
+            set,
+        ))
     };
     let mut bids: BinaryHeap<_> = (0..sets.len()).map(|set| bid(set, 1)).collect();
     let mut counts = vec![0; sets.len()];
@@ -112,11 +135,12 @@ fn fill(set: &[usize], shares: &[usize], shards: usize) -> Vec<Vec<usize>> {
     targets
 }
 
-/// How many replicas each node gets. No zone holds any shard once more before all that can have caught up.
-fn shares(zones: &Zones, shards: usize, replicas: usize) -> Vec<usize> {
-    let nodes = zones.0.len();
+/// How many replicas each node of the set gets. No zone holds any shard once more before all that can have caught up.
+fn shares(zones: &Zones, sizes: &[usize], set: &[usize], shards: usize, replicas: usize) -> Vec<usize> {
+    let (zones, nodes) = (zones.among(set), set.len());
+    let next_level = |node: usize, share: usize| room::level(share + 1, 1, sizes[set[node]]);
     let (mut of_node, mut of_zone) = (vec![0; nodes], vec![0; nodes]);
-    let mut queue: BinaryHeap<_> = (0..nodes).map(|node| Reverse((0, 0, node))).collect();
+    let mut queue: BinaryHeap<_> = (0..nodes).map(|node| Reverse((0, next_level(node, 0), node))).collect();
     let mut left = shards * replicas;
     while left > 0
         && let Some(Reverse((columns_when_queued, _, node))) = queue.pop()
@@ -128,7 +152,7 @@ fn shares(zones: &Zones, shards: usize, replicas: usize) -> Vec<usize> {
             left -= 1;
         }
         if of_node[node] < shards {
-            queue.push(Reverse((of_zone[zone] / shards, of_node[node], node)));
+            queue.push(Reverse((of_zone[zone] / shards, next_level(node, of_node[node]), node)));
         }
     }
     of_node

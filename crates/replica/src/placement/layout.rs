@@ -1,15 +1,23 @@
 //! The map as the planner sees it: nodes and groups by number, with counts that follow each decision.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState};
+use embedps_protocol::{Address, Change, ClusterMap, Member, NodeState, ShardId};
 
-use super::{Weights, Zones};
+use super::room::{self, FULL_SIZE, Room};
+use super::{Facts, Weights, Zones};
 
 pub(super) struct Node<'a> {
     pub(super) address: &'a Address,
     pub(super) state: NodeState,
     pub(super) up: bool,
+    /// See [`embedps_protocol::NodeInfo::stalled`].
+    pub(super) stalled: bool,
+    /// Its share of the replicas follows this.
+    pub(super) size: usize,
+    pub(super) room: Room,
+    /// The shards that it has all rows of, in order, and what each takes.
+    held: &'a [(ShardId, u64)],
     /// Shards whose target names it, each by its weight. The catalog is too small to count, here and below.
     pub(super) replicas: usize,
     /// Copies that it is receiving, or is about to.
@@ -19,7 +27,22 @@ pub(super) struct Node<'a> {
 impl Node<'_> {
     /// Whether it may be given replicas and leadership.
     pub(super) fn is_usable(&self) -> bool {
-        self.up && self.state == NodeState::Active
+        self.up && self.state == NodeState::Active && !self.stalled
+    }
+
+    /// How busy it is with a replica of this weight that it has.
+    pub(super) fn level(&self, weight: usize) -> usize {
+        room::level(self.replicas, weight, self.size)
+    }
+
+    /// How busy it would be with one more.
+    pub(super) fn level_with(&self, weight: usize) -> usize {
+        room::level(self.replicas + weight, weight, self.size)
+    }
+
+    fn held_bytes(&self, shard: usize) -> Option<u64> {
+        let at = self.held.binary_search_by_key(&shard, |(shard, _)| shard.0 as usize).ok()?;
+        Some(self.held[at].1)
     }
 }
 
@@ -28,6 +51,10 @@ pub(super) struct Group {
     pub(super) learners: Vec<usize>,
     /// Without a majority it cannot change its members, so there is no point in asking it to.
     pub(super) has_majority: bool,
+    /// The nodes on which its replica is stalled.
+    pub(super) stalled: Vec<usize>,
+    /// Of its largest replica. The catalog is too small to count.
+    pub(super) bytes: u64,
 }
 
 /// Groups are numbered like shards, and the catalog is the last.
@@ -38,16 +65,34 @@ pub(super) struct Layout<'a> {
     pub(super) zones: Zones,
     pub(super) groups: Vec<Group>,
     pub(super) targets: Vec<Vec<usize>>,
-    /// Pairs of nodes that share a group, the lesser first.
-    partners: BTreeSet<(usize, usize)>,
+    /// How many groups each pair of nodes shares, the lesser first.
+    partners: BTreeMap<(usize, usize), usize>,
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn new(map: &'a ClusterMap, up: &BTreeSet<Address>, weights: &'a Weights) -> Self {
-        let node =
-            |address, state| Node { address, state, up: up.contains(address), replicas: 0, inbound: 0 };
+    pub(super) fn new(map: &'a ClusterMap, facts: &'a Facts) -> Self {
+        let weights = &facts.weights;
+        let node = |address: &'a Address, size| {
+            let (info, usage) = (map.nodes.get(address), facts.up.get(address));
+            Node {
+                address,
+                state: info.map_or(NodeState::Dead, |info| info.state),
+                up: usage.is_some(),
+                stalled: info.is_some_and(|info| info.stalled),
+                size,
+                room: Room {
+                    limit_bytes: info.map_or(0, |info| info.limit_bytes),
+                    peak_bytes: usage.map_or(0, |usage| usage.used_bytes),
+                    leaving_bytes: 0,
+                },
+                held: usage.map_or(&[], |usage| &usage.sizes),
+                replicas: 0,
+                inbound: 0,
+            }
+        };
+        let sizes = room::sizes(&Vec::from_iter(map.nodes.values().map(|info| info.limit_bytes)));
         let mut nodes: Vec<Node> =
-            map.nodes.iter().map(|(address, info)| node(address, info.state)).collect();
+            map.nodes.keys().zip(sizes).map(|(address, size)| node(address, size)).collect();
         let mut numbers: BTreeMap<&Address, usize> = map.nodes.keys().zip(0..).collect();
         let (mut zones, mut groups, mut targets) = (Zones::new(&map.nodes), Vec::new(), Vec::new());
         for (_, placement) in map.placements() {
@@ -55,7 +100,7 @@ impl<'a> Layout<'a> {
                 *numbers.entry(address).or_insert_with(|| {
                     // A group may still name a node that has left the map.
                     zones.0.push(nodes.len());
-                    nodes.push(node(address, NodeState::Dead));
+                    nodes.push(node(address, FULL_SIZE));
                     nodes.len() - 1
                 })
             };
@@ -66,10 +111,34 @@ impl<'a> Layout<'a> {
                 (numbers(&placement.members.voters), numbers(&placement.members.learners));
             let has_majority =
                 voters.iter().filter(|voter| nodes[**voter].up).count() >= placement.members.majority();
-            groups.push(Group { voters, learners, has_majority });
+            groups.push(Group { voters, learners, has_majority, stalled: Vec::new(), bytes: 0 });
         }
+        let catalog = map.shards.len();
+        for (shard, node) in &facts.stalled {
+            let group = if *shard == ShardId::CATALOG { catalog } else { shard.0 as usize };
+            groups.get_mut(group).into_iter().for_each(|group| group.stalled.extend(numbers.get(node)));
+        }
+        for (number, node) in nodes.iter_mut().enumerate() {
+            for &(ShardId(shard), bytes) in node.held.iter().filter(|(shard, _)| (shard.0 as usize) < catalog)
+            {
+                let group = &mut groups[shard as usize];
+                group.bytes = group.bytes.max(bytes);
+                if !targets[shard as usize].contains(&number) {
+                    node.room.leaving_bytes = node.room.leaving_bytes.saturating_add(bytes);
+                }
+            }
+        }
+        // Hashing makes shards alike, so one that is still being loaded everywhere is taken to be like the largest.
+        let largest_bytes = groups.iter().map(|group| group.bytes).max().unwrap_or(0);
+        groups[..catalog].iter_mut().filter(|it| it.bytes == 0).for_each(|it| it.bytes = largest_bytes);
         for (shard, (group, target)) in groups.iter().zip(&targets).take(map.shards.len()).enumerate() {
-            target.iter().for_each(|node| nodes[*node].replicas += weights.replicas.of(shard));
+            for node in target {
+                let node = &mut nodes[*node];
+                node.replicas += weights.replicas.of(shard);
+                if node.held_bytes(shard).is_none() {
+                    node.room.peak_bytes = node.room.peak_bytes.saturating_add(group.bytes);
+                }
+            }
             let invited =
                 target.iter().filter(|node| !group.voters.contains(node) && !group.learners.contains(node));
             if group.has_majority {
@@ -79,7 +148,8 @@ impl<'a> Layout<'a> {
         let pairs = targets
             .iter()
             .flat_map(|target| target.iter().flat_map(move |a| target.iter().map(|b| (*a, *b))));
-        let partners = pairs.filter(|(a, b)| a < b).collect();
+        let mut partners = BTreeMap::new();
+        pairs.filter(|(a, b)| a < b).for_each(|pair| *partners.entry(pair).or_default() += 1);
         Self { map, weights, nodes, zones, groups, targets, partners }
     }
 
@@ -96,14 +166,33 @@ impl<'a> Layout<'a> {
         (0..self.nodes.len()).filter(|node| self.nodes[*node].is_usable()).collect()
     }
 
-    /// The replicas that a node of the busiest zone has on average, rounded up. None unless there are several zones.
+    /// The replicas that a node of full size has in the busiest zone on average, rounded up. None unless there are
+    /// several zones.
     pub(super) fn busiest_zone_mean(&self) -> Option<usize> {
         let mut zones: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
         for (info, node) in self.map.nodes.values().zip(&self.nodes).filter(|(_, node)| node.is_usable()) {
-            let (replicas, nodes) = zones.entry(&info.zone).or_default();
-            (*replicas, *nodes) = (*replicas + node.replicas, *nodes + 1);
+            let (replicas, size) = zones.entry(&info.zone).or_default();
+            (*replicas, *size) = (*replicas + node.replicas, *size + node.size);
         }
-        zones.values().map(|(replicas, nodes)| replicas.div_ceil(*nodes)).max().filter(|_| zones.len() > 1)
+        let means = zones.values().map(|(replicas, size)| (replicas * FULL_SIZE).div_ceil(*size));
+        means.max().filter(|_| zones.len() > 1)
+    }
+
+    /// Whether the group's replica on this node is given up. A node that is merely down is left to the grace period.
+    pub(super) fn is_lost(&self, group: usize, node: usize) -> bool {
+        let it = &self.nodes[node];
+        it.state == NodeState::Dead || (it.stalled && self.groups[group].stalled.contains(&node))
+    }
+
+    /// Whether the node has room for the group. One that still has the rows needs only to be able to keep them.
+    pub(super) fn fits(&self, group: usize, node: usize) -> bool {
+        let (room, held_bytes) = (self.nodes[node].room, self.nodes[node].held_bytes(group));
+        match held_bytes {
+            _ if group == self.catalog() => true,
+            Some(bytes) => Room { peak_bytes: room.peak_bytes.saturating_sub(room.leaving_bytes), ..room }
+                .fits(bytes, room::MOST_PERCENT),
+            None => room.fits(self.groups[group].bytes, room::MOST_PERCENT),
+        }
     }
 
     /// Whether the group has yet to reach its target.
@@ -131,19 +220,46 @@ impl<'a> Layout<'a> {
 
     /// How many partners `node` would gain in the place of `leaving`.
     pub(super) fn new_partners(&self, group: usize, leaving: Option<usize>, node: usize) -> usize {
-        self.staying(group, leaving).filter(|other| !self.partners.contains(&pair(node, *other))).count()
+        self.staying(group, leaving).filter(|other| self.shared(node, *other) == 0).count()
+    }
+
+    /// How many groups a member shares with the rest of this one. It is least for a stand-in from another replica set.
+    pub(super) fn ties(&self, group: usize, member: usize) -> usize {
+        self.staying(group, Some(member)).map(|other| self.shared(member, other)).sum()
+    }
+
+    fn shared(&self, a: usize, b: usize) -> usize {
+        self.partners.get(&pair(a, b)).copied().unwrap_or(0)
     }
 
     /// Takes `leaving` out of the target, and puts `joining` last.
     pub(super) fn replace(&mut self, group: usize, leaving: Option<usize>, joining: usize) {
         self.targets[group].retain(|node| Some(*node) != leaving);
-        self.partners.extend(self.targets[group].iter().map(|other| pair(joining, *other)));
+        for &other in &self.targets[group] {
+            *self.partners.entry(pair(joining, other)).or_default() += 1;
+            if let Some(shared) = leaving.and_then(|node| self.partners.get_mut(&pair(node, other))) {
+                *shared = shared.saturating_sub(1);
+            }
+        }
         self.targets[group].push(joining);
-        if group != self.catalog() {
-            let weight = self.weight(group);
-            leaving.into_iter().for_each(|node| self.nodes[node].replicas -= weight);
-            self.nodes[joining].replicas += weight;
-            self.nodes[joining].inbound += usize::from(self.needs_copy(group, joining));
+        if group == self.catalog() {
+            return;
+        }
+        let (weight, bytes) = (self.weight(group), self.groups[group].bytes);
+        if let Some(node) = leaving.map(|node| &mut self.nodes[node]) {
+            node.replicas -= weight;
+            match node.held_bytes(group) {
+                Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_add(bytes),
+                None => node.room.peak_bytes = node.room.peak_bytes.saturating_sub(bytes),
+            }
+        }
+        let needs_copy = self.needs_copy(group, joining);
+        let node = &mut self.nodes[joining];
+        node.replicas += weight;
+        node.inbound += usize::from(needs_copy);
+        match node.held_bytes(group) {
+            Some(bytes) => node.room.leaving_bytes = node.room.leaving_bytes.saturating_sub(bytes),
+            None => node.room.peak_bytes = node.room.peak_bytes.saturating_add(bytes),
         }
     }
 

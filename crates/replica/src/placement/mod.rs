@@ -1,14 +1,17 @@
 //! Decides which nodes should hold each group, and which of them should lead it.
 //!
-//! These are pure functions of the map and the weights of hot shards, so a new leader of the catalog carries on
+//! These are pure functions of the map and of what the nodes announce, so a new leader of the catalog carries on
 //! where the last one left off. They only set targets. Each group moves itself, by its own log, so no decision
 //! here can lose data.
 
+mod facts;
 mod heat;
 mod initial;
 mod layout;
 mod leaders;
 mod plan;
+mod quarantine;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -16,9 +19,11 @@ use std::collections::BTreeMap;
 
 use embedps_protocol::{Address, NodeInfo};
 
+pub(crate) use facts::{Facts, Usage};
 pub(crate) use heat::{Heat, Weights};
 pub(crate) use initial::initial;
-pub(crate) use plan::plan;
+pub(crate) use plan::{plan, shortfall};
+pub(crate) use quarantine::Quarantine;
 
 /// How many replicas the catalog should have: an odd number, and as many as a shard or more.
 pub(crate) fn catalog_replicas(nodes: usize, replicas: u32) -> usize {
@@ -33,14 +38,11 @@ pub(crate) fn catalog_replicas(nodes: usize, replicas: u32) -> usize {
 struct Zones(Vec<usize>);
 
 impl Zones {
-    /// A zone is numbered like its first node. A node that was given no zone is alone in one.
-    fn new(nodes: &BTreeMap<Address, NodeInfo>) -> Self {
+    /// A zone is numbered like its first node. The nodes of one host that were given no zone count as one.
+    fn new<'a>(nodes: impl IntoIterator<Item = (&'a Address, &'a NodeInfo)>) -> Self {
         let mut named = BTreeMap::new();
-        let zones = nodes.values().enumerate().map(|(node, info)| match info.zone.as_str() {
-            "" => node,
-            name => *named.entry(name).or_insert(node),
-        });
-        Self(zones.collect())
+        let domains = nodes.into_iter().map(|(address, info)| info.failure_domain(address));
+        Self(domains.enumerate().map(|(node, domain)| *named.entry(domain).or_insert(node)).collect())
     }
 
     /// The zones of these nodes alone, which are numbered anew in the order given.

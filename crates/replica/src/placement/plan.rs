@@ -1,16 +1,20 @@
 //! Repairs and balances the placement, a few moves at a time and the most urgent first.
 //!
-//! It cannot flap. Every move lowers one of these and raises none that comes before it: places missing or
-//! given to nodes that are not active; crowding in zones; and the sum of the squares of the nodes' replica
-//! counts, in which a hot shard counts as several.
+//! It cannot flap. Every move lowers one of these and raises none that comes before it: places missing, or given to
+//! nodes that are not active or on which they have stalled; bytes on nodes that are full; crowding in zones; and the
+//! sum of the squares of the nodes' replica counts, each over its node's size, in which a hot shard counts as several.
+//!
+//! No move fills a node. One that fits nowhere waits, since a shard that is short of a replica still takes pushes, and
+//! one with a replica on a full node does not.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, Change, ClusterMap, NodeState};
+use embedps_protocol::{Change, ClusterMap, NodeState, ShardId, Shortfall};
 
 use super::layout::Layout;
-use super::{Weights, catalog_replicas, leaders};
+use super::room::{AMPLE_PERCENT, FULL_SIZE};
+use super::{Facts, catalog_replicas, leaders};
 
 /// How many shards are copied to one node at a time. More would only slow each, and the node's own work.
 pub(super) const MAX_INBOUND_COPIES: usize = 2;
@@ -19,39 +23,78 @@ const TOLERATED_LOAD_PERCENT: usize = 115;
 /// With about one replica for each node, a new cluster itself has nodes with none beside nodes with two.
 const TOLERATED_BESIDE_EMPTY_NODE: usize = 2;
 
-/// The targets to change next, given the nodes that are `up`, and those of them whose memory is `full`.
-/// Apply them before calling again.
-pub(crate) fn plan(
-    map: &ClusterMap,
-    up: &BTreeSet<Address>,
-    full: &BTreeSet<Address>,
-    weights: &Weights,
-) -> Vec<Change> {
-    let mut layout = Layout::new(map, up, weights);
-    let usable = layout.usable_nodes();
-    let mut movable: Vec<usize> =
-        (0..layout.groups.len()).filter(|group| layout.groups[*group].has_majority).collect();
-    // The groups that are closest to losing their majority are served first.
-    movable.sort_by_cached_key(|group| {
-        layout.groups[*group].voters.iter().filter(|v| layout.nodes[**v].up).count()
-    });
+/// The targets to change next. Apply them before calling again.
+pub(crate) fn plan(map: &ClusterMap, facts: &Facts) -> Vec<Change> {
+    let mut layout = Layout::new(map, facts);
+    let (usable, movable) = (layout.usable_nodes(), movable(&layout));
 
     movable.iter().for_each(|group| call_off_needless_copies(&mut layout, *group));
-    for state in [NodeState::Dead, NodeState::Draining] {
-        movable.iter().for_each(|group| vacate(&mut layout, *group, state, &usable));
+    for (group, leaving) in to_vacate(&layout, &movable) {
+        // A pause waits for voters to return. A newcomer is none, and nor is a node that `recover` has given up.
+        let is_repair = layout.is_lost(group, leaving) && layout.groups[group].voters.contains(&leaving);
+        if !(map.repairs_paused && is_repair) {
+            vacate(&mut layout, group, leaving, &usable);
+        }
     }
-    let roomy: Vec<usize> =
-        usable.iter().copied().filter(|node| !full.contains(layout.nodes[*node].address)).collect();
-    if roomy.len() < usable.len() {
-        movable.iter().for_each(|group| repair_where_there_is_room(&mut layout, *group, &roomy));
-    }
+    relieve_full_nodes(&mut layout, &movable, &usable);
     grow_catalog(&mut layout, catalog_replicas(usable.len(), map.settings.replicas), &usable);
-    spread_over_zones(&mut layout, &movable, &usable);
-    if !weights.replicas.is_rising {
-        balance_replicas(&mut layout, usable);
+    if !map.repairs_paused {
+        spread_over_zones(&mut layout, &movable, &usable);
+        if !facts.weights.replicas.is_rising {
+            balance_replicas(&mut layout, usable);
+        }
     }
     choose_leaders(&mut layout);
     layout.changes()
+}
+
+/// What would be left if all repairs and drains were carried out as far as memory allows.
+pub(crate) fn shortfall(map: &ClusterMap, facts: &Facts) -> Option<Shortfall> {
+    if map.nodes.values().all(|info| info.state == NodeState::Active && !info.stalled) {
+        return None;
+    }
+    let mut layout = Layout::new(map, facts);
+    let usable = layout.usable_nodes();
+    let mut left = BTreeMap::<usize, u32>::new();
+    for (group, leaving) in to_vacate(&layout, &movable(&layout)) {
+        // A drain among too few nodes only waits for one, whatever its memory.
+        let has_choice = usable.iter().any(|node| !layout.targets[group].contains(node));
+        let counts = group != layout.catalog() && (has_choice || layout.is_lost(group, leaving));
+        match candidates(&layout, group, Some(leaving), &usable)
+            .min_by_key(|it| rank(&layout, group, Some(leaving), *it))
+        {
+            Some(joining) => layout.replace(group, Some(leaving), joining),
+            None if counts => *left.entry(group).or_default() += 1,
+            None => {}
+        }
+    }
+    let nodes = left.values().copied().max()?;
+    // Where shards lack several replicas, each new node may have to take one of every shard. And rows grow
+    // while the operator finds a machine.
+    let bytes = left.keys().map(|group| layout.groups[*group].bytes).fold(0, u64::saturating_add);
+    let shards = left.into_keys().map(|group| ShardId(group as u32)).collect();
+    Some(Shortfall { shards, nodes, limit_bytes: bytes.saturating_mul(100).div_ceil(AMPLE_PERCENT) })
+}
+
+/// The groups that can change their members. Those that are closest to losing their majority come first.
+fn movable(layout: &Layout) -> Vec<usize> {
+    let mut movable: Vec<usize> =
+        (0..layout.groups.len()).filter(|group| layout.groups[*group].has_majority).collect();
+    movable.sort_by_cached_key(|group| {
+        let group = &layout.groups[*group];
+        group.voters.iter().filter(|it| layout.nodes[**it].up && !group.stalled.contains(it)).count()
+    });
+    movable
+}
+
+/// The groups and nodes of the places that are lost, and then of those on nodes that are being drained.
+fn to_vacate(layout: &Layout, groups: &[usize]) -> Vec<(usize, usize)> {
+    let places = groups.iter().flat_map(|group| layout.targets[*group].iter().map(|node| (*group, *node)));
+    let is_lost = |&(group, node): &(usize, usize)| layout.is_lost(group, node);
+    let mut places: Vec<_> =
+        places.filter(|place| is_lost(place) || layout.nodes[place.1].state == NodeState::Draining).collect();
+    places.sort_by_key(|place| !is_lost(place));
+    places
 }
 
 /// Gives a voter its place back if it is better than the newcomer, as when it returns from the dead.
@@ -61,15 +104,19 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
     for at in 0..layout.groups[group].voters.len() {
         let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
         let voter = voters[at];
-        if target.contains(&voter) || !layout.nodes[voter].is_usable() {
+        let is_sound = layout.nodes[voter].is_usable() && !layout.groups[group].stalled.contains(&voter);
+        if target.contains(&voter) || !is_sound || !layout.fits(group, voter) {
             continue;
         }
         let needless = target.iter().copied().filter(|node| !voters.contains(node)).find(|&newcomer| {
             let neighbours = |node| layout.neighbours(group, Some(newcomer), node);
-            let load = |node: usize| if group == layout.catalog() { 0 } else { layout.nodes[node].replicas };
+            let weight = layout.weight(group);
             // The newcomer's load already includes this replica.
-            let before = load(newcomer).saturating_sub(layout.weight(group));
-            (neighbours(voter), load(voter)) < (neighbours(newcomer), before)
+            let (ours, theirs) = match group == layout.catalog() {
+                true => (0, 0),
+                false => (layout.nodes[voter].level_with(weight), layout.nodes[newcomer].level(weight)),
+            };
+            (neighbours(voter), ours) < (neighbours(newcomer), theirs)
         });
         if needless.is_some() {
             layout.replace(group, needless, voter);
@@ -77,56 +124,86 @@ fn call_off_needless_copies(layout: &mut Layout, group: usize) {
     }
 }
 
-/// Replaces the nodes of the target that are in this state.
-fn vacate(layout: &mut Layout, group: usize, state: NodeState, usable: &[usize]) {
-    for leaving in layout.targets[group].clone() {
-        if layout.nodes[leaving].state != state {
+fn vacate(layout: &mut Layout, group: usize, leaving: usize, usable: &[usize]) {
+    // With nowhere else to go, a move to a node that is itself leaving is called off.
+    let nowhere = || candidates(layout, group, Some(leaving), usable).next().is_none();
+    let joining = successor(layout, group, Some(leaving), usable)
+        .or_else(|| displaced(layout, group, leaving).filter(|_| nowhere()));
+    if let Some(joining) = joining {
+        layout.replace(group, Some(leaving), joining);
+    }
+}
+
+/// The voter that is to give way to this node, if the node is a newcomer.
+fn displaced(layout: &Layout, group: usize, newcomer: usize) -> Option<usize> {
+    let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
+    voters.iter().copied().find(|voter| !target.contains(voter)).filter(|_| !voters.contains(&newcomer))
+}
+
+/// Takes replicas off the nodes that are full, or would be: first those that have yet to arrive.
+///
+/// Rows may have grown since a move was decided. If it now fits nowhere, it is called off. A node that has returned empty
+/// displaces nobody, and so keeps its places unless another has room.
+fn relieve_full_nodes(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
+    let shards = groups.iter().filter(|group| **group != layout.catalog());
+    let places = shards.flat_map(|shard| layout.targets[*shard].iter().map(|node| (*shard, *node)));
+    let is_full =
+        |layout: &Layout, node: usize| layout.nodes[node].is_usable() && layout.nodes[node].room.is_full();
+    let mut places: Vec<_> = places.filter(|(_, node)| is_full(layout, *node)).collect();
+    places.sort_by_cached_key(|&(shard, node)| {
+        (layout.groups[shard].voters.contains(&node), layout.ties(shard, node))
+    });
+    for (shard, node) in places {
+        let has_arrived = layout.groups[shard].voters.contains(&node);
+        if !is_full(layout, node) || (has_arrived && layout.is_moving(shard)) {
             continue;
         }
-        let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
-        // With nowhere else to go, a move to a node that is itself leaving is called off.
-        let nowhere = || usable.iter().all(|node| target.contains(node));
-        let displaced = || voters.iter().copied().find(|voter| !target.contains(voter));
-        let joining = successor(layout, group, Some(leaving), usable)
-            .or_else(|| displaced().filter(|_| !voters.contains(&leaving) && nowhere()));
+        let can_stay = |voter: &usize| !is_full(layout, *voter);
+        let joining = successor(layout, shard, Some(node), usable)
+            .or_else(|| displaced(layout, shard, node).filter(can_stay));
         if let Some(joining) = joining {
-            layout.replace(group, Some(leaving), joining);
+            layout.replace(shard, Some(node), joining);
         }
     }
 }
 
-/// A node at its memory limit takes no copy, so a shard that is short of a voter would wait for it for ever.
-fn repair_where_there_is_room(layout: &mut Layout, group: usize, roomy: &[usize]) {
-    let (voters, target) = (&layout.groups[group].voters, &layout.targets[group]);
-    let is_short =
-        voters.iter().filter(|voter| layout.nodes[**voter].state != NodeState::Dead).count() < target.len();
-    let is_blocked =
-        |node: &usize| layout.nodes[*node].is_usable() && !roomy.contains(node) && !voters.contains(node);
-    if let Some(blocked) =
-        target.iter().copied().find(is_blocked).filter(|_| is_short && group != layout.catalog())
-        && let Some(joining) = successor(layout, group, Some(blocked), roomy)
-    {
-        layout.replace(group, Some(blocked), joining);
-    }
+/// The best node to join the group. If the candidates are all busy, the group waits for them.
+fn successor(layout: &Layout, group: usize, leaving: Option<usize>, usable: &[usize]) -> Option<usize> {
+    let is_free = |node: &usize| {
+        group == layout.catalog()
+            || layout.nodes[*node].inbound < MAX_INBOUND_COPIES
+            || !layout.needs_copy(group, *node)
+    };
+    candidates(layout, group, leaving, usable)
+        .filter(is_free)
+        .min_by_key(|node| rank(layout, group, leaving, *node))
 }
 
-/// The best node to join the group. If those in the best zones are all busy, the group waits for them.
-fn successor(layout: &Layout, group: usize, leaving: Option<usize>, usable: &[usize]) -> Option<usize> {
-    let candidates = usable.iter().copied().filter(|node| !layout.targets[group].contains(node));
-    let neighbours = |node| layout.neighbours(group, leaving, node);
-    let fewest = candidates.clone().map(neighbours).min()?;
-    let is_free = |node: usize| {
-        group == layout.catalog()
-            || layout.nodes[node].inbound < MAX_INBOUND_COPIES
-            || !layout.needs_copy(group, node)
+/// Of the nodes that have room for the group, those in the best zones.
+fn candidates(
+    layout: &Layout,
+    group: usize,
+    leaving: Option<usize>,
+    usable: &[usize],
+) -> impl Iterator<Item = usize> {
+    let may_join = move |node: &usize| {
+        !layout.targets[group].contains(node)
+            && !layout.groups[group].stalled.contains(node)
+            && layout.fits(group, *node)
     };
-    candidates.filter(|node| neighbours(*node) == fewest && is_free(*node)).min_by_key(|&node| {
-        (
-            layout.needs_copy(group, node),
-            layout.nodes[node].replicas,
-            layout.new_partners(group, leaving, node),
-        )
-    })
+    let all = usable.iter().copied().filter(may_join);
+    let neighbours = move |node| layout.neighbours(group, leaving, node);
+    let fewest = all.clone().map(neighbours).min();
+    all.filter(move |node| Some(neighbours(*node)) == fewest)
+}
+
+/// Least for the best of the candidates.
+fn rank(layout: &Layout, group: usize, leaving: Option<usize>, node: usize) -> impl Ord + use<> {
+    (
+        layout.needs_copy(group, node),
+        layout.nodes[node].level_with(1),
+        layout.new_partners(group, leaving, node),
+    )
 }
 
 fn grow_catalog(layout: &mut Layout, replicas: usize, usable: &[usize]) {
@@ -149,7 +226,7 @@ fn spread_over_zones(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
         }
         let neighbours = |node| layout.neighbours(group, Some(node), node);
         let leaving =
-            target.iter().copied().max_by_key(|node| (neighbours(*node), layout.nodes[*node].replicas));
+            target.iter().copied().max_by_key(|node| (neighbours(*node), layout.nodes[*node].level(1)));
         if let Some(joining) = successor(layout, group, leaving, usable)
             && Some(layout.neighbours(group, leaving, joining)) < leaving.map(neighbours)
         {
@@ -158,7 +235,7 @@ fn spread_over_zones(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
     }
 }
 
-/// Lets the emptiest nodes take replicas from the fullest, where that crowds no zone.
+/// Lets the emptiest nodes take replicas from the busiest, where that crowds no zone and they have room.
 ///
 /// Zones can keep a set's spares below the others. Filling them up would join many sets into one, and leave the
 /// busiest node as busy. So with zones, nodes get new partners only to relieve a busy node or to use an empty one.
@@ -170,15 +247,15 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
         let mut offers: Vec<(usize, usize, usize)> = Vec::new();
         for shard in at_rest {
             offers.extend(
-                layout.targets[shard].iter().map(|&giver| (layout.nodes[giver].replicas, shard, giver)),
+                layout.targets[shard].iter().map(|&giver| (layout.nodes[giver].level(1), shard, giver)),
             );
         }
-        offers.sort_by_key(|(replicas, ..)| Reverse(*replicas));
+        offers.sort_by_key(|(level, ..)| Reverse(*level));
         takers.retain(|node| layout.nodes[*node].inbound < MAX_INBOUND_COPIES);
-        takers.sort_by_key(|node| layout.nodes[*node].replicas);
+        takers.sort_by_key(|node| layout.nodes[*node].level_with(1));
         let (mut offers_by_zone, mut moved) = (BTreeMap::new(), false);
         for &taker in &takers {
-            let enough = layout.nodes[taker].replicas + 2;
+            let own_level = layout.nodes[taker].level_with(1);
             let is_empty = layout.nodes[taker].replicas == 0;
             let tolerated = if is_empty { tolerated.min(TOLERATED_BESIDE_EMPTY_NODE) } else { tolerated };
             // Takers come emptiest first, so the first of a zone finds all that the others could take.
@@ -187,26 +264,26 @@ fn balance_replicas(layout: &mut Layout, mut takers: Vec<usize>) {
                     layout.neighbours(shard, Some(giver), taker)
                         <= layout.neighbours(shard, Some(giver), giver)
                 };
-                offers
-                    .iter()
-                    .take_while(|(replicas, ..)| *replicas >= enough)
-                    .filter(crowds_no_zone)
-                    .collect()
+                offers.iter().take_while(|(level, ..)| *level > own_level).filter(crowds_no_zone).collect()
             });
             let offers = for_zone.iter().copied().filter(|&&(_, shard, giver)| {
-                layout.nodes[giver].replicas > layout.nodes[taker].replicas + layout.weight(shard)
+                let (from, to, weight) = (&layout.nodes[giver], &layout.nodes[taker], layout.weight(shard));
+                from.level(weight) > to.level_with(weight)
+                    && to.room.may_relieve(&from.room, layout.groups[shard].bytes)
                     && !layout.targets[shard].contains(&taker)
                     && !layout.is_moving(shard)
-                    && (layout.nodes[giver].replicas > tolerated
+                    && (from.replicas * FULL_SIZE > tolerated * from.size
                         || layout.new_partners(shard, Some(giver), taker) == 0)
             });
             let best = offers.min_by_key(|&&(_, shard, giver)| {
                 let gives_up_lead = layout.targets[shard][0] == giver;
                 (
-                    Reverse(layout.nodes[giver].replicas),
+                    Reverse(layout.nodes[giver].level(1)),
                     // A hot shard fits into the gap only if it shares its node with another, or the taker is new.
                     Reverse(layout.weight(shard)),
                     layout.new_partners(shard, Some(giver), taker),
+                    // So a node that comes for a dead one collects that one's replicas, and makes its set whole again.
+                    layout.ties(shard, giver),
                     gives_up_lead,
                 )
             });

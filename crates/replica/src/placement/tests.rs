@@ -5,14 +5,14 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::plan::MAX_INBOUND_COPIES;
-use super::{Weights, catalog_replicas, initial, plan};
+use super::{Facts, Usage, Weights, catalog_replicas, initial, plan, shortfall};
 
 fn address(node: usize) -> Address {
     format!("n{node:03}:7400").as_str().into()
 }
 
 fn info(zone: &str) -> NodeInfo {
-    NodeInfo { zone: zone.into(), state: NodeState::Active, founder: None }
+    NodeInfo::new(zone.into(), u64::MAX)
 }
 
 fn membership(nodes: &[Address]) -> Membership {
@@ -34,12 +34,26 @@ struct Cluster {
     up: BTreeSet<Address>,
     copies: usize,
     weights: Weights,
+    shard_bytes: u64,
 }
 
 impl Cluster {
     fn new(zones: &[&str], shards: u32, replicas: u32) -> Self {
-        let nodes: BTreeMap<_, _> =
-            zones.iter().enumerate().map(|(n, zone)| (address(n), info(zone))).collect();
+        Self::of(
+            zones.iter().enumerate().map(|(n, zone)| (address(n), info(zone))).collect(),
+            shards,
+            replicas,
+        )
+    }
+
+    /// With three replicas, each of which takes 100 bytes.
+    fn with_limits(limits: &[u64], shards: u32) -> Self {
+        let nodes =
+            limits.iter().enumerate().map(|(n, limit)| (address(n), NodeInfo::new(String::new(), *limit)));
+        Self { shard_bytes: 100, ..Self::of(nodes.collect(), shards, 3) }
+    }
+
+    fn of(nodes: BTreeMap<Address, NodeInfo>, shards: u32, replicas: u32) -> Self {
         let (targets, catalog) = initial(&nodes, shards, replicas);
         let placement = |target: Vec<Address>| Placement { members: membership(&target), target };
         let map = ClusterMap {
@@ -47,6 +61,7 @@ impl Cluster {
             version: 1,
             lineage: Default::default(),
             seed: 1,
+            repairs_paused: false,
             settings: Settings {
                 shards,
                 replicas,
@@ -58,7 +73,30 @@ impl Cluster {
             catalog: placement(catalog),
             tables: Default::default(),
         };
-        Self { up: map.nodes.keys().cloned().collect(), map, copies: 0, weights: Weights::default() }
+        Self {
+            up: map.nodes.keys().cloned().collect(),
+            map,
+            copies: 0,
+            weights: Weights::default(),
+            shard_bytes: 0,
+        }
+    }
+
+    fn facts(&self) -> Facts {
+        let mut up: BTreeMap<_, _> = self.up.iter().map(|node| (node.clone(), Usage::default())).collect();
+        for (shard, placement) in self.map.placements().filter(|(shard, _)| *shard != ShardId::CATALOG) {
+            for node in voters(placement) {
+                if let Some(usage) = up.get_mut(node) {
+                    usage.used_bytes += self.shard_bytes;
+                    usage.sizes.push((shard, self.shard_bytes));
+                }
+            }
+        }
+        Facts { up, stalled: BTreeSet::new(), weights: self.weights.clone() }
+    }
+
+    fn set_limit(&mut self, node: usize, limit_bytes: u64) {
+        self.map.nodes.get_mut(&address(node)).unwrap().limit_bytes = limit_bytes;
     }
 
     fn add(&mut self, zone: &str) {
@@ -115,7 +153,8 @@ impl Cluster {
 
     /// Applies one plan, checks what must hold after any, and says whether it changed anything.
     fn plan(&mut self) -> bool {
-        let (changes, inbound) = (plan(&self.map, &self.up, &BTreeSet::new(), &self.weights), self.inbound());
+        let (changes, inbound) = (plan(&self.map, &self.facts()), self.inbound());
+        let mut receivers = BTreeSet::new();
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
@@ -123,8 +162,15 @@ impl Cluster {
             assert!(target.len() == old.target.len() || *shard == ShardId::CATALOG && target.len() == 3);
             for node in target.iter().filter(|node| !old.target.contains(node)) {
                 assert!(self.is_usable(node) || voters(old).contains(node));
+                receivers
+                    .extend(Some(node).filter(|_| *shard != ShardId::CATALOG && !voters(old).contains(node)));
             }
             self.map.edit(change);
+        }
+        for node in receivers {
+            let holds = |shard: &&Placement| shard.target.contains(node) || voters(shard).contains(node);
+            let bytes = self.map.shards.iter().filter(holds).count() as u64 * self.shard_bytes;
+            assert!(bytes * 10 / 9 <= self.map.nodes[node].limit_bytes, "a move fills {node}");
         }
         assert!(
             self.inbound().iter().zip(inbound).all(|(now, before)| *now <= before.max(MAX_INBOUND_COPIES))
@@ -344,10 +390,63 @@ fn a_repair_does_not_wait_for_a_node_whose_memory_is_full() {
     let newcomer =
         |map: &ClusterMap| map.shards[0].target.iter().find(|node| !first.contains(node)).cloned().unwrap();
     let full = newcomer(&cluster.map);
-    let changes = plan(&cluster.map, &cluster.up, &[full.clone()].into(), &cluster.weights);
-    changes.iter().for_each(|change| cluster.map.edit(change));
+    cluster.shard_bytes = 100;
+    cluster.map.nodes.get_mut(&full).unwrap().limit_bytes = 100;
+    cluster.plan();
     assert_ne!(newcomer(&cluster.map), full);
-    assert_eq!(plan(&cluster.map, &cluster.up, &[full].into(), &cluster.weights), []);
+    assert!(!cluster.plan());
+}
+
+#[test]
+fn nodes_start_with_shares_by_their_memory_and_in_whole_sets() {
+    let mut cluster = Cluster::with_limits(&[9000, 4000, 10_000, 4400, 8200, 4100], 60);
+    assert_eq!((cluster.replicas(), cluster.most_partners()), (vec![40, 20, 40, 20, 40, 20], 2));
+    assert!(!cluster.plan());
+}
+
+#[test]
+fn a_node_that_comes_for_a_dead_one_makes_its_set_whole_again() {
+    for zones in [&[""; 3], &["a", "b", "c"]] {
+        let mut cluster = Cluster::new(&zones.repeat(8), 96, 3);
+        cluster.set(6, NodeState::Dead, false);
+        cluster.settle();
+        cluster.add(zones[0]);
+        cluster.settle();
+        assert_eq!((cluster.most_partners(), cluster.copies), (2, 24), "{zones:?}");
+    }
+}
+
+#[test]
+fn replicas_leave_a_full_node_though_it_counts_as_equal() {
+    let mut cluster = Cluster::with_limits(&[2000, 2400, 2400, 2400, 2400, 2400], 40);
+    cluster.settle();
+    assert_eq!((cluster.replicas()[0], cluster.copies), (19, 1));
+}
+
+#[test]
+fn a_move_that_no_longer_fits_is_called_off_and_counted_as_lacking() {
+    let mut cluster = Cluster::with_limits(&[1000; 4], 4);
+    cluster.set(0, NodeState::Dead, false);
+    assert!(cluster.plan() && shortfall(&cluster.map, &cluster.facts()).is_none());
+    cluster.shard_bytes = 270;
+    cluster.settle();
+    let shortfall = shortfall(&cluster.map, &cluster.facts()).unwrap();
+    assert_eq!(
+        (cluster.copies, shortfall.shards.len(), shortfall.nodes, shortfall.limit_bytes),
+        (0, 3, 1, 1013)
+    );
+}
+
+#[test]
+fn without_zones_a_shards_replicas_are_on_different_hosts() {
+    let node = |n: usize| (Address::from(format!("host{}:{n}", n / 3).as_str()), info(""));
+    let mut cluster = Cluster::of((0..9).map(node).collect(), 18, 3);
+    assert!(cluster.most_partners() == 2 && !cluster.plan());
+    cluster.map.nodes.get_mut(&node(0).0).unwrap().state = NodeState::Draining;
+    cluster.settle();
+    for (_, placement) in cluster.map.placements() {
+        assert_eq!(BTreeSet::from_iter(placement.target.iter().map(Address::host)).len(), 3);
+    }
 }
 
 #[test]
@@ -489,6 +588,32 @@ proptest! {
         cluster.assert_spread();
     }
 
+    /// [`Cluster::plan`] checks that no move fills a node.
+    #[test]
+    fn any_history_with_little_memory_comes_to_rest(
+        limits in vec(500..4000_u64, 3..9),
+        events in vec((0..7u8, any::<usize>(), 500..4000_u64), 0..25),
+    ) {
+        let mut cluster = Cluster::with_limits(&limits, 24);
+        for (event, pick, limit_bytes) in events {
+            let node = pick % cluster.map.nodes.len();
+            match event {
+                0 => cluster.set(node, NodeState::Dead, false),
+                1 => cluster.set(node, NodeState::Draining, true),
+                2 => cluster.set(node, NodeState::Active, true),
+                3 => cluster.set_limit(node, limit_bytes),
+                4 => {
+                    cluster.add(["", "a", "b"][pick % 3]);
+                    cluster.set_limit(cluster.map.nodes.len() - 1, limit_bytes);
+                }
+                5 => cluster.shard_bytes = limit_bytes / 20,
+                _ => drop(cluster.finish_moves()),
+            }
+            prop_assert!((0..30).any(|_| !cluster.plan()), "the plan flaps while moves are under way");
+        }
+        cluster.settle();
+    }
+
     /// A map can come from any peer, and from `embedps recover`.
     #[test]
     fn no_map_makes_the_plan_panic(
@@ -502,6 +627,6 @@ proptest! {
             *placement = Placement { members: membership(if at_rest { &target } else { &voters }), target };
         }
         up.into_iter().enumerate().for_each(|(node, up)| cluster.set(node, NodeState::Active, up));
-        plan(&cluster.map, &cluster.up, &BTreeSet::new(), &cluster.weights);
+        plan(&cluster.map, &cluster.facts());
     }
 }

@@ -96,6 +96,7 @@ mod tests {
         let spec = TableSpec { wire, ..TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
         let placement = Placement { members: Default::default(), target: Vec::new() };
         Arc::new(ClusterMap {
+            repairs_paused: false,
             cluster: ClusterId(1),
             version: 1,
             lineage: Default::default(),

@@ -44,6 +44,11 @@ impl Checkpoints {
         Self { draft: None, covered, last_begun: now, retry_at: now, count: 0, finished: None }
     }
 
+    /// The rows before this are in the checkpoint that is being written.
+    pub(super) fn next(&self) -> Cursor {
+        self.draft.as_ref().map_or(Cursor::START, |draft| draft.next)
+    }
+
     pub(super) fn covered(&self) -> u64 {
         self.covered
     }

@@ -124,7 +124,8 @@ impl Replica {
         }
         // The memory limit holds back no voter. Its group counts on it, and cannot even delete rows without a
         // majority. It takes only the memory that it would have taken by following the log.
-        let has_room = !cx.out_of_memory || self.meta.members.is_voter(self.meta.id);
+        let has_room =
+            self.meta.members.is_voter(self.meta.id) || cx.has_room_to_join(self.shard, &self.meta.members);
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
         let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && has_room);
         let (committed, rows_from) = match &copy.intake {

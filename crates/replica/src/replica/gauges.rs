@@ -1,5 +1,6 @@
-//! How far a replica is behind and what waits in it, for metrics and `status`. Nothing here changes it.
+//! How far a replica is behind and what waits in it, for its leader, metrics and `status`. Nothing here changes it.
 
+use embedps_protocol::peer::Headway;
 use embedps_protocol::{Gauges, Time};
 use embedps_table::Cursor;
 
@@ -24,6 +25,22 @@ impl Replica {
             apply_bytes: self.row_work.applying_bytes as u64,
             progress: next_piece.map(|next| self.share_before(next)),
         }
+    }
+
+    pub(super) fn headway(&self) -> Headway {
+        match &self.stage {
+            Stage::Loading(load) => Headway::Rows(load.intake.next),
+            Stage::Copying(Copy { whole: true, .. }) => Headway::Checkpoint(self.checkpoints.next()),
+            Stage::Copying(Copy { intake: Some(it), .. }) if !it.is_complete() => Headway::Rows(it.next),
+            Stage::Copying(Copy { intake: Some(_), .. }) | Stage::Replaying => Headway::Log(self.applied),
+            Stage::Whole | Stage::Joined { .. } => Headway::Whole,
+            Stage::Copying(_) | Stage::Invited { .. } | Stage::Founding | Stage::Gone(_) => Headway::Nothing,
+        }
+    }
+
+    /// Whether its size is that of its shard.
+    pub(crate) fn has_all_rows(&self) -> bool {
+        self.headway() > Headway::Rows(Cursor::END)
     }
 
     /// Takes all tables to be equally large, since the sizes of those to come are not known.

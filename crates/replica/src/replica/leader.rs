@@ -19,6 +19,7 @@ use super::aging::Aging;
 use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
 use crate::Screened;
+use crate::consensus::Stalls;
 use crate::context::{Asker, Context};
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds, Pusher};
 use crate::reserve::Loan;
@@ -64,6 +65,7 @@ pub(super) struct Leader {
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
+    pub(super) stalls: Stalls,
     /// The catalog's claim, once that has been found in order in this term. See [`super::rollbacks`].
     pub(super) checked: Option<Claim>,
     /// Whether it has proposed to halt the group.
@@ -92,6 +94,7 @@ impl Leader {
             followers: Followers::default(),
             last_handover: now,
             aging: Aging::default(),
+            stalls: Stalls::default(),
             checked: None,
             is_halting: false,
         }

@@ -4,6 +4,8 @@
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
 //! its node is invited like any other. None of this needs the catalog to be up.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use embedps_protocol::peer::{Body, Note, RaftMessage};
 use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId};
@@ -11,6 +13,7 @@ use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Posit
 use super::leader::Leader;
 use super::peers::Standing;
 use super::{Fate, Replica, Stage, engine};
+use crate::consensus::Sighting;
 use crate::context::Context;
 
 const INVITE_TICKS: u64 = 4;
@@ -167,6 +170,7 @@ impl Replica {
 
     /// The leader's turn at each tick.
     pub(super) fn steer(&mut self, cx: &mut Context) {
+        self.watch_laggards(cx);
         if self.leader.is_none() || !self.may_change_members(cx) {
             return;
         }
@@ -177,6 +181,37 @@ impl Replica {
             self.invite_lacking(cx);
         }
         self.hand_over_if_wanted(cx);
+    }
+
+    fn watch_laggards(&mut self, cx: &Context) {
+        if !self.is_in_office() || !self.is_fresh(cx.now) || cx.disk_trouble() {
+            return;
+        }
+        let has_applied = self.applied_lately.front().is_some_and(|before| *before < self.applied);
+        if !has_applied && self.applied < self.log().last().index {
+            return;
+        }
+        let members = &self.state.members;
+        let member_on =
+            |node: &Address| members.members().find(|it| it.node == *node && !self.peers.is_lost(it.id));
+        let sight = |member: &Member| Sighting {
+            matched: self.matched(member.id),
+            headway: self.peers.get(member.id).map(|peer| peer.headway).unwrap_or_default(),
+        };
+        // One that is on its way out is watched too, or it could be given its place back.
+        let target = self.target(cx);
+        let leaving = members.voters.iter().map(|voter| &voter.node).filter(|node| !target.contains(node));
+        let others = target.iter().chain(leaving).filter(|node| **node != cx.address);
+        let seen = others.map(|node| (node, member_on(node).map(sight).unwrap_or_default()));
+        let lagging: Vec<_> = seen.filter(|(_, seen)| seen.matched < self.applied).collect();
+        if let Some(leader) = &mut self.leader {
+            leader.stalls.observe(cx.limits.tick, lagging.into_iter());
+        }
+    }
+
+    /// The nodes whose replicas have lagged this leader for so long, and gained nothing.
+    pub(crate) fn stalled_for(&self, span: Duration) -> impl Iterator<Item = &Address> {
+        self.leader.iter().flat_map(move |leader| leader.stalls.longer_than(span))
     }
 
     fn invite_lacking(&self, cx: &mut Context) {

@@ -47,7 +47,8 @@ impl Replica {
         // What its node said before it reappeared may still be on its way, and must not cost the group a voter.
         let is_gone =
             !peer.reappeared || peer.absent_since.is_some_and(|since| cx.now - since > cx.election_timeout());
-        if let Body::Away { stuck } = body {
+        if let Body::Away { stuck, headway } = body {
+            peer.headway = headway;
             peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
         }
         // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
@@ -105,7 +106,7 @@ impl Replica {
     /// Answers one who expects this replica to be in the group.
     pub(super) fn excuse(&self, cx: &mut Context, to: ReplicaId) {
         let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
-        self.send(cx, to, Body::Away { stuck });
+        self.send(cx, to, Body::Away { stuck, headway: self.headway() });
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
+use embedps_protocol::peer::Headway;
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
 use crate::grants::Straggler;
@@ -42,6 +43,8 @@ pub(super) struct Peer {
     /// When that last changed.
     pub(super) progressed: Option<Time>,
     pub(super) straggler: Straggler,
+    /// As it last said while it was away.
+    pub(super) headway: Headway,
     /// It has synced the log up to here, and knows that much to be committed.
     pub(super) knows: u64,
     /// The highest commit index that this replica, as leader, has told it.
@@ -103,6 +106,7 @@ impl Peers {
             progress: 0,
             progressed: None,
             straggler: Straggler::default(),
+            headway: Headway::default(),
             knows: 0,
             told: 0,
             asked: None,

@@ -230,6 +230,7 @@ fn map(version: u64) -> Record {
         version,
         lineage: Default::default(),
         seed: 2,
+        repairs_paused: false,
         settings: Settings { shards: 1, replicas: 1, durability: Durability::Disk, grace: PATIENCE },
         nodes: BTreeMap::new(),
         shards: Vec::new(),

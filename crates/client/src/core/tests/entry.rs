@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use embedps_protocol::{NodeInfo, NodeState, SessionId};
+use embedps_protocol::{NodeInfo, SessionId};
 
 use super::*;
 
@@ -11,7 +11,7 @@ impl Story {
     /// Four replica sets of three nodes, each of which leads one shard. Every shard has an open session.
     fn wide() -> Self {
         let mut story = Self::new(12, Limits::default());
-        let info = NodeInfo { zone: String::new(), state: NodeState::Active, founder: None };
+        let info = NodeInfo::new(String::new(), u64::MAX);
         story.map.nodes = WIDE_NODES.iter().map(|node| ((*node).into(), info.clone())).collect();
         for (shard, placement) in story.map.shards.iter_mut().enumerate() {
             placement.target = (0..3).map(|at| WIDE_NODES[at * 4 + shard / 3].into()).collect();

@@ -38,6 +38,7 @@ pub(crate) fn map(shards: u32) -> ClusterMap {
         version: 1,
         lineage: Default::default(),
         seed: 5,
+        repairs_paused: false,
         settings: Settings { shards, replicas: 3, durability: Durability::Disk, grace: Duration::ZERO },
         nodes: BTreeMap::new(),
         shards: vec![placement.clone(); shards as usize],

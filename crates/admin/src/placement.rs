@@ -1,0 +1,67 @@
+//! Says why replicas are not where they should be, and where one failure would stop a shard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Address, ClusterMap, FailureDomain, ShardId, Shortfall};
+
+use crate::text::{group_names, listed};
+
+/// What keeps repairs from being made.
+pub(crate) fn problems(shortfall: Option<&Shortfall>) -> Option<String> {
+    let shortfall = shortfall?;
+    Some(format!(
+        "{}: a replica must move, and waits because no node has room for it. {}",
+        group_names(&shortfall.shards),
+        shortfall.remedy()
+    ))
+}
+
+pub(crate) fn warnings(map: &ClusterMap) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if map.repairs_paused {
+        warnings.push(
+            "Repairs are paused, so no lost replica is rebuilt elsewhere. `embedps repairs resume` ends that"
+                .into(),
+        );
+    }
+    let stalled: Vec<_> = map.nodes.iter().filter(|(_, info)| info.stalled).map(|(node, _)| node).collect();
+    if !stalled.is_empty() {
+        warnings.push(format!(
+            "{}: a replica there lagged and gained nothing for the grace period, so the node gets no others until it \
+             has worked for a while. Check its disk and its log, and that the other nodes can call it",
+            listed(&stalled)
+        ));
+    }
+    warnings.extend(majorities(map));
+    warnings
+}
+
+/// A cluster on one host is a trial, and a group with one voter has no choice.
+fn majorities(map: &ClusterMap) -> Vec<String> {
+    if map.nodes.keys().map(Address::host).collect::<BTreeSet<_>>().len() < 2 {
+        return Vec::new();
+    }
+    let mut exposed = BTreeMap::<FailureDomain, Vec<ShardId>>::new();
+    for (shard, placement) in map.placements().filter(|(_, it)| it.members.voters.len() > 2) {
+        let mut counts = BTreeMap::<FailureDomain, usize>::new();
+        for node in placement.members.voters.iter().map(|voter| &voter.node) {
+            let zone = map.nodes.get(node).map(|info| info.failure_domain(node));
+            let domains = BTreeSet::from_iter(zone.into_iter().chain([FailureDomain::Host(node.host())]));
+            domains.into_iter().for_each(|domain| *counts.entry(domain).or_default() += 1);
+        }
+        let majorities = counts.into_iter().filter(|(_, count)| *count >= placement.members.majority());
+        majorities.for_each(|(domain, _)| exposed.entry(domain).or_default().push(shard));
+    }
+    let warning = |(domain, shards): (FailureDomain, Vec<ShardId>)| {
+        let (kind, name) = match domain {
+            FailureDomain::Zone(name) => ("zone", name),
+            FailureDomain::Host(name) => ("host", name),
+        };
+        format!(
+            "{}: {kind} {name} holds a majority of the replicas, so its loss would stop them. Add a node with free \
+             memory in another {kind}",
+            group_names(&shards)
+        )
+    };
+    exposed.into_iter().map(warning).collect()
+}

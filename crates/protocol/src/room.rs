@@ -1,0 +1,52 @@
+//! How much memory rows get, and how much is lacking. Nodes and `status` must agree on both.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ShardId;
+
+const GIB: u64 = 1 << 30;
+
+/// What rows may take of a node's `--memory-limit`. The rest is slack, for buffers and the allocator.
+pub fn row_limit_bytes(memory_limit_bytes: u64) -> u64 {
+    memory_limit_bytes - (memory_limit_bytes / 2).min(GIB + memory_limit_bytes / 10)
+}
+
+/// A `--memory-limit` that gives rows this much, in whole MiB.
+pub fn memory_limit_for(row_bytes: u64) -> u64 {
+    let row_bytes = row_bytes.min(u64::MAX / 32);
+    (2 * row_bytes).min(((row_bytes + GIB) * 10).div_ceil(9)).next_multiple_of(1 << 20)
+}
+
+/// The replicas that should move and fit on no node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// Whose they are.
+    pub shards: Vec<ShardId>,
+    /// The fewest new nodes that could take them, as a node holds only one replica of a shard.
+    pub nodes: u32,
+    /// What rows must be allowed on each of those.
+    pub limit_bytes: u64,
+}
+
+impl Shortfall {
+    /// What an operator can do about it.
+    pub fn remedy(&self) -> String {
+        const LEAST_LIMIT_MIB: u64 = 64;
+        let mib = (memory_limit_for(self.limit_bytes) >> 20).max(LEAST_LIMIT_MIB);
+        let nodes = if self.nodes == 1 { "a node".into() } else { format!("{} nodes", self.nodes) };
+        format!("Add {nodes} with --memory-limit {mib}MiB or more, or as much memory on more nodes")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_that_is_advised_is_just_enough() {
+        for row_bytes in [40 << 20, GIB + 1, 5 * GIB / 4, 3 * GIB, 777 * GIB] {
+            let limit = memory_limit_for(row_bytes);
+            assert!(row_limit_bytes(limit) >= row_bytes && row_limit_bytes(limit - (2 << 20)) < row_bytes);
+        }
+    }
+}

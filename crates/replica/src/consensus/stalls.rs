@@ -1,0 +1,105 @@
+//! A leader's measure of how long each replica has lagged and gained nothing.
+//!
+//! It goes by what a replica achieves, so the cause does not matter: a full disk, a crash at every start, or a node
+//! that cannot be called. Only getting further than before is a gain, or a replica that starts over for ever would pass
+//! for a slow one. Time counts only while the leader itself works, so a fault of all nodes blames none.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embedps_protocol::Address;
+use embedps_protocol::peer::Headway;
+
+/// A sound replica may have to start over too: its node restarts, or it has loaded its disk and is too far behind.
+const FORGIVEN_SETBACKS: u32 = 2;
+
+/// What the leader sees of the replica that a node has, or should have.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sighting {
+    /// Its log is the leader's up to here.
+    pub(crate) matched: u64,
+    pub(crate) headway: Headway,
+}
+
+/// By node and not by replica, since a node that loses its replica is given another.
+#[derive(Default)]
+pub(crate) struct Stalls(BTreeMap<Address, Laggard>);
+
+#[derive(Default)]
+struct Laggard {
+    best: Sighting,
+    last: Headway,
+    setbacks: u32,
+    stalled_for: Duration,
+}
+
+impl Stalls {
+    /// Counts `span` against the replicas that lag. Any that is not listed has caught up, or is not wanted.
+    pub(crate) fn observe<'a>(
+        &mut self,
+        span: Duration,
+        lagging: impl Iterator<Item = (&'a Address, Sighting)>,
+    ) {
+        let mut before = std::mem::take(&mut self.0);
+        for (node, seen) in lagging {
+            let mut laggard = before.remove(node).unwrap_or_default();
+            laggard.observe(span, seen);
+            self.0.insert(node.clone(), laggard);
+        }
+    }
+
+    pub(crate) fn longer_than(&self, span: Duration) -> impl Iterator<Item = &Address> {
+        self.0.iter().filter(move |(_, laggard)| laggard.stalled_for > span).map(|(node, _)| node)
+    }
+}
+
+impl Laggard {
+    fn observe(&mut self, span: Duration, seen: Sighting) {
+        if seen.matched > self.best.matched {
+            *self = Self { best: seen, ..Self::default() };
+        } else if seen.headway > self.best.headway {
+            (self.best.headway, self.stalled_for) = (seen.headway, Duration::ZERO);
+        } else {
+            self.stalled_for += span;
+            if seen.headway < self.last && self.setbacks < FORGIVEN_SETBACKS {
+                (self.best.headway, self.setbacks) = (seen.headway, self.setbacks + 1);
+            }
+        }
+        self.last = seen.headway;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a replica that is seen so, once a second, is ever stalled for ten.
+    fn stalls(seen: impl Fn(u64) -> Option<Sighting>) -> bool {
+        let (mut stalls, node) = (Stalls::default(), Address::from("a:1"));
+        (0..1000).any(|second| {
+            stalls.observe(Duration::from_secs(1), seen(second).map(|it| (&node, it)).into_iter());
+            stalls.longer_than(Duration::from_secs(10)).count() > 0
+        })
+    }
+
+    fn replayed(index: u64) -> Option<Sighting> {
+        Some(Sighting { matched: 5, headway: Headway::Log(index) })
+    }
+
+    #[test]
+    fn a_slow_replica_is_not_stalled_even_if_it_starts_over_twice() {
+        assert!(!stalls(|second| Some(Sighting { matched: second / 9, ..Sighting::default() })));
+        assert!(!stalls(|second| replayed(second % 400 / 4)));
+    }
+
+    #[test]
+    fn a_replica_that_stands_still_or_keeps_starting_over_is_stalled() {
+        assert!(stalls(|_| replayed(7)));
+        assert!(stalls(|second| replayed(second % 3)));
+    }
+
+    #[test]
+    fn catching_up_wipes_the_slate() {
+        assert!(!stalls(|second| replayed(7).filter(|_| second % 10 > 0)));
+    }
+}

@@ -1,0 +1,52 @@
+//! What the planner needs to know besides the map. It comes from the nodes' announcements, and is in no log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Address, ClusterMap, NodeInfo, ShardId};
+
+use super::Weights;
+
+/// Memory that has changed by less than this part of a node's limit is no reason to plan again.
+const NOTICED_PARTS_OF_LIMIT: u64 = 100;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Facts {
+    /// The nodes that are up.
+    pub(crate) up: BTreeMap<Address, Usage>,
+    /// The replicas that have lagged their leaders, and gained nothing, for the grace period.
+    pub(crate) stalled: BTreeSet<(ShardId, Address)>,
+    pub(crate) weights: Weights,
+}
+
+/// A node's memory.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Usage {
+    /// Without the replicas that are still being copied or loaded.
+    pub(crate) used_bytes: u64,
+    /// What each of the others takes.
+    pub(crate) sizes: Vec<(ShardId, u64)>,
+}
+
+impl Facts {
+    /// Whether a plan for the one would do for the other.
+    pub(crate) fn is_like(&self, other: &Self, map: &ClusterMap) -> bool {
+        let is_like = |((node, ours), theirs): ((&Address, &Usage), &Usage)| {
+            let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
+            ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
+        };
+        (&self.stalled, &self.weights) == (&other.stalled, &other.weights)
+            && self.up.keys().eq(other.up.keys())
+            && self.up.iter().zip(other.up.values()).all(is_like)
+    }
+
+    /// The nodes of the stalled replicas. One that is at its memory limit is right to hold a copy back.
+    pub(crate) fn to_blame(&self, map: &ClusterMap) -> impl Iterator<Item = &Address> {
+        let is_excused = |shard: ShardId, node: &Address| {
+            let is_full = |(usage, info): (&Usage, &NodeInfo)| usage.used_bytes >= info.limit_bytes;
+            let is_voter =
+                map.placement(shard).is_some_and(|it| it.members.voters.iter().any(|it| it.node == *node));
+            !is_voter && self.up.get(node).zip(map.nodes.get(node)).is_some_and(is_full)
+        };
+        self.stalled.iter().filter(move |(shard, node)| !is_excused(*shard, node)).map(|(_, node)| node)
+    }
+}

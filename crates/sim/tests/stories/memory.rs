@@ -1,0 +1,149 @@
+//! The cluster is nearly full, or its nodes are unequal. No move may stop the pushes.
+
+use embedps_sim::{Plan, World, ms};
+
+use crate::{assert_no_errors, tell};
+
+/// Time enough for the workers to have pushed to every row.
+fn fill(world: &mut World) {
+    world.run_for(ms(6000));
+}
+
+/// Tells the story of a cluster whose fullest node is at `percent` of its limit, once the rows have stopped growing.
+fn tell_at(percent: u64, stage: impl Fn(&mut Plan), story: impl Fn(&mut World)) {
+    let stage = |plan: &mut Plan| {
+        // Shards this small are mostly the overhead of their stripes.
+        (plan.settings.grace, plan.stripes) = (ms(2000), [1; 3]);
+        stage(plan);
+        let mut rehearsal = World::found(plan.clone());
+        rehearsal.run_for(ms(1000));
+        fill(&mut rehearsal);
+        let used = rehearsal.running().into_iter().map(|node| rehearsal.report(node).unwrap().row_bytes);
+        plan.limits.row_bytes = used.max().unwrap() * 100 / percent;
+    };
+    tell(stage, |world| {
+        fill(world);
+        story(world);
+    });
+}
+
+fn replicas_on(world: &World, node: usize) -> usize {
+    world.shards().into_iter().filter(|shard| world.voters(*shard).contains(&node)).count()
+}
+
+/// Starts a node on a new machine, with so many times the usual memory.
+fn add_node(world: &mut World, times: f64) -> usize {
+    let usual = world.report(world.running()[0]).unwrap().memory_limit_bytes;
+    world.add_node_with((usual as f64 * times) as u64)
+}
+
+#[test]
+fn a_repair_leaves_its_zone_rather_than_fill_the_last_node_there() {
+    tell_at(
+        56,
+        |plan| (plan.nodes, plan.zones, plan.settings.shards) = (6, 3, 24),
+        |world| {
+            assert_no_errors(world, |world| {
+                world.destroy(0);
+                world.run_for(ms(15_000));
+            });
+            let status = world.status().unwrap();
+            assert!(status.healthy && replicas_on(world, 0) == 0, "{status}");
+            assert!(status.warnings.iter().any(|it| it.contains("holds a majority")), "{status}");
+            // Of the same zone, so that the shards can be spread again.
+            world.add_node();
+        },
+    );
+}
+
+#[test]
+fn repairs_that_fit_nowhere_wait_for_the_memory_that_status_asks_for() {
+    tell_at(
+        75,
+        |plan| (plan.nodes, plan.zones, plan.settings.shards) = (9, 3, 24),
+        |world| {
+            assert_no_errors(world, |world| {
+                [0, 3, 6].into_iter().for_each(|node| world.destroy(node));
+                world.run_for(ms(15_000));
+                let status = world.status().unwrap();
+                assert!(
+                    status.problems.iter().any(|it| it.contains("Add a node with --memory-limit")),
+                    "{status}"
+                );
+                world.add_node_with(status.shortfall.unwrap().limit_bytes);
+                world.eventually(|world| {
+                    world.status().unwrap().healthy.then_some(()).ok_or("it is too little".into())
+                });
+            });
+            (0..3).for_each(|_| _ = add_node(world, 4.0));
+        },
+    );
+}
+
+#[test]
+fn a_hot_shard_fills_no_node() {
+    let stage = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.shards, plan.limits.hot_rows_per_s) = (6, 16, 1000);
+        (plan.workload.hot_shard, plan.workload.workers) = (true, 3);
+    };
+    tell_at(84, stage, |world| assert_no_errors(world, |world| world.run_for(ms(20_000))));
+}
+
+#[test]
+fn a_drain_that_does_not_fit_beside_another_is_refused() {
+    tell_at(
+        60,
+        |plan| (plan.nodes, plan.settings.shards) = (5, 20),
+        |world| {
+            assert_no_errors(world, |world| {
+                world.drain(0);
+                let why = world.try_drain(1).expect_err("three nodes cannot hold it all");
+                assert!(why.contains("--memory-limit"), "{why}");
+                world.add_node();
+                world.run_for(ms(2000));
+                world.drain(1);
+                world.settle();
+            });
+        },
+    );
+}
+
+#[test]
+fn new_nodes_take_shares_by_their_memory() {
+    tell_at(
+        84,
+        |plan| plan.settings.shards = 24,
+        |world| {
+            assert_no_errors(world, |world| {
+                let small = add_node(world, 0.25);
+                world.run_for(ms(8000));
+                assert!((4..=6).contains(&replicas_on(world, small)));
+                let large = add_node(world, 3.0);
+                world.run_for(ms(15_000));
+                assert_eq!(replicas_on(world, large), 24);
+            });
+        },
+    );
+}
+
+#[test]
+fn a_node_that_returns_empty_at_its_limit_takes_back_what_it_held() {
+    tell(
+        |plan| plan.settings.shards = 8,
+        |world| {
+            fill(world);
+            // As if the pushes that were under way had taken it well beyond.
+            let used = world.report(0).unwrap().row_bytes;
+            world.wipe(0);
+            world.set_memory_limit(0, used / 2);
+            world.start(0);
+            world.run_for(ms(1000));
+            world.settle();
+            assert!(world.report(0).unwrap().out_of_memory);
+
+            // Replicas leave it as soon as another node has room.
+            world.add_node();
+            world.await_service(&world.shards());
+        },
+    );
+}

@@ -1,0 +1,125 @@
+//! A node announces itself and yet does not work, and an operator holds repairs back.
+
+use std::time::Duration;
+
+use embedps_protocol::Placement;
+use embedps_sim::{DiskHealth, Host, Plan, World, ms};
+
+use crate::{SHARD, assert_no_errors, cast, short_log, tell};
+
+const GRACE: Duration = ms(3000);
+
+fn five_nodes(plan: &mut Plan) {
+    (plan.nodes, plan.settings.shards, plan.settings.grace) = (5, 5, GRACE);
+}
+
+fn is_wanted(world: &World, node: usize) -> bool {
+    let address = Host::Node(node).to_string();
+    world.map().unwrap().shards.iter().any(|it| it.target.iter().any(|it| it.as_str() == address))
+}
+
+fn holders(world: &World) -> Vec<Vec<String>> {
+    let sorted = |placement: &Placement| {
+        let mut nodes: Vec<_> = placement.target.iter().map(ToString::to_string).collect();
+        nodes.sort();
+        nodes
+    };
+    world.map().unwrap().shards.iter().map(sorted).collect()
+}
+
+/// `ail` lets half a second pass with the node's fault. The node must lose its replicas, and get them back only after.
+fn assert_replaced(begin: impl Fn(&mut World, usize), ail: impl Fn(&mut World, usize)) {
+    tell(five_nodes, |world| {
+        let [_, node, other] = cast(world);
+        begin(world, node);
+        (0..40).for_each(|_| ail(world, node));
+        for _ in 0..30 {
+            assert!(!is_wanted(world, node), "a node that does not work keeps or gets replicas");
+            ail(world, node);
+        }
+        assert!(world.status().unwrap().warnings.iter().any(|it| it.contains("gained nothing")));
+        world.crash(other);
+        world.await_service(&world.shards());
+        world.mend_all();
+        world
+            .eventually(|world| is_wanted(world, node).then_some(()).ok_or("it never gets its share".into()));
+    });
+}
+
+fn wait(world: &mut World, _: usize) {
+    world.run_for(ms(500));
+}
+
+#[test]
+fn the_replicas_on_a_full_disk_are_rebuilt_elsewhere() {
+    assert_replaced(|world, node| world.set_disk(node, DiskHealth::Full), wait);
+}
+
+#[test]
+fn the_replicas_of_a_node_that_cannot_be_called_are_rebuilt_elsewhere() {
+    let deafen = |world: &mut World, node| {
+        let others: Vec<_> = (0..5).filter(|it| *it != node).map(Host::Node).collect();
+        world.cut(&others, &[Host::Node(node)], false, None);
+    };
+    assert_replaced(deafen, wait);
+}
+
+#[test]
+fn the_replicas_of_a_node_that_dies_at_every_start_are_rebuilt_elsewhere() {
+    assert_replaced(World::crash, |world, node| {
+        // Long enough to announce itself, and too short to take an entry.
+        world.start(node);
+        world.crash(node);
+        world.run_for(ms(500));
+    });
+}
+
+#[test]
+fn a_slow_copy_is_left_alone() {
+    let stage = |plan: &mut Plan| {
+        five_nodes(plan);
+        short_log(plan);
+        (plan.settings.shards, plan.limits.copy_bytes_per_s) = (1, 800);
+    };
+    tell(stage, |world| {
+        let ([_, node, _], before) = (cast(world), holders(world));
+        world.wipe(node);
+        world.start(node);
+        world.run_for(GRACE * 2);
+        assert!(world.replica(node, SHARD).is_some_and(|it| !it.whole), "the copy is not slow enough");
+        world.settle();
+        assert_eq!(holders(world), before);
+    });
+}
+
+#[test]
+fn a_fault_of_all_nodes_moves_nothing() {
+    tell(five_nodes, |world| {
+        let before = holders(world);
+        for health in [DiskHealth::Full, DiskHealth::Sound] {
+            for node in 0..5 {
+                world.set_disk(node, health);
+                world.run_for(ms(100));
+            }
+            world.run_for(GRACE * 4);
+        }
+        assert_eq!(holders(world), before);
+        assert!(!world.coverage().contains_key("node with a stalled replica"));
+    });
+}
+
+#[test]
+fn nothing_moves_while_repairs_are_paused_or_the_grace_period_is_longer() {
+    for (paused, grace) in [(true, GRACE), (false, GRACE * 100)] {
+        tell(five_nodes, |world| {
+            let ([_, node, _], before) = (cast(world), holders(world));
+            world.set_repairs(Some(paused), Some(grace));
+            world.crash(node);
+            world.run_for(GRACE * 3);
+            assert_no_errors(world, |_| {});
+            assert_eq!(holders(world), before);
+            world.set_repairs(Some(false), Some(GRACE));
+            world.eventually(|world| (!is_wanted(world, node)).then_some(()).ok_or("no repair".into()));
+        });
+    }
+}

@@ -1,0 +1,145 @@
+"""A cluster that is nearly full, or has a node that is up and does not work, goes on taking pushes."""
+
+import re
+import subprocess
+import time
+from typing import Any
+
+import numpy as np
+import pytest
+
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from load import StartLoad
+from network import Network
+
+SHORT_GRACE = ["--grace", "2s"]
+SMALL = ["--memory-limit", "128MiB"]
+
+
+def fullest(cluster: Cluster) -> float:
+    nodes = [node for node in cluster.status()["nodes"] if node["up"]]
+    return float(max(node["row_bytes"] / node["memory_limit_bytes"] for node in nodes))
+
+
+def fill(cluster: Cluster, share: float) -> None:
+    with cluster.connect() as client:
+        table, ids = client.table("large", dim=1024), np.arange(500)
+        while fullest(cluster) < share:
+            table.push(ids, np.ones((len(ids), 1024), np.float32), PATIENCE_S).result(PATIENCE_S)
+            ids += len(ids)
+
+
+def at_rest_with_a_shortfall(cluster: Cluster) -> dict[str, Any]:
+    status = cluster.status()
+    is_at_rest = all(set(shard["target"]) == set(shard["replicas"]) for shard in status["shards"])
+    return status if is_at_rest and status["shortfall"] else {}
+
+
+def test_a_repair_that_fits_nowhere_waits_for_the_memory_that_status_asks_for(
+    start_cluster: StartCluster, start_load: StartLoad
+) -> None:
+    cluster = start_cluster(4, shards=16, serve_arguments=SMALL, init_arguments=SHORT_GRACE)
+    load, dead = start_load(cluster), cluster.nodes[3]
+    fill(cluster, 0.78)
+
+    refused = cluster.run("drain", dead.address, check=False)
+    assert refused.returncode != 0 and "do not fit" in refused.stderr
+
+    dead.wipe()
+    status = eventually(lambda: at_rest_with_a_shortfall(cluster), "the repairs that fit")
+    load.advance()
+    assert fullest(cluster) < 0.96
+    [limit] = re.findall(r"Add a node with --memory-limit (\w+)", " ".join(status["problems"]))
+    cluster.serve_arguments = ["--memory-limit", limit]
+    cluster.add_node()
+    cluster.wait_settled(away_from=[dead])
+    load.finish()
+
+
+def test_a_small_node_takes_a_small_share(start_cluster: StartCluster, start_load: StartLoad) -> None:
+    cluster = start_cluster(shards=16, serve_arguments=["--memory-limit", "256MiB"])
+    load = start_load(cluster)
+    fill(cluster, 0.6)
+    cluster.serve_arguments = ["--memory-limit", "64MiB"]
+    small = cluster.add_node()
+    eventually(lambda: len(cluster.status()["nodes"]) == 4 and small.status()["replicas"] >= 3, "its share")
+    cluster.wait_settled()
+    assert small.status()["replicas"] <= 4 and fullest(cluster) < 0.9
+    load.finish()
+
+
+def test_a_node_that_returns_empty_at_its_limit_takes_back_what_it_held(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(shards=16, serve_arguments=SMALL)
+    fill(cluster, 0.9)
+    with cluster.connect() as client:
+        # The last push takes every node well beyond its limit.
+        ids = np.arange(1 << 40, (1 << 40) + 3000)
+        client.table("large").push(ids, np.ones((len(ids), 1024), np.float32)).exception(PATIENCE_S)
+    eventually(lambda: fullest(cluster) >= 1, "a full node")
+    cluster.nodes[0].wipe()
+    cluster.nodes[0].start()
+    cluster.wait_settled()
+    cluster.verify()
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("fault", ["full_disk", "cannot_be_called"])
+def test_a_node_that_is_up_and_does_not_work_loses_its_replicas(
+    start_cluster: StartCluster, start_load: StartLoad, fault: str
+) -> None:
+    network = Network()
+    cluster = start_cluster(4, init_arguments=None, prepare=network.attach)
+    sick, others = cluster.nodes[3], cluster.nodes[:3]
+    sick.wipe()
+    sick.data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", sick.data], check=True)
+    try:
+        sick.start()
+        cluster.init(*SHORT_GRACE)
+        load = start_load(cluster)
+        if fault == "full_disk":
+            subprocess.run(["dd", "if=/dev/zero", f"of={sick.data}/filler", "bs=1M"], capture_output=True)
+            # The log's present file was allocated whole.
+            fill_the_log(cluster, sick)
+        else:
+            network.silence(others, [sick])
+
+        def is_replaced() -> bool:
+            return all(sick.address not in shard["replicas"] for shard in cluster.status()["shards"])
+
+        eventually(is_replaced, "the replicas to be rebuilt elsewhere")
+        assert sick.status()["stalled"] and sick.status()["state"] == "active"
+        others[0].kill()
+        load.advance()
+
+        others[0].start()
+        network.heal()
+        (sick.data / "filler").unlink(missing_ok=True)
+        eventually(lambda: not is_replaced(), "the node to get its share again")
+        load.finish()
+    finally:
+        sick.kill()
+        subprocess.run(["umount", sick.data], check=True)
+
+
+def fill_the_log(cluster: Cluster, node: Node) -> None:
+    with cluster.connect() as client:
+        table, rows = client.table("large", dim=1024), np.ones((500, 1024), np.float32)
+
+        def is_full() -> bool:
+            table.push(np.arange(len(rows)), rows, PATIENCE_S).result(PATIENCE_S)
+            return bool(node.status()["disk_trouble"])
+
+        eventually(is_full, "the disk to be full")
+
+
+def test_an_operator_pauses_repairs_and_changes_the_grace_period(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(4)
+    said = cluster.run("repairs", "pause", "--grace", "2s").stdout
+    assert said == "Repairs are paused. The grace period is 2s.\n"
+    away = cluster.leader(0)
+    away.kill()
+    time.sleep(6)
+    assert away.status()["state"] == "active" and "Repairs are paused" in cluster.run("status").stdout
+    cluster.run("repairs", "resume")
+    cluster.wait_settled(away_from=[away])

@@ -89,7 +89,8 @@ def test_a_node_that_is_up_and_does_not_work_loses_its_replicas(
 ) -> None:
     network = Network()
     cluster = start_cluster(4, init_arguments=None, prepare=network.attach)
-    sick, others = cluster.nodes[3], cluster.nodes[:3]
+    # Two nodes share the connection that the one with the lesser name has made, so this one is still heard.
+    sick, *others = cluster.nodes
     sick.wipe()
     sick.data.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", sick.data], check=True)

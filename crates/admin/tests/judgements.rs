@@ -156,3 +156,12 @@ fn a_group_that_may_go_on_by_itself_is_left_alone() {
     assert_eq!(restart_of_shard(&[with_b(&["a", "b"], Phase::Copying)]), None);
     assert_eq!(restart_of_shard(&[stalled(&["a"]), stalled(&["a", "b"])]), None, "b has only just come back");
 }
+
+#[test]
+fn a_host_with_a_majority_is_named_unless_it_is_the_only_one() {
+    let warnings = |nodes| Status::assemble(&map(nodes), &well(nodes)).warnings;
+    assert!(
+        warnings(["a:1", "a:2", "b:1"])[0].starts_with("the catalog and shard 0: host a holds a majority")
+    );
+    assert!(warnings(["a:1", "a:2", "a:3"]).is_empty() && warnings(["a:1", "b:1", "c:1"]).is_empty());
+}

@@ -102,8 +102,11 @@ impl Steward {
         if self.knows_who_is_up(cx, map) && !is_settled {
             let mut next = map.clone();
             changes.iter().for_each(|change| next.edit(change));
-            self.shortfall = placement::shortfall(&next, &facts);
             changes.extend(placement::plan(&next, &facts));
+            // It looks at every move that is still to come, which is not worth doing while they go well.
+            if changes.is_empty() || self.shortfall.is_some() {
+                self.shortfall = placement::shortfall(&next, &facts);
+            }
             if changes.is_empty() {
                 self.settled = (map.version, facts);
             }

@@ -61,7 +61,7 @@ pub(crate) fn shortfall(map: &ClusterMap, facts: &Facts) -> Option<Shortfall> {
         let has_choice = usable.iter().any(|node| !layout.targets[group].contains(node));
         let counts = group != layout.catalog() && (has_choice || layout.is_lost(group, leaving));
         match candidates(&layout, group, Some(leaving), &usable)
-            .min_by_key(|it| rank(&layout, group, Some(leaving), *it))
+            .min_by_key(|it| layout.nodes[*it].level_with(1))
         {
             Some(joining) => layout.replace(group, Some(leaving), joining),
             None if counts => *left.entry(group).or_default() += 1,
@@ -174,9 +174,13 @@ fn successor(layout: &Layout, group: usize, leaving: Option<usize>, usable: &[us
             || layout.nodes[*node].inbound < MAX_INBOUND_COPIES
             || !layout.needs_copy(group, *node)
     };
-    candidates(layout, group, leaving, usable)
-        .filter(is_free)
-        .min_by_key(|node| rank(layout, group, leaving, *node))
+    candidates(layout, group, leaving, usable).filter(is_free).min_by_key(|&node| {
+        (
+            layout.needs_copy(group, node),
+            layout.nodes[node].level_with(1),
+            layout.new_partners(group, leaving, node),
+        )
+    })
 }
 
 /// Of the nodes that have room for the group, those in the best zones.
@@ -195,15 +199,6 @@ fn candidates(
     let neighbours = move |node| layout.neighbours(group, leaving, node);
     let fewest = all.clone().map(neighbours).min();
     all.filter(move |node| Some(neighbours(*node)) == fewest)
-}
-
-/// Least for the best of the candidates.
-fn rank(layout: &Layout, group: usize, leaving: Option<usize>, node: usize) -> impl Ord + use<> {
-    (
-        layout.needs_copy(group, node),
-        layout.nodes[node].level_with(1),
-        layout.new_partners(group, leaving, node),
-    )
 }
 
 fn grow_catalog(layout: &mut Layout, replicas: usize, usable: &[usize]) {

@@ -71,7 +71,7 @@ impl Room {
     }
 
     fn part(&self, percent: u64) -> u64 {
-        (u128::from(self.limit_bytes) * u128::from(percent) / 100) as u64
+        self.limit_bytes / 100 * percent
     }
 }
 

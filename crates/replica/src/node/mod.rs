@@ -48,6 +48,7 @@ pub struct Node {
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
+    small_entries: Option<upkeep::SmallEntries>,
     /// Of the last request since the last tick.
     request_wait: Duration,
     replicas: BTreeMap<ShardId, Replica>,
@@ -84,6 +85,7 @@ impl Node {
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
+            small_entries: None,
             request_wait: Duration::ZERO,
             touched: replicas.keys().copied().collect(),
             replicas,

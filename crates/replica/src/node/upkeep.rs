@@ -11,6 +11,12 @@ use crate::replica::Replica;
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
 
+/// The log's room as the number of its entries last limited it, and where the log then ended.
+pub(super) struct SmallEntries {
+    room_bytes: u64,
+    log_offset: u64,
+}
+
 impl Node {
     pub(super) fn wait_for_stragglers(&mut self) {
         let (cx, mut need) = (&mut self.cx, Need::default());
@@ -41,13 +47,19 @@ impl Node {
     }
 
     /// What the log should stay within: its bound, or less while its entries are so small that their number matters.
-    fn log_room_bytes(&self) -> u64 {
-        let (limits, entries) =
-            (&self.cx.limits, self.replicas.values().map(Replica::entries_on_disk).sum::<u64>());
-        if entries <= limits.log_entries / 8 {
-            return limits.log_bytes;
+    /// They are on the disk until every replica has let go of that part of the log, though their own has long done so.
+    fn log_room_bytes(&mut self) -> u64 {
+        let (cx, replicas) = (&self.cx, self.replicas.values());
+        let entries = replicas.clone().map(Replica::entries_on_disk).sum::<u64>();
+        if entries > cx.limits.log_entries / 8
+            && let Some(fullest) = replicas.max_by_key(|replica| replica.entries_on_disk())
+        {
+            let room_bytes = (fullest.pinned_log_bytes(cx) / entries).saturating_mul(cx.limits.log_entries);
+            self.small_entries = Some(SmallEntries { room_bytes, log_offset: cx.log_offset });
         }
-        (self.log_bytes() / entries).saturating_mul(limits.log_entries).min(limits.log_bytes)
+        let start_offset = cx.log_offset.saturating_sub(self.log_bytes());
+        self.small_entries.take_if(|small| small.log_offset <= start_offset);
+        self.small_entries.as_ref().map_or(u64::MAX, |small| small.room_bytes).min(cx.limits.log_bytes)
     }
 
     fn cache_bytes(&self) -> usize {
@@ -56,6 +68,7 @@ impl Node {
 
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.replicas = self.replicas.len();
+        let room_bytes = self.log_room_bytes();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
         let out_of_memory = memory_bytes >= limits.row_bytes;
@@ -69,7 +82,6 @@ impl Node {
                 tracing::info!(memory_bytes, "below the memory limit again");
             }
         }
-        let room_bytes = self.log_room_bytes();
         let span_bytes =
             (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-REPLICA = "crates/replica/src/replica"
+GROUP = "crates/replica/src/group"
 
 
 @dataclass(frozen=True)

@@ -1,8 +1,8 @@
 """Bugs that destroy or falsify saved rows with no fault of the hardware, or let a stranger do so."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, story
+from planted.bug import GROUP, Bug, Edit, RustTest, story
 
-AGING = f"{REPLICA}/aging.rs"
+AGING = f"{GROUP}/aging.rs"
 SCREENING = "crates/replica/src/push/screening.rs"
 PUBLISH = "crates/export/src/publish.rs"
 CREDENTIALS = "crates/net/src/credentials.rs"
@@ -14,7 +14,7 @@ BUGS = [
     Bug(
         "refusal-lets-rows-expire",
         "A push that is refused at the memory limit does not keep its rows.",
-        [Edit(f"{REPLICA}/state.rs", "if !entry.payload.is_empty() {", "if false {")],
+        [Edit(f"{GROUP}/state.rs", "if !entry.payload.is_empty() {", "if false {")],
         story("expiry", "a_row_outlives_the_refusal_of_its_pushes", EXPIRED),
     ),
     Bug(

@@ -1,10 +1,10 @@
 """Bugs that lose a push, apply it twice, or misreport what became of it."""
 
-from planted.bug import REPLICA, Bug, Edit, PythonTest, Seeds
+from planted.bug import GROUP, Bug, Edit, PythonTest, Seeds
 
 WINDOW = "crates/client/src/core/window.rs"
-VETTING = f"{REPLICA}/vetting.rs"
-SESSIONS = f"{REPLICA}/sessions.rs"
+VETTING = f"{GROUP}/vetting.rs"
+SESSIONS = "crates/replica/src/push/sessions.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
 
@@ -57,7 +57,7 @@ BUGS = [
         [
             Edit(WINDOW, "cx.rng.random()", "7"),
             Edit(
-                f"{REPLICA}/state.rs",
+                f"{GROUP}/state.rs",
                 "let session = SessionId { index, key: *key };",
                 """let session = SessionId { index: 1, key: *key };
                 if self.state.sessions.next_sequence(session).is_some() {
@@ -78,14 +78,14 @@ BUGS = [
         "Followers confirm entries that are not yet on their disks.",
         [
             Edit(
-                f"{REPLICA}/journal.rs",
+                f"{GROUP}/journal.rs",
                 "log.append(entry);",
                 """@ let follows = self.engine.raft().is_some_and(|raft| raft.leader_id != raft.id);
                 let log = self.engine.log_mut();
                 if follows { log.synced = index; }""",
             ),
             Edit(
-                f"{REPLICA}/consensus.rs",
+                f"{GROUP}/consensus.rs",
                 "let about_synced_entries = match message.kind {",
                 "@ RaftKind::AppendResponse => true,",
             ),
@@ -97,7 +97,7 @@ BUGS = [
         "A leader sends entries that are not yet on its own disk.",
         [
             Edit(
-                f"{REPLICA}/consensus.rs",
+                f"{GROUP}/consensus.rs",
                 "let about_synced_entries = match message.kind {",
                 "@ RaftKind::Append => true,",
             )

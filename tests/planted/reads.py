@@ -1,11 +1,11 @@
 """Bugs that let a replica answer with rows that are too old."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
+from planted.bug import GROUP, Bug, Edit, RustTest, Seeds, story
 
-FRESHNESS = f"{REPLICA}/freshness.rs"
+FRESHNESS = f"{GROUP}/freshness.rs"
 ENOUGH_WITNESSES = "witnesses.len() >= map.settings.replicas as usize / 2"
-LIVES = f"{REPLICA}/lives.rs"
-REGROWTH = f"{REPLICA}/regrowth.rs"
+LIVES = f"{GROUP}/lives.rs"
+REGROWTH = f"{GROUP}/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
 FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
@@ -14,7 +14,7 @@ BUGS = [
     Bug(
         "ignores-own-pushes",
         "A replica answers a client before it has applied that client's last saved push.",
-        [Edit(f"{REPLICA}/pulls.rs", "self.holds(&signed.claim)", "(@ || true)")],
+        [Edit(f"{GROUP}/pulls.rs", "self.holds(&signed.claim)", "(@ || true)")],
         Seeds("OwnPushMissing"),
     ),
     Bug(
@@ -32,7 +32,7 @@ BUGS = [
     Bug(
         "barrier-on-old-proof",
         "A leader passes a barrier on the proof that it already has, which may be 200 ms old.",
-        [Edit(f"{REPLICA}/barriers.rs", "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
+        [Edit(f"{GROUP}/barriers.rs", "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
         story("failover", "a_leader_that_has_just_lost_its_majority_passes_no_barrier", "on an old proof"),
     ),
     Bug(
@@ -50,7 +50,7 @@ BUGS = [
     Bug(
         "acknowledges-at-commit",
         "The leader acknowledges a push while it alone knows that the push is committed.",
-        [Edit(f"{REPLICA}/leader.rs", "self.majority_knows(index)", "(@ || true)")],
+        [Edit(f"{GROUP}/leader.rs", "self.majority_knows(index)", "(@ || true)")],
         Seeds(STALE),
     ),
     Bug(
@@ -74,7 +74,7 @@ BUGS = [
     Bug(
         "old-disk-votes",
         "A rebooted node trusts its disk, and votes without asking the others.",
-        [Edit(f"{REPLICA}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
+        [Edit(f"{GROUP}/mod.rs", "meta.trust != Trust::Current", "meta.trust == Trust::RolledBack")],
         story("restarts", "two_that_lack_a_push_refuse_after_an_old_disk_and_a_reboot", FORGOTTEN),
     ),
     Bug(
@@ -94,7 +94,7 @@ BUGS = [
     Bug(
         "earlier-life-counts",
         "A vote counts though its sender is known to have had a later life.",
-        [Edit(f"{REPLICA}/notes.rs", "&& takes_part(&body)", "@ && false")],
+        [Edit(f"{GROUP}/notes.rs", "&& takes_part(&body)", "@ && false")],
         RustTest("crates/hostile/src/stories.rs", "a_vote_from_an_earlier_life_elects_nobody", "vote counts"),
     ),
     Bug(
@@ -110,7 +110,7 @@ BUGS = [
     Bug(
         "promotion-forgotten",
         "A sole voter that restarts with a promotion in its log elects itself alone.",
-        [Edit(f"{REPLICA}/consensus.rs", "self.commit_own_change();", "")],
+        [Edit(f"{GROUP}/consensus.rs", "self.commit_own_change();", "")],
         story(
             "regrowth",
             "a_stale_mark_from_just_before_the_second_voter_does_not_lead_by_itself",
@@ -150,19 +150,19 @@ BUGS = [
     Bug(
         "recovering-witness-vouches",
         "Among three voters of five, a witness that is recovering itself counts like any other.",
-        [Edit(f"{REPLICA}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
+        [Edit(f"{GROUP}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
         Seeds(STALE, mode="--turnover"),
     ),
     Bug(
         "votes-below-floor",
         "A recovering replica votes for a log shorter than one that it has heard of.",
-        [Edit(f"{REPLICA}/consensus.rs", "message.position < floor", "@ && false")],
+        [Edit(f"{GROUP}/consensus.rs", "message.position < floor", "@ && false")],
         story("restarts", "hearing_of_a_push_is_not_holding_it", FORGOTTEN),
     ),
     Bug(
         "keeps-term-when-asked",
         "A leader goes on counting on what a recovering replica confirmed in its earlier life.",
-        [Edit(f"{REPLICA}/recovery.rs", "&& is_new", "@ && false")],
+        [Edit(f"{GROUP}/recovery.rs", "&& is_new", "@ && false")],
         Seeds("a voter does not catch up"),
     ),
 ]

@@ -1,9 +1,9 @@
 """Bugs in who belongs to a group, who leads it, and how a new member gets its copy."""
 
-from planted.bug import REPLICA, Bug, Edit, Seeds, story
+from planted.bug import GROUP, Bug, Edit, Seeds, story
 
-MEMBERS = f"{REPLICA}/members.rs"
-SOURCE = f"{REPLICA}/source.rs"
+MEMBERS = f"{GROUP}/members.rs"
+SOURCE = f"{GROUP}/source.rs"
 ROWS = "crates/table/src/rows.rs"
 
 
@@ -28,15 +28,15 @@ BUGS = [
     Bug(
         "stands-under-old-members",
         "A candidate counts votes among members that it knows to have changed.",
-        [Edit(f"{REPLICA}/consensus.rs", "members.index > self.meta.commit", "@ || true")],
+        [Edit(f"{GROUP}/consensus.rs", "members.index > self.meta.commit", "@ || true")],
         story("members", "a_replica_whose_rows_lag_does_not_stand_under_old_members", "knows to be removed"),
     ),
     Bug(
         "removed-replicas-return",
         "A removed replica begins again with the members it first had, and those that did so elect a leader.",
         [
-            Edit(f"{REPLICA}/mod.rs", "pub(crate) struct Replica {", "@ founders: Membership,"),
-            Edit(f"{REPLICA}/mod.rs", "recovery: (meta.trust", "founders: meta.members.clone(), @"),
+            Edit(f"{GROUP}/mod.rs", "pub(crate) struct Replica {", "@ founders: Membership,"),
+            Edit(f"{GROUP}/mod.rs", "recovery: (meta.trust", "founders: meta.members.clone(), @"),
             Edit(
                 MEMBERS,
                 "let is_member = members.contains(self.meta.id);",
@@ -69,7 +69,7 @@ BUGS = [
     Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
-        [Edit(f"{REPLICA}/handover.rs", "|_| can_vote", "|_| can_vote && false")],
+        [Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false")],
         story(
             "failover",
             "a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard",
@@ -109,7 +109,7 @@ BUGS = [
                 "note_progress(if fetch.begun",
                 "note_progress(if true { u64::MAX } else if fetch.begun",
             ),
-            Edit(f"{REPLICA}/copy.rs", "|| swamped ||", "@ cx.now < cx.next_piece_at ||"),
+            Edit(f"{GROUP}/copy.rs", "|| swamped ||", "@ cx.now < cx.next_piece_at ||"),
         ],
         story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
     ),

@@ -1,8 +1,8 @@
 """Bugs in how a rollback is noticed, and in what may pass for one."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds, story
+from planted.bug import GROUP, Bug, Edit, RustTest, Seeds, story
 
-ROLLBACKS = f"{REPLICA}/rollbacks.rs"
+ROLLBACKS = f"{GROUP}/rollbacks.rs"
 HISTORY = "crates/protocol/src/history.rs"
 OWN_PUSHES = "a worker misses its own pushes after a rollback"
 OLD_STATE = "an old state is served|takes itself for fresh"
@@ -35,13 +35,13 @@ BUGS = [
     Bug(
         "serves-before-catalog",
         "A replica that has restarted serves before the catalog has answered.",
-        [Edit(f"{REPLICA}/load.rs", "replica.probation = Probation::START;", "")],
+        [Edit(f"{GROUP}/load.rs", "replica.probation = Probation::START;", "")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(
         "unchecked-helps-a-proof",
         "A replica that waits for the catalog serves nothing, but vouches for another.",
-        [Edit(f"{REPLICA}/status.rs", "|_| status.checked", "@ || true")],
+        [Edit(f"{GROUP}/status.rs", "|_| status.checked", "@ || true")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
     ),
     Bug(

@@ -1,8 +1,8 @@
 """Bugs in what an orderly stop leaves on the disk in memory mode."""
 
-from planted.bug import REPLICA, Bug, Edit, story
+from planted.bug import GROUP, Bug, Edit, story
 
-STOP = f"{REPLICA}/stop.rs"
+STOP = f"{GROUP}/stop.rs"
 
 BUGS = [
     Bug(
@@ -10,7 +10,7 @@ BUGS = [
         "What a stop has written stays valid after the start that read it.",
         [
             Edit(
-                f"{REPLICA}/journal.rs",
+                f"{GROUP}/journal.rs",
                 "let cleared = cx.write(Record::Clear(self.shard));",
                 "let cleared = self.journal.last_write;",
             )

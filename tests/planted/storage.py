@@ -1,6 +1,6 @@
 """Bugs in the log's files, and bugs that make the rows of two replicas differ."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
+from planted.bug import GROUP, Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
@@ -43,7 +43,7 @@ BUGS = [
         "Each replica reads the shard's age off its own clock, and not from the log.",
         [
             Edit(
-                f"{REPLICA}/state.rs",
+                f"{GROUP}/state.rs",
                 "sweep: *sweep",
                 """sweep: embedps_table::Sweep {
                     age_s: (cx.now - embedps_protocol::Time::default()).as_secs() as u32,

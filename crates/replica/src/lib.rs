@@ -5,19 +5,20 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod catalog;
 mod config;
 mod consensus;
 mod context;
 pub mod disk;
 mod grants;
+mod group;
 mod io;
 mod link;
 mod node;
-mod placement;
 mod push;
-mod replica;
 mod reserve;
 pub mod spare;
+mod transfer;
 mod trust;
 mod worker;
 

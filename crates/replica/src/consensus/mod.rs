@@ -1,7 +1,9 @@
-//! Who should lead a group, and when to elect another.
+//! Raft: a group's log, who should lead it, and when to elect another.
 
 mod complaints;
 mod election;
+pub(crate) mod engine;
+pub(crate) mod log;
 mod stalls;
 mod voters;
 

@@ -12,9 +12,9 @@ use embedps_protocol::{
 };
 
 use super::Node;
+use crate::catalog::placement;
 use crate::context::Context;
-use crate::placement;
-use crate::replica::{FIRST_POSITION, Replica};
+use crate::group::{FIRST_POSITION, Replica};
 
 impl Node {
     /// Creates the cluster from the nodes in the lobby.

@@ -12,7 +12,7 @@ use embedps_protocol::{Address, Change, ClusterMap, Holder, MapDelta, MapUpdate,
 
 use super::Node;
 use crate::disk::Record;
-use crate::replica::Replica;
+use crate::group::Replica;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;

@@ -1,6 +1,5 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
-mod deadlines;
 mod discovery;
 mod init;
 mod lobby;
@@ -29,8 +28,8 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
+use crate::group::{Fate, Replica, Sender};
 use crate::link::{Ages, Outgoing};
-use crate::replica::{Fate, Replica, Sender};
 use crate::{Config, Output, RowResult};
 
 /// How long a stopping node may take to hand its leaderships over.

@@ -11,8 +11,10 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
+use crate::consensus::engine::MAX_INDEX;
 use crate::context::{Asker, Route};
-use crate::replica::{MAX_INDEX, Proposal, Pull, Replica, Takeover, Wanted, opening};
+use crate::group::{Proposal, Pull, Replica, Takeover, Wanted};
+use crate::push::sessions::opening;
 use crate::{ConnectionId, Screened};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;

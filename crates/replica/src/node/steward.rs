@@ -13,8 +13,8 @@ use embedps_protocol::{
 
 use super::Node;
 use super::discovery::{SILENT_ANNOUNCEMENTS, grace};
+use crate::catalog::placement::{self, Facts, Heat, Quarantine, Usage};
 use crate::context::Context;
-use crate::placement::{self, Facts, Heat, Quarantine, Usage};
 
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.

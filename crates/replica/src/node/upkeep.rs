@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use super::Node;
-use super::deadlines::{Debt, pace};
 use crate::grants::Need;
-use crate::replica::Replica;
+use crate::group::Replica;
+use crate::transfer::deadlines::{Debt, pace};
 
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
 /// writes, and a restart reads at most this much.

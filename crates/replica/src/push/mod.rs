@@ -1,3 +1,5 @@
 //! The parts that a push passes on its way into the log.
 
+mod refusals;
 pub(crate) mod screening;
+pub(crate) mod sessions;

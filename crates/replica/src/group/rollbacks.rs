@@ -21,8 +21,9 @@ use embedps_protocol::{
 
 use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
+use crate::catalog::Records;
 use crate::context::Context;
-use crate::trust::{Probation, Records};
+use crate::trust::Probation;
 
 /// How often a replica that has halted tells the others.
 const HALTED_TICKS: u64 = 8;

@@ -12,11 +12,12 @@ use embedps_protocol::{
 use embedps_table::{TableSet, batch};
 use serde::{Deserialize, Serialize};
 
-use super::sessions::{Intent, Sessions, Verdict};
-use super::{Replica, engine};
+use super::Replica;
 use crate::RowJob;
+use crate::catalog::Records;
+use crate::consensus::engine;
 use crate::context::Context;
-use crate::trust::Records;
+use crate::push::sessions::{Intent, Sessions, Verdict};
 
 /// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
 pub(super) const MAX_REIGNS: usize = 1024;

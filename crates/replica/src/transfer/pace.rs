@@ -24,7 +24,7 @@ const REST_FACTOR: u32 = 2;
 const MAX_REST_TICKS: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct CopyPace {
+pub(crate) struct CopyPace {
     under_way: Option<UnderWay>,
     slow_pieces: u32,
     gentle_until: Time,
@@ -42,7 +42,7 @@ struct UnderWay {
 impl CopyPace {
     /// Returns how many bytes it may have. A piece waits behind the shard's pushes at both ends, and a shard with more
     /// `threads` has more of those under way, so its pieces are larger.
-    pub(super) fn begin_piece(
+    pub(crate) fn begin_piece(
         &mut self,
         now: Time,
         limits: &Limits,
@@ -59,7 +59,7 @@ impl CopyPace {
         }
     }
 
-    pub(super) fn fetched(&mut self, now: Time, limits: &Limits, copier: ReplicaId, in_use: bool) {
+    pub(crate) fn fetched(&mut self, now: Time, limits: &Limits, copier: ReplicaId, in_use: bool) {
         let piece = self.under_way.take_if(|piece| piece.copier == copier);
         let Some(UnderWay { began, is_small, scale, .. }) = piece else { return };
         let (took, slow) = (now - began, limits.tick / SLOW_PIECES_PER_TICK);
@@ -75,7 +75,7 @@ impl CopyPace {
         }
     }
 
-    pub(super) fn is_resting(&self, now: Time) -> bool {
+    pub(crate) fn is_resting(&self, now: Time) -> bool {
         now < self.resting_until
     }
 }

@@ -7,12 +7,12 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
-use super::engine::{self, MAX_APPENDS_IN_FLIGHT};
 use super::leader::Leader;
-use super::log::outline;
 use super::recovery::Recovery;
 use super::regrowth::is_bare_majority;
 use super::{Replica, Stage};
+use crate::consensus::engine::{self, MAX_APPENDS_IN_FLIGHT};
+use crate::consensus::log::outline;
 use crate::consensus::{Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};

@@ -7,13 +7,13 @@ use embedps_table::{Cursor, Piece};
 
 use super::checkpoint::Checkpoints;
 use super::copy::Copy;
-use super::engine::Engine;
 use super::journal::Journal;
-use super::log::Log;
 use super::state::State;
 use super::stop::is_in_memory;
 use super::{Replica, Stage};
 use crate::RowJob;
+use crate::consensus::engine::Engine;
+use crate::consensus::log::Log;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
 use crate::trust::Probation;

@@ -13,7 +13,8 @@
 use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::{RaftKind, RaftMessage, Testimony};
 
-use super::{Replica, engine};
+use super::Replica;
+use crate::consensus::engine;
 use crate::context::Context;
 
 /// A replica, and what it says or would say.

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use embedps_protocol::{ClusterMap, History, Member, Membership, Position, Reign, ReplicaId, ShardId};
 
 use super::copy::Copy;
-use super::engine::Engine;
 use super::journal::Journal;
-use super::log::Log;
-use super::sessions::Sessions;
 use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
+use crate::consensus::engine::Engine;
+use crate::consensus::log::Log;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
+use crate::push::sessions::Sessions;
 use crate::trust::Probation;
 
 /// Where the log of every new cluster's groups starts.

@@ -13,7 +13,7 @@ use crate::Limits;
 use crate::disk::Meta;
 
 /// Appends that may be on their way to one follower, for each [`Limits::replication_bytes`] of its room.
-pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 16;
+pub(crate) const MAX_APPENDS_IN_FLIGHT: usize = 16;
 /// No honest term or index comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_INDEX: u64 = 1 << 62;
 
@@ -29,40 +29,40 @@ const KINDS: [(RaftKind, MessageType); 9] = [
     (RaftKind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
-pub(super) enum Engine {
+pub(crate) enum Engine {
     Out(Box<Log>),
     In(Box<Raft<Log>>),
 }
 
 impl Engine {
-    pub(super) fn out(log: Log) -> Self {
+    pub(crate) fn out(log: Log) -> Self {
         Self::Out(Box::new(log))
     }
 
-    pub(super) fn log(&self) -> &Log {
+    pub(crate) fn log(&self) -> &Log {
         match self {
             Self::Out(log) => log,
             Self::In(raft) => raft.store(),
         }
     }
 
-    pub(super) fn log_mut(&mut self) -> &mut Log {
+    pub(crate) fn log_mut(&mut self) -> &mut Log {
         match self {
             Self::Out(log) => log,
             Self::In(raft) => raft.mut_store(),
         }
     }
 
-    pub(super) fn raft(&self) -> Option<&Raft<Log>> {
+    pub(crate) fn raft(&self) -> Option<&Raft<Log>> {
         if let Self::In(raft) = self { Some(raft) } else { None }
     }
 
-    pub(super) fn raft_mut(&mut self) -> Option<&mut Raft<Log>> {
+    pub(crate) fn raft_mut(&mut self) -> Option<&mut Raft<Log>> {
         if let Self::In(raft) = self { Some(raft) } else { None }
     }
 
     /// Starts the Raft node. It fails only on members that no leader would have proposed.
-    pub(super) fn enter(&mut self, meta: &Meta, members: &Membership, limits: &Limits) -> raft::Result<()> {
+    pub(crate) fn enter(&mut self, meta: &Meta, members: &Membership, limits: &Limits) -> raft::Result<()> {
         let mut log = std::mem::take(self.log_mut());
         let ids = |members: &[Member]| members.iter().map(|member| member.id.0).collect::<Vec<_>>();
         let vote = meta.vote.map_or(raft::INVALID_ID, |id| id.0);
@@ -93,7 +93,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn leave(&mut self) {
+    pub(crate) fn leave(&mut self) {
         *self = Self::out(std::mem::take(self.log_mut()));
     }
 }
@@ -106,7 +106,7 @@ pub(crate) fn is_sound(voters: &[Member], learners: &[Member]) -> bool {
 }
 
 /// Tells Raft that an applied entry has changed the members from `old` to `new`.
-pub(super) fn change_members(raft: &mut Raft<Log>, old: &Membership, new: &Membership) {
+pub(crate) fn change_members(raft: &mut Raft<Log>, old: &Membership, new: &Membership) {
     let promoted = new.voters.iter().filter(|member| !old.is_voter(member.id));
     let added = new.learners.iter().filter(|member| !old.contains(member.id));
     let removed = old.members().filter(|member| !new.contains(member.id));
@@ -124,7 +124,7 @@ pub(super) fn change_members(raft: &mut Raft<Log>, old: &Membership, new: &Membe
 }
 
 /// Our form of a message that Raft wants sent, with the entries it names.
-pub(super) fn to_wire(message: &eraftpb::Message, log: &Log) -> Option<RaftMessage> {
+pub(crate) fn to_wire(message: &eraftpb::Message, log: &Log) -> Option<RaftMessage> {
     let (kind, _) = *KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
     // A response may name a term and an index that are not of one entry here. Only Raft looks at those.
     let named = Position { term: message.log_term, index: message.index, ..Position::default() };
@@ -141,7 +141,7 @@ pub(super) fn to_wire(message: &eraftpb::Message, log: &Log) -> Option<RaftMessa
 }
 
 /// Raft's form of a message that has arrived. `None` if it is one on which the library would panic.
-pub(super) fn from_wire(
+pub(crate) fn from_wire(
     from: ReplicaId,
     message: &RaftMessage,
     raft: &Raft<Log>,

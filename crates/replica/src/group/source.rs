@@ -6,11 +6,11 @@ use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId};
 use embedps_table::{Cursor, Piece};
 
-use super::copy_pace::CopyPace;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::Context;
 use crate::disk::Ticket;
+use crate::transfer::pace::CopyPace;
 
 /// A copier that takes longer than an election timeout over a parcel gets this fraction of one next. A whole one
 /// could outlast its patience, and be sent again and again.

@@ -12,8 +12,8 @@ use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Posit
 
 use super::leader::Leader;
 use super::peers::Standing;
-use super::{Fate, Replica, Stage, engine};
-use crate::consensus::Sighting;
+use super::{Fate, Replica, Stage};
+use crate::consensus::{Sighting, engine};
 use crate::context::Context;
 
 const INVITE_TICKS: u64 = 4;

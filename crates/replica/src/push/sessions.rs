@@ -20,7 +20,7 @@ const REFUSAL_SHARE: usize = 4;
 const MAX_REFUSAL_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Sessions {
+pub(crate) struct Sessions {
     /// In order of index.
     open: Vec<Session>,
     /// Every other push of a session from `answered_below` up to `next` was saved.
@@ -45,14 +45,14 @@ pub(crate) fn opening(key: u64, max_sessions: u32, room_bytes: usize) -> Command
 }
 
 /// What an entry that carries a tag wants.
-pub(super) enum Intent<'a> {
+pub(crate) enum Intent<'a> {
     Apply,
     Refuse(&'a Refusal),
     Repeat,
 }
 
 #[derive(Debug, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     /// This entry is the one to be applied.
     Apply,
     AppliedBefore,
@@ -63,20 +63,20 @@ pub(super) enum Verdict {
 }
 
 impl Sessions {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.open.len()
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
+    pub(crate) fn memory_bytes(&self) -> usize {
         self.open.capacity() * size_of::<Session>() + self.refusals.bytes()
     }
 
-    pub(super) fn limit_refusals(&mut self, max_bytes: u32) {
+    pub(crate) fn limit_refusals(&mut self, max_bytes: u32) {
         self.max_refusal_bytes = max_bytes;
     }
 
     /// Opens the session, and says whether others had to end for it.
-    pub(super) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
+    pub(crate) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
         let crowded = self.len() >= max_sessions.max(1);
         if crowded {
             // A sixty-fourth go at once, so that a full shard does not sort its sessions at every opening.
@@ -92,7 +92,7 @@ impl Sessions {
         crowded
     }
 
-    pub(super) fn close(&mut self, id: SessionId) {
+    pub(crate) fn close(&mut self, id: SessionId) {
         if let Some(at) = self.find(id) {
             self.open.remove(at);
             self.refusals.forget(id.index, u64::MAX);
@@ -119,12 +119,12 @@ impl Sessions {
     }
 
     /// `None` if the session is not open.
-    pub(super) fn next_sequence(&self, id: SessionId) -> Option<u64> {
+    pub(crate) fn next_sequence(&self, id: SessionId) -> Option<u64> {
         self.find(id).map(|at| self.open[at].next)
     }
 
     /// Judges the entry at `index`, and records the verdict.
-    pub(super) fn judge(&mut self, index: u64, tag: &PushTag, intent: Intent<'_>) -> Verdict {
+    pub(crate) fn judge(&mut self, index: u64, tag: &PushTag, intent: Intent<'_>) -> Verdict {
         let Some(session) = self.find(tag.session).map(|at| &mut self.open[at]) else {
             return Verdict::SessionEnded;
         };

@@ -11,15 +11,15 @@ const OVERDRAFT: u64 = 14;
 
 /// What one shard owes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Debt {
+pub(crate) struct Debt {
     /// The log that its checkpoint does not cover.
-    pub(super) log_bytes: u64,
+    pub(crate) log_bytes: u64,
     /// What it must write to free that.
-    pub(super) row_bytes: u64,
+    pub(crate) row_bytes: u64,
 }
 
 /// A busy disk is left to the log, which pushes wait for, as long as the delay can be made up without a burst.
-pub(super) fn pace(mut debts: Vec<Debt>, span_bytes: u64, is_disk_busy: bool) -> f64 {
+pub(crate) fn pace(mut debts: Vec<Debt>, span_bytes: u64, is_disk_busy: bool) -> f64 {
     debts.retain(|debt| debt.log_bytes > 0);
     debts.sort_unstable();
     let deadline_bytes = span_bytes + if is_disk_busy { span_bytes / OVERDRAFT } else { 0 };

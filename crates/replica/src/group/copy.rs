@@ -15,12 +15,12 @@ use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId, ShardId, Time};
 use embedps_table::Cursor;
 
-use super::engine::{Engine, MAX_INDEX};
 use super::load::Intake;
-use super::log::Log;
 use super::peers::{Peer, Standing};
 use super::state::State;
 use super::{Replica, Stage};
+use crate::consensus::engine::{Engine, MAX_INDEX};
+use crate::consensus::log::Log;
 use crate::context::Context;
 use crate::disk::{Meta, Origin};
 

@@ -13,7 +13,7 @@ use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 const MAX_READ_BACK_RUNS: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Log {
+pub(crate) struct Log {
     /// The last entry that is gone.
     base: Position,
     last: Position,
@@ -25,25 +25,25 @@ pub(super) struct Log {
     end_bytes: usize,
     read_back: VecDeque<Vec<Entry>>,
     /// Those set by entries that have not been applied.
-    pub(super) memberships: VecDeque<Membership>,
+    pub(crate) memberships: VecDeque<Membership>,
     /// Entries up to here are as safe as this replica can make them.
-    pub(super) synced: u64,
+    pub(crate) synced: u64,
     /// An entry that someone needed and that is only on the disk.
-    pub(super) wanted: Cell<Option<u64>>,
+    pub(crate) wanted: Cell<Option<u64>>,
     /// Followers that Raft found to need entries before `base`.
-    pub(super) left_behind: RefCell<Vec<u64>>,
+    pub(crate) left_behind: RefCell<Vec<u64>>,
     /// What Raft reads when it starts.
-    pub(super) initial_state: RaftState,
+    pub(crate) initial_state: RaftState,
 }
 
 impl Log {
     /// An empty log that follows `base`.
-    pub(super) fn after(base: Position) -> Self {
+    pub(crate) fn after(base: Position) -> Self {
         Self { base, last: base, synced: base.index, ..Self::default() }
     }
 
     /// The log after `base` that a disk holds, given its entries without their payloads. `None` if it has a gap.
-    pub(super) fn on_disk(base: Position, outlines: &[Entry]) -> Option<Self> {
+    pub(crate) fn on_disk(base: Position, outlines: &[Entry]) -> Option<Self> {
         let mut log = Self::after(base);
         for entry in outlines.iter().filter(|entry| entry.position.index > base.index) {
             log.is_next(entry.position).then(|| log.outline(entry))?;
@@ -52,32 +52,32 @@ impl Log {
         outlines.last().is_none_or(|last| last.position.index >= base.index).then_some(log)
     }
 
-    pub(super) fn base(&self) -> Position {
+    pub(crate) fn base(&self) -> Position {
         self.base
     }
 
-    pub(super) fn last(&self) -> Position {
+    pub(crate) fn last(&self) -> Position {
         self.last
     }
 
-    pub(super) fn is_next(&self, position: Position) -> bool {
+    pub(crate) fn is_next(&self, position: Position) -> bool {
         position.index == self.last.index + 1
             && (position.term > self.last.term || position.covers(self.last))
     }
 
-    pub(super) fn position(&self, index: u64) -> Option<Position> {
+    pub(crate) fn position(&self, index: u64) -> Option<Position> {
         (self.base.index..=self.last.index).contains(&index).then(|| {
             let start = self.term_starts.iter().rev().find(|start| start.index <= index);
             Position { index, ..*start.unwrap_or(&self.base) }
         })
     }
 
-    pub(super) fn holds(&self, position: Position) -> bool {
+    pub(crate) fn holds(&self, position: Position) -> bool {
         self.position(position.index) == Some(position)
     }
 
     /// Adds the entry, in place of any from its index on.
-    pub(super) fn append(&mut self, entry: Entry) {
+    pub(crate) fn append(&mut self, entry: Entry) {
         let before = entry.position.index - 1;
         if before < self.last.index {
             self.last = self.position(before).expect("only entries after the base are replaced");
@@ -117,26 +117,26 @@ impl Log {
     }
 
     /// The first index from which every entry is in memory.
-    pub(super) fn cached_from(&self) -> u64 {
+    pub(crate) fn cached_from(&self) -> u64 {
         self.last.index + 1 - self.cache.len() as u64
     }
 
-    pub(super) fn cache_bytes(&self) -> usize {
+    pub(crate) fn cache_bytes(&self) -> usize {
         self.cached_bytes_after(0)
     }
 
     /// The cached entries after `index`.
-    pub(super) fn cached_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn cached_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.cache.range(self.cached_through(index)..).map(|(_, entry)| entry)
     }
 
-    pub(super) fn cached_bytes_after(&self, index: u64) -> usize {
+    pub(crate) fn cached_bytes_after(&self, index: u64) -> usize {
         let next = self.cache.get(self.cached_through(index));
         next.map_or(0, |(start_bytes, _)| self.end_bytes.wrapping_sub(*start_bytes))
     }
 
     /// Of the cached entries after `after`, up to and including `through`.
-    pub(super) fn cached_bytes_between(&self, after: u64, through: u64) -> usize {
+    pub(crate) fn cached_bytes_between(&self, after: u64, through: u64) -> usize {
         self.cached_bytes_after(after).saturating_sub(self.cached_bytes_after(through))
     }
 
@@ -146,7 +146,7 @@ impl Log {
     }
 
     /// The entry, if it is in memory. If it is only on the disk, it becomes [`Self::wanted`].
-    pub(super) fn get(&self, index: u64) -> Option<&Entry> {
+    pub(crate) fn get(&self, index: u64) -> Option<&Entry> {
         let entry = self.in_memory(index);
         if entry.is_none() && index > self.base.index && index <= self.last.index {
             self.wanted.set(Some(index));
@@ -165,7 +165,7 @@ impl Log {
     }
 
     /// The entries in `from..=to` that are in memory without a gap: the first, and more while under `max_bytes`.
-    pub(super) fn run(&self, from: u64, to: u64, max_bytes: usize) -> impl Iterator<Item = &Entry> {
+    pub(crate) fn run(&self, from: u64, to: u64, max_bytes: usize) -> impl Iterator<Item = &Entry> {
         let mut bytes = 0;
         (from..=to).map_while(move |index| {
             let entry = self.get(index)?;
@@ -175,7 +175,7 @@ impl Log {
     }
 
     /// Takes in entries read from the disk, unless the log has replaced them since.
-    pub(super) fn add_read_back(&mut self, mut run: Vec<Entry>) {
+    pub(crate) fn add_read_back(&mut self, mut run: Vec<Entry>) {
         run.retain(|entry| self.holds(entry.position) && entry.position.index < self.cached_from());
         run.retain(|entry| entry.position.index > self.base.index);
         let Some(last) = run.last() else { return };
@@ -191,7 +191,7 @@ impl Log {
     }
 
     /// Frees the memory of entries up to `through`, oldest first, until `keep_bytes` are left.
-    pub(super) fn evict(&mut self, through: u64, keep_bytes: usize) {
+    pub(crate) fn evict(&mut self, through: u64, keep_bytes: usize) {
         while self.cache_bytes() > keep_bytes && self.cached_from() <= through {
             self.cache.pop_front();
         }
@@ -199,12 +199,12 @@ impl Log {
     }
 
     /// Frees the runs read back that end at or before `through`.
-    pub(super) fn evict_read_back(&mut self, through: u64) {
+    pub(crate) fn evict_read_back(&mut self, through: u64) {
         self.read_back.retain(|run| run.last().is_some_and(|entry| entry.position.index > through));
     }
 
     /// Forgets the entries up to `through`.
-    pub(super) fn compact(&mut self, through: u64) {
+    pub(crate) fn compact(&mut self, through: u64) {
         if let Some(base) = self.position(through) {
             self.evict(through, 0);
             self.evict_read_back(through);
@@ -215,7 +215,7 @@ impl Log {
 }
 
 /// An entry as Raft sees it.
-pub(super) fn outline(position: Position) -> eraftpb::Entry {
+pub(crate) fn outline(position: Position) -> eraftpb::Entry {
     eraftpb::Entry { term: position.term, index: position.index, ..eraftpb::Entry::default() }
 }
 

@@ -25,9 +25,9 @@ use embedps_protocol::peer::{Body, Testimony};
 use embedps_protocol::{Address, Holder, Member, Position, ReplicaId, Time};
 use raft::StateRole;
 
-use super::engine::MAX_INDEX;
 use super::regrowth::{self, Heard};
 use super::{Replica, Stage};
+use crate::consensus::engine::MAX_INDEX;
 use crate::context::Context;
 use crate::disk::Trust;
 

@@ -1,7 +1,7 @@
 //! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer.
 //!
 //! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
-//! way at once. Whether an entry takes effect is still decided when it is applied ([`super::sessions`]).
+//! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;

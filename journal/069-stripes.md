@@ -51,12 +51,12 @@ A second series had 4 million rows, for 2 s, with the link of that day's main (2
 
 **Cores on the standard job** (8 million rows) gave 3.42, 5.20 and 4.60 million rows a second for nodes of one, two and four, and
 5.38 for four without stripes. An earlier pair gave 5.73 with stripes and 6.39 without. So stripes cost a tenth where there are shards
-enough. A shard now gets a further task only while a thread is free. Every float32 run ended near 5.5 million, whatever its shape, which
-points to the machine's memory. The prototype could not show that, since it needs AVX-512.
+enough. A shard now gets a further task only while a thread is free, and what that wins back has not been measured. No float32 run passed
+6.4 million, whatever its shape, so the machine's memory may be the limit. The prototype could not show that, since it needs AVX-512.
 
 **A rebuild.** The leader of a shard of 8 million rows was killed under 2.86 million rows a second, and came back empty. It was rebuilt in 5.3 s,
 and in 12.3 s with pieces of the usual size. No step waited over 22 ms meanwhile, and the replicas were identical. The election before it
-blocked `push` for 200 ms, since steps came every 18 ms and a worker's window counts pushes. No pull waited over 14 ms then.
+blocked `push` for 200 ms, since steps came every 18 ms and a worker's window counts pushes. No pull waited over 14 ms then. The full 39 million rows were not run.
 
 **Guessed wrong.** That the rows' one task was the limit. The window was: four parts in flight leave nothing to do side by side. And that
 twice as many stripes as threads would help. They only shorten the runs of prefetches, so there is now one for each thread,

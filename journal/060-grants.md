@@ -3,7 +3,7 @@
 **Problem.** A leader served pushes in order of arrival and declined what did not fit. Whoever had just been served pushed again, and the declined paused
 ever longer ([042](042-leeway.md)). In a story of eight equal workers at a small inbox, they had 6 to 90 pushes saved in 20 s. A small push waited behind all large ones.
 
-**Choice.** Fair queueing by bytes, standing grants, and offers. The eight workers now get within a fifth of each other. Beside seven heavy workers, whose
+**Choice.** Fair queueing by bytes, standing grants, and offers. The eight workers now get within about a quarter of each other, and 48 real clients had 17 to 23 pushes saved each. Beside seven heavy workers, whose
 acknowledgements take 8 s, a light one's slowest takes 0.5 to 0.7 s. The proposal said "in order of asking", which is fair among equals but holds the small behind the large.
 
 | was | became |
@@ -23,7 +23,7 @@ The code did not get shorter: offers and the fair line are new, and three of the
 **What failed.**
 
 - *A round trip measured only while the pipe is nearly empty.* When the way grew longer, the room stuck far below it. Now each cycle begins with less room.
-- *Shrinking the room for any long delay,* and not only for long syncs. Copies over narrow links then did not end.
+- *Shrinking the room for any long delay,* and not only for long syncs. With that and a tight room for followers, copies over narrow links did not end.
 - *A follower's room in bytes* ("Let confirmations grant the room in a leader's log and to each follower"). It was taken back when stories of slowed CPUs failed, but they
   failed without it too, so it may deserve another try.
 - *Sharing grants among the sessions with something at the leader.* That leaves out those whose pushes wait in the sockets.
@@ -32,3 +32,5 @@ The code did not get shorter: offers and the fair line are new, and three of the
 **The price.** A client's first large push to a leader takes one more round trip. When a shard slows suddenly, what was granted before may not fit, and is sent twice.
 
 **Guessed wrong.** That an offer could replace the leader's word about its queue.
+
+**Not measured.** Speed against the commit before, on a quiet machine.

@@ -80,7 +80,7 @@ BUGS = [
             Edit(
                 f"{GROUP}/journal.rs",
                 "log.append(entry);",
-                """@ let follows = self.engine.raft().is_some_and(|raft| raft.leader_id != raft.id);
+                """@ let follows = self.engine.is_in_group() && self.engine.leader() != Some(self.meta.id);
                 let log = self.engine.log_mut();
                 if follows { log.synced = index; }""",
             ),

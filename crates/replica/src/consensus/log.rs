@@ -31,9 +31,9 @@ pub(crate) struct Log {
     /// An entry that someone needed and that is only on the disk.
     pub(crate) wanted: Cell<Option<u64>>,
     /// Followers that Raft found to need entries before `base`.
-    pub(crate) left_behind: RefCell<Vec<u64>>,
+    pub(super) left_behind: RefCell<Vec<u64>>,
     /// What Raft reads when it starts.
-    pub(crate) initial_state: RaftState,
+    pub(super) initial_state: RaftState,
 }
 
 impl Log {
@@ -215,7 +215,7 @@ impl Log {
 }
 
 /// An entry as Raft sees it.
-pub(crate) fn outline(position: Position) -> eraftpb::Entry {
+pub(super) fn outline(position: Position) -> eraftpb::Entry {
     eraftpb::Entry { term: position.term, index: position.index, ..eraftpb::Entry::default() }
 }
 

@@ -3,17 +3,13 @@
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
 use embedps_protocol::{Command, Entry, LeaderHint, Position, Reign, ReplicaId};
 use embedps_table::mix;
-use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
 use super::leader::Leader;
 use super::recovery::Recovery;
 use super::regrowth::is_bare_majority;
 use super::{Replica, Stage};
-use crate::consensus::engine::{self, MAX_APPENDS_IN_FLIGHT};
-use crate::consensus::log::outline;
-use crate::consensus::{Situation, Voters, timeout};
+use crate::consensus::{Decisions, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
 use crate::trust::{Accepted, EarlyCommit};
@@ -26,10 +22,7 @@ impl Replica {
             (self.meta.term, self.meta.vote) = (last.term, None);
         }
         self.commit_own_change();
-        let members = &self.state.members;
-        if !engine::is_sound(&members.voters, &members.learners)
-            || self.engine.enter(&self.meta, members, &cx.limits).is_err()
-        {
+        if !self.engine.enter(&self.meta, &self.state.members, &cx.limits) {
             return self.give_up(cx, "its members make no sense");
         }
         self.stage = Stage::Joined { started_at: last };
@@ -79,7 +72,7 @@ impl Replica {
         message.kind == RaftKind::Heartbeat
             && message.term >= self.meta.term
             && message.commit.index > self.log().last().index
-            && self.engine.raft().is_some()
+            && self.engine.is_in_group()
             && self.recovery.is_none()
     }
 
@@ -99,8 +92,7 @@ impl Replica {
         if self.hold_lone_vote(cx, from, &message) {
             return;
         }
-        let Some(raft) = self.engine.raft() else { return };
-        let Some(theirs) = engine::from_wire(from, &message, raft) else { return };
+        let Some(checked) = self.engine.check(from, &message) else { return };
         match message.kind {
             RaftKind::PreVote | RaftKind::Vote
                 if self.floor().is_none_or(|floor| message.position < floor) =>
@@ -130,13 +122,13 @@ impl Replica {
             }
             // The library would count it towards a later trial vote, and so depose whoever won in between.
             RaftKind::PreVoteResponse
-                if !message.reject && self.engine.raft().is_some_and(|raft| message.term <= raft.term) =>
+                if !message.reject && self.engine.term().is_some_and(|term| message.term <= term) =>
             {
                 return;
             }
             RaftKind::AppendResponse => {
                 self.peers.knows(from, message.commit.index);
-                let is_progress = !message.reject && message.position.index > self.matched(from);
+                let is_progress = !message.reject && message.position.index > self.engine.matched(from);
                 if let Some(leader) = self.leader.as_mut().filter(|it| is_progress && it.term == message.term)
                 {
                     leader.followers.confirm(from);
@@ -145,7 +137,8 @@ impl Replica {
             _ => {}
         }
         let end = message.entries.last().map_or(message.position, |entry| entry.position);
-        self.step(cx, theirs, message.entries);
+        self.engine.receive(checked);
+        self.absorb(cx, message.entries);
         if message.kind == RaftKind::Append {
             self.note_append(cx, Accepted { leader: from, follower: self.meta.id, term: message.term, end });
         }
@@ -169,42 +162,27 @@ impl Replica {
         }
     }
 
-    /// `entries` are those of which the message has the outlines.
-    pub(super) fn step(&mut self, cx: &mut Context, message: Message, entries: Vec<Entry>) {
-        if let Some(raft) = self.engine.raft_mut() {
-            // The only errors are about proposals, which do not come this way.
-            let _ = raft.step(message);
-            self.absorb(cx, entries);
-        }
-    }
-
     /// Appends an entry as the leader, and returns its index.
     pub(super) fn propose(&mut self, cx: &mut Context, command: Command, payload: bytes::Bytes) -> u64 {
-        let raft = self.engine.raft_mut().expect("a leader is in its group");
-        let last = raft.store().last();
-        let position = Position { index: last.index + 1, ..last };
-        assert!(position.term == raft.term, "a leader's log ends in its own reign");
-        assert!(raft.state == StateRole::Leader && raft.append_entry(&mut [outline(position)]));
+        let position = self.engine.propose();
         self.absorb(cx, vec![Entry { position, command, payload }]);
         position.index
     }
 
-    /// Takes over all that Raft has decided. Follows every call into the library.
+    /// Carries out all that Raft has decided. Follows every call into the engine, with the entries that it was shown.
     pub(super) fn absorb(&mut self, cx: &mut Context, entries: Vec<Entry>) {
-        let Some(raft) = self.engine.raft_mut() else { return };
-        let leads = (raft.state == StateRole::Leader).then_some(raft.term);
-        let messages = std::mem::take(&mut raft.msgs);
-        let ballot = (raft.term, (raft.vote != raft::INVALID_ID).then_some(ReplicaId(raft.vote)));
-        self.meta.commit = raft.raft_log.committed;
-        let unstable = raft.raft_log.unstable_entries();
-        let appended =
-            unstable.first().zip(unstable.last()).map(|(first, last)| (first.index, last.index, last.term));
-
-        if ballot != (self.meta.term, self.meta.vote) {
-            (self.meta.term, self.meta.vote) = ballot;
+        let Some(Decisions { term, vote, commit, leads, appended, messages }) = self.engine.take_decisions()
+        else {
+            return;
+        };
+        let leads = leads.then_some(term);
+        self.meta.commit = commit;
+        if (term, vote) != (self.meta.term, self.meta.vote) {
+            (self.meta.term, self.meta.vote) = (term, vote);
             self.save_meta(cx);
         }
-        if let Some((first, index, term)) = appended {
+        if let Some(appended) = appended {
+            let (first, index, term) = (appended.first_index, appended.last_index, appended.last_term);
             if first <= self.log().last().index {
                 cx.cover("uncommitted entries replaced");
             }
@@ -217,7 +195,7 @@ impl Replica {
                 let position = Position { term, index, reign: Reign(cx.rng.random()) };
                 self.append(cx, Entry { position, command: Command::Noop, payload: Default::default() });
             }
-            self.engine.raft_mut().expect("still in").raft_log.stable_entries(index, term);
+            self.engine.confirm_appended(appended);
         }
         if leads != self.leader.as_ref().map(|leader| leader.term) {
             self.end_leadership(cx);
@@ -229,20 +207,16 @@ impl Replica {
             }
         }
         for message in messages {
-            if let Some(ours) = engine::to_wire(&message, self.log()) {
+            if let Some((to, ours)) = self.engine.translate(&message) {
                 if let (RaftKind::PreVote | RaftKind::Vote, Some(fourth)) = (ours.kind, self.fourth_voter(cx))
                 {
                     self.send_raft(cx, fourth, ours.clone());
                 }
-                self.send_raft(cx, ReplicaId(message.to), ours);
+                self.send_raft(cx, to, ours);
             }
         }
-        for follower in self.log().left_behind.take() {
-            self.send(
-                cx,
-                ReplicaId(follower),
-                Body::Compacted { term: self.meta.term, position: self.log().base() },
-            );
+        for follower in self.engine.take_left_behind() {
+            self.send(cx, follower, Body::Compacted { term: self.meta.term, position: self.log().base() });
         }
     }
 
@@ -278,13 +252,8 @@ impl Replica {
 
     /// Takes note that `position` is committed, if this log has it.
     pub(super) fn learn_commit(&mut self, position: Position) {
-        let holds = self.log().holds(position);
-        if let Some(raft) = self.engine.raft_mut()
-            && holds
-            && raft.state != StateRole::Leader
-        {
-            raft.raft_log.commit_to(position.index);
-            self.meta.commit = raft.raft_log.committed;
+        if let Some(commit) = self.engine.learn_commit(position) {
+            self.meta.commit = commit;
         }
     }
 
@@ -302,7 +271,7 @@ impl Replica {
         term: u64,
         position: Position,
     ) {
-        if self.engine.raft().is_none() || self.leader.is_some() || position.index >= engine::MAX_INDEX {
+        if !self.engine.is_in_group() || self.leader.is_some() || position.index >= MAX_INDEX {
             return;
         }
         self.learn_commit(position);
@@ -320,15 +289,11 @@ impl Replica {
 
     /// Tells Raft how far the log is synced and applied, and asks for a turn if a follower lacks entries.
     pub(super) fn replicate(&mut self, cx: &mut Context) {
-        let synced = self.log().position(self.log().synced).expect("the base is synced");
         let may_stand = self.stand_in_term.is_some() && self.may_stand(cx);
-        let Some(raft) = self.engine.raft_mut() else { return };
-        raft.on_persist_entries(synced.index, synced.term);
-        raft.raft_log.applied = self.applied;
-        if self.stand_in_term.take_if(|term| may_stand || *term != raft.term) == Some(raft.term)
-            && raft.state == StateRole::Follower
-        {
-            raft.campaign(raft::CAMPAIGN_TRANSFER);
+        let Some(own_term) = self.engine.term() else { return };
+        self.engine.note_progress(self.applied);
+        if self.stand_in_term.take_if(|term| may_stand || *term != own_term) == Some(own_term) {
+            self.engine.stand_as_heir();
         }
         self.absorb(cx, Vec::new());
         if self.has_entries_to_send() {
@@ -337,12 +302,8 @@ impl Replica {
     }
 
     fn has_entries_to_send(&self) -> bool {
-        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return false };
-        let unsent = raft.store().base().index + 1..=raft.store().synced;
         let mut followers = self.state.members.members().filter(|member| member.id != self.meta.id);
-        followers.any(|member| {
-            raft.prs().get(member.id.0).is_some_and(|it| unsent.contains(&it.next_idx) && !it.is_paused())
-        })
+        self.leader.is_some() && followers.any(|member| self.engine.has_entries_for(member.id))
     }
 
     /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
@@ -350,7 +311,7 @@ impl Replica {
         let (synced, bounds) = (self.log().synced, self.pipe_bounds(cx));
         let newest_bytes =
             self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
-        let Some((leader, raft)) = self.leader.as_ref().zip(self.engine.raft_mut()) else { return false };
+        let Some(leader) = &self.leader else { return false };
         // The library's window counts messages, and an entry is never split.
         let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
         // A follower must not be the limit where the majority has more room.
@@ -359,16 +320,7 @@ impl Replica {
         for follower in self.state.members.members().map(|member| member.id).filter(|id| *id != self.meta.id)
         {
             let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
-            raft.adjust_max_inflight_msgs(follower.0, window.min(syncing));
-            let mut sent_from = 0;
-            while let Some(progress) = raft.prs().get(follower.0)
-                && (sent_from + 1..=synced).contains(&progress.next_idx)
-                && progress.next_idx > raft.store().base().index
-            {
-                sent_from = progress.next_idx;
-                raft.send_append(follower.0);
-                has_sent = true;
-            }
+            has_sent |= self.engine.send_entries(follower, window.min(syncing));
         }
         self.absorb(cx, Vec::new());
         has_sent
@@ -381,9 +333,8 @@ impl Replica {
         }
         // The library has a leader step down that no majority answers within a fixed number of ticks.
         let stretch = timeout(&cx.limits, voters.round_trip(None)).div_duration_f64(cx.election_timeout());
-        let Some(raft) = self.engine.raft_mut() else { return };
         if cx.ticks.is_multiple_of(stretch.ceil() as u64) {
-            raft.tick();
+            self.engine.tick_leader();
         }
         self.absorb(cx, Vec::new());
     }
@@ -399,12 +350,12 @@ impl Replica {
         };
         let wait = self.election_timer.wait(&cx.limits, situation, || cx.rng.random());
         let may_stand = self.may_stand(cx);
-        let Some(raft) = self.engine.raft_mut() else { return };
-        raft.election_elapsed += 1;
-        if may_stand && raft.election_elapsed as f64 >= wait.div_duration_f64(cx.limits.tick) {
-            raft.election_elapsed = 0;
+        let Some(silent_ticks) = self.engine.count_silent_tick() else { return };
+        if may_stand && silent_ticks as f64 >= wait.div_duration_f64(cx.limits.tick) {
+            self.engine.forget_silence();
             self.election_timer.stand();
-            self.step(cx, Message { msg_type: MessageType::MsgHup, ..Default::default() }, Vec::new());
+            self.engine.stand();
+            self.absorb(cx, Vec::new());
         }
     }
 
@@ -424,7 +375,8 @@ impl Replica {
     pub(super) fn stand_if_wanted(&mut self, cx: &mut Context) {
         let wanted = self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1;
         if wanted && self.may_stand(cx) && self.leader_hint(cx).is_none() {
-            self.step(cx, Message { msg_type: MessageType::MsgHup, ..Default::default() }, Vec::new());
+            self.engine.stand();
+            self.absorb(cx, Vec::new());
         }
     }
 
@@ -454,12 +406,9 @@ impl Replica {
     }
 
     pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {
-        let raft = self.engine.raft()?;
-        let node = if self.leader.is_some() {
-            &cx.address
-        } else {
-            &self.peers.get(ReplicaId(raft.leader_id))?.node
-        };
-        Some(LeaderHint { term: raft.term, node: node.clone() })
+        let term = self.engine.term()?;
+        let node =
+            if self.leader.is_some() { &cx.address } else { &self.peers.get(self.engine.leader()?)?.node };
+        Some(LeaderHint { term, node: node.clone() })
     }
 }

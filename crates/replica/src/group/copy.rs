@@ -19,8 +19,7 @@ use super::load::Intake;
 use super::peers::{Peer, Standing};
 use super::state::State;
 use super::{Replica, Stage};
-use crate::consensus::engine::{Engine, MAX_INDEX};
-use crate::consensus::log::Log;
+use crate::consensus::{Engine, Log, MAX_INDEX};
 use crate::context::Context;
 use crate::disk::{Meta, Origin};
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Complaint};
 use embedps_protocol::{Address, Member, ReplicaId, ShardId};
-use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
 use super::leader::TURNS_PER_ENTRY;
@@ -33,8 +32,7 @@ impl Replica {
 
     /// The leader that it follows.
     pub(super) fn followed(&self) -> Option<ReplicaId> {
-        let leader = self.engine.raft()?.leader_id;
-        (leader != raft::INVALID_ID && leader != self.meta.id.0).then_some(ReplicaId(leader))
+        self.engine.leader().filter(|id| *id != self.meta.id)
     }
 
     /// This replica's part in its node's delay. Call it at each tick.
@@ -42,7 +40,7 @@ impl Replica {
         let (members, mut ages) = (&self.state.members, Ages { leads: self.is_leader(), ..Ages::default() });
         let others = members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         let committed = others.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
-        let serves = self.engine.raft().is_some() && members.is_voter(self.meta.id);
+        let serves = self.engine.is_in_group() && members.is_voter(self.meta.id);
         if let Some((age, index)) = self.lag.tick(cx.now, if serves { committed } else { 0 }, self.applied) {
             // Entries that have not come are this node's fault only if their leader is well.
             let leader = self.followed().and_then(|id| cx.delays.of(cx.now, &self.peers.get(id)?.node));
@@ -88,11 +86,9 @@ impl Replica {
             tracing::warn!(shard = %self.shard, ?delay, "this node is much slower than its peers, and loses the lead");
             cx.delays.remember(cx.now, delay);
         }
-        let is_current =
-            |raft: &&mut raft::Raft<_>| (raft.term, raft.leader_id) == (complaint.term, complaint.leader.0);
-        if let Some(raft) = self.engine.raft_mut().filter(is_current) {
+        if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
             cx.cover("slow leader voted out");
-            raft.become_follower(complaint.term, raft::INVALID_ID);
+            self.engine.step_down(complaint.term);
             self.election_timer.vote_out_leader(complaint.term);
             self.last_leader = Some(complaint.leader);
             self.absorb(cx, Vec::new());
@@ -108,7 +104,7 @@ impl Replica {
     /// A slow node stands last, but wins if the others lack an entry. It then only passes that on, and takes no push.
     pub(super) fn hand_over_if_slow(&mut self, cx: &mut Context) {
         if self.leader.as_ref().is_some_and(|leader| self.applied < leader.first_index)
-            && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
+            && !self.engine.is_handing_over()
             && let Some(heir) = self.voters(cx).much_quicker_than(self.meta.id)
         {
             self.hand_over(cx, heir);
@@ -118,9 +114,8 @@ impl Replica {
     fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
         cx.cover("leadership handed over");
         self.leader_mut().last_handover = cx.now;
-        let message =
-            Message { msg_type: MessageType::MsgTransferLeader, from: heir.0, ..Default::default() };
-        self.step(cx, message, Vec::new());
+        self.engine.hand_over(heir);
+        self.absorb(cx, Vec::new());
     }
 
     /// The voter that should lead instead, if one should and can.

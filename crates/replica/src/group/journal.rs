@@ -184,7 +184,7 @@ impl Replica {
     /// which slows its leader down before anything has to be dropped and sent again.
     fn has_backlog(&self, cx: &Context) -> bool {
         let committed_bytes = self.log().cached_bytes_between(self.applied, self.meta.commit);
-        self.engine.raft().is_some() && committed_bytes > cx.limits.replication_bytes / 2
+        self.engine.is_in_group() && committed_bytes > cx.limits.replication_bytes / 2
     }
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
@@ -312,7 +312,7 @@ impl Replica {
 
         // Only a leader can bring a silent replica up to date. And new memory is dear just when a node is missing:
         // in a virtual machine, touching it for the first time can take half a core.
-        let leader = self.engine.raft().and_then(|raft| self.peers.get(ReplicaId(raft.leader_id)));
+        let leader = self.engine.leader().and_then(|id| self.peers.get(id));
         let is_led = leader.is_some_and(|leader| leader.heard_within(cx.election_timeout(), cx.now));
 
         let log = self.engine.log_mut();

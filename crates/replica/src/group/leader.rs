@@ -241,7 +241,7 @@ impl Replica {
     pub(crate) fn is_in_office(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| self.applied >= leader.first_index && !leader.is_halting)
             && self.probation == Probation::Over
-            && self.engine.raft().is_some_and(|raft| raft.lead_transferee.is_none())
+            && !self.engine.is_handing_over()
     }
 
     /// The longest that anybody in line has waited for room in the log, if there is a line.
@@ -256,7 +256,7 @@ impl Replica {
 
     /// It has won an election, but no majority has taken an entry from it yet.
     pub(crate) fn is_unconfirmed_leader(&self) -> bool {
-        self.is_leader() && self.engine.raft().is_some_and(|raft| !raft.commit_to_current_term())
+        self.is_leader() && !self.engine.has_committed_in_term()
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -368,7 +368,7 @@ impl Replica {
             return;
         }
         for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
-            let index = self.matched(member.id).min(self.meta.commit);
+            let index = self.engine.matched(member.id).min(self.meta.commit);
             if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told.max(peer.knows) < index)
             {
                 peer.told = index;

@@ -18,7 +18,7 @@ use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::Lives;
 
 use super::Replica;
-use crate::consensus::engine::MAX_INDEX;
+use crate::consensus::MAX_INDEX;
 use crate::context::Context;
 
 /// Replicas whose lives are kept though they are not known as members. This one may be behind on who is.

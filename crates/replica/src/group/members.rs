@@ -13,7 +13,7 @@ use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Posit
 use super::leader::Leader;
 use super::peers::Standing;
 use super::{Fate, Replica, Stage};
-use crate::consensus::{Sighting, engine};
+use crate::consensus::{Sighting, is_sound, is_valid_id};
 use crate::context::Context;
 
 const INVITE_TICKS: u64 = 4;
@@ -49,7 +49,7 @@ impl Replica {
 
     /// Takes note of a committed membership.
     pub(super) fn adopt_members(&mut self, cx: &mut Context, members: Membership) {
-        if members.is_newer_than(&self.meta.members) && engine::is_sound(&members.voters, &members.learners) {
+        if members.is_newer_than(&self.meta.members) && is_sound(&members) {
             self.peers.meet_all(&members);
             self.meta.members = members;
             self.save_meta(cx);
@@ -144,7 +144,7 @@ impl Replica {
     }
 
     pub(super) fn handle_joining(&mut self, cx: &mut Context, id: ReplicaId, node: &Address) {
-        if self.may_change_members(cx) && id.0 != raft::INVALID_ID && self.lacks(cx, node) {
+        if self.may_change_members(cx) && is_valid_id(id) && self.lacks(cx, node) {
             let mut members = self.state.members.clone();
             if !members.contains(id) {
                 members.learners.push(Member { id, node: node.clone() });
@@ -195,7 +195,7 @@ impl Replica {
         let member_on =
             |node: &Address| members.members().find(|it| it.node == *node && !self.peers.is_lost(it.id));
         let sight = |member: &Member| Sighting {
-            matched: self.matched(member.id),
+            matched: self.engine.matched(member.id),
             headway: self.peers.get(member.id).map(|peer| peer.headway).unwrap_or_default(),
         };
         // One that is on its way out is watched too, or it could be given its place back.
@@ -271,15 +271,10 @@ impl Replica {
         id == self.meta.id || self.peers.get(id).is_some_and(present)
     }
 
-    /// How far the leader knows the replica's log to be its own.
-    pub(super) fn matched(&self, id: ReplicaId) -> u64 {
-        self.engine.raft().and_then(|raft| raft.prs().get(id.0)).map_or(0, |progress| progress.matched)
-    }
-
     /// Whether the replica is in the group, fresh, and has the leader's entries up to the last change of members.
     pub(super) fn is_level(&self, cx: &Context, id: ReplicaId) -> bool {
         self.is_present(cx, id)
-            && self.matched(id) >= self.state.members.index
+            && self.engine.matched(id) >= self.state.members.index
             && self.peers.get(id).is_some_and(|peer| peer.fit_since.is_some())
     }
 }

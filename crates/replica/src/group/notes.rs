@@ -72,7 +72,7 @@ impl Replica {
             self.tell_members(cx, from);
         }
         match body {
-            Body::Raft(_) if self.engine.raft().is_none() => self.excuse(cx, from),
+            Body::Raft(_) if !self.engine.is_in_group() => self.excuse(cx, from),
             Body::Raft(message) => self.handle_raft(cx, from, message),
             Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
             Body::Status(status) => self.handle_status(cx, from, (committed.position, sender.echo), status),

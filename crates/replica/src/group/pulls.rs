@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use embedps_protocol::codec;
-use embedps_protocol::{Answer, Claims, Decline, Refusal, SignedClaim, Time};
+use embedps_protocol::{Answer, Claims, Decline, Refusal, SignedClaim, Time, codec};
 use embedps_table::{Cursor, TableSet, batch};
 
 use super::Replica;
@@ -96,7 +95,7 @@ impl Replica {
             return self.respond(cx, asker, Ok(Answer::Backlog { wait }));
         }
         let is_slow = self.voters(cx).is_struggling(self.meta.id);
-        let is_ready = self.engine.raft().is_some() && self.recovery.is_none() && !is_slow;
+        let is_ready = self.engine.is_in_group() && self.recovery.is_none() && !is_slow;
         let is_ready = self.leader.is_some() || (is_ready && self.state.members.is_voter(self.meta.id));
         self.respond(
             cx,

@@ -23,11 +23,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::{Body, Testimony};
 use embedps_protocol::{Address, Holder, Member, Position, ReplicaId, Time};
-use raft::StateRole;
 
 use super::regrowth::{self, Heard};
 use super::{Replica, Stage};
-use crate::consensus::engine::MAX_INDEX;
+use crate::consensus::{MAX_INDEX, Role};
 use crate::context::Context;
 use crate::disk::Trust;
 
@@ -229,14 +228,13 @@ impl Replica {
     pub(super) fn handle_ask(&mut self, cx: &mut Context, from: ReplicaId, nonce: u64) {
         let Some(peer) = self.peers.get_mut(from) else { return };
         let is_new = peer.asked.replace(nonce) != Some(nonce);
-        if let Some(raft) = self.engine.raft_mut()
+        if let Some((role, term)) = self.engine.role().zip(self.engine.term())
             && is_new
-            && matches!(raft.state, StateRole::Leader | StateRole::Candidate)
+            && matches!(role, Role::Leader | Role::Candidate)
         {
             cx.cover("new term for a recovering replica");
-            let term = raft.term + 1;
-            self.stand_in_term = (raft.state == StateRole::Leader).then_some(term);
-            raft.become_follower(term, raft::INVALID_ID);
+            self.stand_in_term = (role == Role::Leader).then_some(term + 1);
+            self.engine.step_down(term + 1);
             self.absorb(cx, Vec::new());
         }
         self.send_after_sync(cx, from, Body::Tell { nonce, testimony: self.testimony(from) });

@@ -14,7 +14,6 @@ use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::{RaftKind, RaftMessage, Testimony};
 
 use super::Replica;
-use crate::consensus::engine;
 use crate::context::Context;
 
 /// A replica, and what it says or would say.
@@ -62,8 +61,9 @@ impl Replica {
             self.lone_vote = Some((from, vote.clone()));
             return true;
         };
-        if let Some(theirs) = self.engine.raft().and_then(|raft| engine::from_wire(voter, &held, raft)) {
-            self.step(cx, theirs, Vec::new());
+        if let Some(checked) = self.engine.check(voter, &held) {
+            self.engine.receive(checked);
+            self.absorb(cx, Vec::new());
         }
         false
     }

@@ -221,7 +221,7 @@ impl Replica {
     /// Whether something waits for the catalog's answer.
     pub(crate) fn awaits_record(&self) -> bool {
         let is_unchecked = self.leader.as_ref().is_some_and(|leader| leader.checked.is_none());
-        is_unchecked || (matches!(self.probation, Probation::Waiting { .. }) && self.engine.raft().is_some())
+        is_unchecked || (matches!(self.probation, Probation::Waiting { .. }) && self.engine.is_in_group())
     }
 
     /// For the catalog, from a leader that has been checked against it.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::RowJob;
 use crate::catalog::Records;
-use crate::consensus::engine;
+use crate::consensus::{Role, is_sound};
 use crate::context::Context;
 use crate::push::sessions::{Intent, Sessions, Verdict};
 
@@ -157,18 +157,17 @@ impl Replica {
 
     fn apply_members(&mut self, cx: &mut Context) {
         let members = self.engine.log_mut().memberships.pop_front().expect("the log outlines each change");
-        if !engine::is_sound(&members.voters, &members.learners) {
+        if !is_sound(&members) {
             return;
         }
         let old = std::mem::replace(&mut self.state.members, members.clone());
         self.peers.meet_all(&members);
-        if let Some(raft) = self.engine.raft_mut() {
-            if !members.is_voter(self.meta.id) && raft.state != raft::StateRole::Follower {
+        if let Some((role, term)) = self.engine.role().zip(self.engine.term()) {
+            if !members.is_voter(self.meta.id) && role != Role::Follower {
                 cx.cover("leader or candidate removed");
-                let term = raft.term;
-                raft.become_follower(term, raft::INVALID_ID);
+                self.engine.step_down(term);
             }
-            engine::change_members(raft, &old, &members);
+            self.engine.change_members(&old, &members);
             self.absorb(cx, Vec::new());
         }
         self.adopt_members(cx, members);

@@ -5,7 +5,6 @@
 
 use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Status};
 use embedps_protocol::{Position, ReplicaId};
-use raft::ProgressState;
 
 use super::Replica;
 use crate::context::Context;
@@ -14,7 +13,7 @@ use crate::trust::Probation;
 impl Replica {
     /// To each member, and to each stranger that has asked, if its link is due.
     pub(crate) fn send_statuses(&mut self, cx: &mut Context) {
-        if self.engine.raft().is_none() {
+        if !self.engine.is_in_group() {
             return;
         }
         let mut last = ReplicaId(0);
@@ -43,7 +42,8 @@ impl Replica {
 
     fn beat_for(&mut self, to: ReplicaId) -> Option<Beat> {
         if self.leader.is_some() && self.state.members.contains(to) {
-            let commit = self.log().position(self.matched(to).min(self.meta.commit)).unwrap_or_default();
+            let commit =
+                self.log().position(self.engine.matched(to).min(self.meta.commit)).unwrap_or_default();
             return Some(Beat::Leads { term: self.meta.term, commit });
         }
         let term = self.peers.get_mut(to)?.unanswered_beat.take()?;
@@ -74,7 +74,7 @@ impl Replica {
         if matches!(status.beat, Some(Beat::Leads { .. })) {
             self.last_leader = Some(from);
         }
-        if self.engine.raft().is_none() {
+        if !self.engine.is_in_group() {
             if status.asks {
                 self.excuse(cx, from);
             }
@@ -83,7 +83,7 @@ impl Replica {
         // What a follower has committed, it confirms here too. Its own confirmation may be stuck behind its entries.
         if let Some(Beat::Follows { term, has_answered: true }) = status.beat
             && self.log().holds(committed)
-            && (self.matched(from) + 1..=committed.index).contains(&status.knows)
+            && (self.engine.matched(from) + 1..=committed.index).contains(&status.knows)
             && let Some(position) = self.log().position(status.knows)
         {
             let confirmation =
@@ -109,26 +109,23 @@ impl Replica {
             .get(from)
             .is_some_and(|peer| peer.append_round.is_none_or(|round| cx.links.has_passed(&peer.node, round)));
         let is_settled = has_answered && have_passed && !self.journal.holds_message_for(from);
-        let Some(progress) = self.engine.raft_mut().and_then(|raft| raft.mut_prs().get_mut(from.0)) else {
+        if !self.engine.hear_follower(from) {
             return false;
-        };
-        progress.recent_active = true;
-        if is_settled
-            && progress.state == ProgressState::Replicate
-            && progress.next_idx > progress.matched + 1
-        {
+        }
+        if is_settled && self.engine.resend_unconfirmed(from) {
             cx.cover("lost appends sent again");
-            progress.become_probe();
         }
         is_settled
     }
 
     /// A leader does not wait for the idle link's pace to find out what has become of its appends.
     pub(super) fn hurry_overdue_followers(&self, cx: &mut Context) {
-        let Some(raft) = self.engine.raft().filter(|_| self.leader.is_some()) else { return };
+        if self.leader.is_none() {
+            return;
+        }
         for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
             let last_append = self.peers.get(member.id).and_then(|peer| peer.append_round);
-            if self.matched(member.id) < raft.store().synced
+            if self.engine.matched(member.id) < self.log().synced
                 && self.is_present(cx, member.id)
                 && last_append.is_some_and(|round| cx.links.is_overdue(round))
             {

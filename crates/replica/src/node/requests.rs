@@ -11,7 +11,7 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
-use crate::consensus::engine::MAX_INDEX;
+use crate::consensus::MAX_INDEX;
 use crate::context::{Asker, Route};
 use crate::group::{Proposal, Pull, Replica, Takeover, Wanted};
 use crate::push::sessions::opening;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage, Status};
+use embedps_protocol::peer::{Beat, Body, Frame, Note, RaftKind, RaftMessage, Status};
 use embedps_protocol::{
     Answer, Command, Durability, MAX_STALENESS, NodeReport, Op, Position, PushTag, ReplicaId, Request,
     Response, SessionId, Settings, ShardId,
@@ -157,7 +157,11 @@ impl Witness {
             );
             let moment = match body {
                 Body::Raft(message) => self.saw_raft(sender, group, (*from, *to), message),
-                Body::Status(Status { beat: Some(beat), .. }) => {
+                Body::Status(Status { beat: Some(beat), knows, .. }) => {
+                    // A leader takes this as a confirmation too.
+                    if matches!(beat, Beat::Follows { has_answered: true, .. }) && *knows > 0 {
+                        self.confirmers.insert(*from);
+                    }
                     self.saw_raft(sender, group, (*from, *to), &beat.message())
                 }
                 Body::Members(members) => {

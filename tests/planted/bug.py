@@ -4,7 +4,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-GROUP = "crates/replica/src/group"
+REPLICA = "crates/replica/src"
+GROUP = f"{REPLICA}/group"
 
 
 @dataclass(frozen=True)

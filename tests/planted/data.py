@@ -1,8 +1,8 @@
 """Bugs that destroy or falsify saved rows with no fault of the hardware, or let a stranger do so."""
 
-from planted.bug import GROUP, Bug, Edit, RustTest, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, story
 
-AGING = f"{GROUP}/aging.rs"
+AGING = f"{REPLICA}/push/aging.rs"
 SCREENING = "crates/replica/src/push/screening.rs"
 PUBLISH = "crates/export/src/publish.rs"
 CREDENTIALS = "crates/net/src/credentials.rs"

@@ -1,6 +1,6 @@
 """Bugs that let a follower take an entry for committed too early."""
 
-from planted.bug import GROUP, Bug, Edit, RustTest, Seeds
+from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
 
 EARLY = "crates/replica/src/trust/early_commit.rs"
 NO_MAJORITY = RustTest(EARLY, "nothing_is_committed_early_by_two_that_may_be_no_majority", "committed early")
@@ -27,9 +27,9 @@ BUGS = [
     Bug(
         "floor-from-first-answer",
         "A floor goes by what a witness said while it could still commit an earlier life's append.",
-        [Edit(f"{GROUP}/recovery.rs", "testimony.life == earlier", "testimony.life >= earlier")],
+        [Edit(f"{REPLICA}/trust/recovery.rs", "testimony.life == earlier", "testimony.life >= earlier")],
         RustTest(
-            f"{GROUP}/recovery.rs",
+            f"{REPLICA}/trust/recovery.rs",
             "only_what_a_witness_says_once_it_knows_the_new_life_bounds_the_floor",
             "lowers the floor",
         ),

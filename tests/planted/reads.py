@@ -1,11 +1,12 @@
 """Bugs that let a replica answer with rows that are too old."""
 
-from planted.bug import GROUP, Bug, Edit, RustTest, Seeds, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
-FRESHNESS = f"{GROUP}/freshness.rs"
-ENOUGH_WITNESSES = "witnesses.len() >= map.settings.replicas as usize / 2"
+FRESHNESS = f"{REPLICA}/read/freshness.rs"
+ENOUGH_WITNESSES = "witnesses.len() >= settings.replicas as usize / 2"
 LIVES = f"{GROUP}/lives.rs"
-REGROWTH = f"{GROUP}/regrowth.rs"
+READS = f"{GROUP}/reads.rs"
+REGROWTH = f"{REPLICA}/trust/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
 FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
@@ -14,7 +15,7 @@ BUGS = [
     Bug(
         "ignores-own-pushes",
         "A replica answers a client before it has applied that client's last saved push.",
-        [Edit(f"{GROUP}/pulls.rs", "self.holds(&signed.claim)", "(@ || true)")],
+        [Edit(READS, "self.holds(&signed.claim)", "(@ || true)")],
         Seeds("OwnPushMissing"),
     ),
     Bug(
@@ -32,7 +33,7 @@ BUGS = [
     Bug(
         "barrier-on-old-proof",
         "A leader passes a barrier on the proof that it already has, which may be 200 ms old.",
-        [Edit(f"{GROUP}/barriers.rs", "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
+        [Edit(READS, "if self.proofs.has_proven(round)", "@ || self.is_fresh(arrived)")],
         story("failover", "a_leader_that_has_just_lost_its_majority_passes_no_barrier", "on an old proof"),
     ),
     Bug(
@@ -56,13 +57,13 @@ BUGS = [
     Bug(
         "serves-while-replaying",
         "A restarted replica serves as soon as it has read its checkpoint.",
-        [Edit(FRESHNESS, "self.proofs.cover(time)", "matches!(self.stage, Stage::Replaying) || @")],
+        [Edit(READS, "self.proofs.cover(time)", "matches!(self.stage, Stage::Replaying) || @")],
         Seeds(STALE),
     ),
     Bug(
         "trusts-forgotten-commit",
         "A restarted replica vouches for a commit index lower than the one it knew before.",
-        [Edit(FRESHNESS, "*committed >= started_at", "(@ || true)")],
+        [Edit(READS, "*committed >= started_at", "(@ || true)")],
         Seeds(STALE),
     ),
     Bug(
@@ -130,7 +131,7 @@ BUGS = [
     Bug(
         "two-marks-of-five-vouch",
         "Two stale marks from just before a fourth voter's promotion are a majority of the three.",
-        [Edit(REGROWTH, "!is_granted", "true || @")],
+        [Edit(f"{GROUP}/recovery.rs", "!is_granted", "true || @")],
         story(
             "regrowth",
             "two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody",

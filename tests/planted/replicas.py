@@ -3,7 +3,7 @@
 from planted.bug import GROUP, Bug, Edit, Seeds, story
 
 MEMBERS = f"{GROUP}/members.rs"
-SOURCE = f"{GROUP}/source.rs"
+SOURCE = f"{GROUP}/copy.rs"
 ROWS = "crates/table/src/rows.rs"
 
 
@@ -109,7 +109,7 @@ BUGS = [
                 "note_progress(if fetch.begun",
                 "note_progress(if true { u64::MAX } else if fetch.begun",
             ),
-            Edit(f"{GROUP}/copy.rs", "|| swamped ||", "@ cx.now < cx.next_piece_at ||"),
+            Edit(f"{GROUP}/copy.rs", "if is_backlogged ||", "@ cx.now < cx.next_piece_at ||"),
         ],
         story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
     ),

@@ -12,7 +12,7 @@ BUGS = [
             Edit(
                 f"{GROUP}/journal.rs",
                 "let cleared = cx.write(Record::Clear(self.shard));",
-                "let cleared = self.journal.last_write;",
+                "let cleared = self.journal.last_write();",
             )
         ],
         story("stops", "a_crash_after_the_next_start_does_not_bring_back_what_a_stop_left", "outlives"),

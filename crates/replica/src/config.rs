@@ -29,7 +29,7 @@ pub struct Limits {
     pub pull_wait: Duration,
     /// How long a write may wait for the disk before the node reports trouble, and declines pushes.
     pub disk_patience: Duration,
-    /// How long to wait for another replica before trying something else.
+    /// The scale of the waits for other replicas. Each has a method of its own below; use those.
     pub peer_patience: Duration,
     /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
     pub catalog_patience: Duration,
@@ -96,6 +96,68 @@ pub struct Limits {
     pub piece_bytes: usize,
     /// The rows a second that the node copies from others, over all its shards.
     pub copy_bytes_per_s: u64,
+}
+
+/// The periods that follow from others.
+impl Limits {
+    pub(crate) fn election_timeout(&self) -> Duration {
+        self.tick * self.election_ticks as u32
+    }
+
+    /// How long a barrier waits for its proof.
+    pub(crate) fn barrier_timeout(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// The pause after a checkpoint that failed.
+    pub(crate) fn checkpoint_backoff(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// The least that a copier waits for a parcel, and for how long a source keeps the request of a silent copier.
+    pub(crate) fn parcel_timeout(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// A parcel that takes longer speaks for another source.
+    pub(crate) fn slow_parcel_time(&self) -> Duration {
+        self.parcel_timeout() / 2
+    }
+
+    /// For how long a leader and its heir must both have been steady before a handover.
+    pub(crate) fn handover_delay(&self) -> Duration {
+        self.peer_patience / 2
+    }
+
+    /// After a cut, some of a node's connections come back this much later than others.
+    pub(crate) fn reconnect_time(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// How long an invited replica waits to be made a member.
+    pub(crate) fn invitation_lifetime(&self) -> Duration {
+        self.peer_patience * 2
+    }
+
+    /// How long a recovery waits for its witnesses before the replica asks to be replaced.
+    pub(crate) fn recovery_timeout(&self) -> Duration {
+        self.peer_patience * 5
+    }
+
+    /// A straggler that has gained nothing for this long holds no pushes back.
+    pub(crate) fn straggler_timeout(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// For how long a silent voter is still taken to be out of memory.
+    pub(crate) fn out_of_memory_lifetime(&self) -> Duration {
+        self.peer_patience
+    }
+
+    /// For how long after its start a node compares its map with those of its peers, to find a catalog that went back.
+    pub(crate) fn map_comparison_period(&self) -> Duration {
+        self.peer_patience
+    }
 }
 
 impl Default for Limits {

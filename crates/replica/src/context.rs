@@ -8,7 +8,7 @@ use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
     Address, Answer, Claim, ClaimKeys, ClusterId, ClusterMap, Counters, Decline, LeaderHint, MapDelta,
-    Membership, Response, ShardId, SignedClaim, Time,
+    Membership, Response, Settings, ShardId, SignedClaim, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -18,6 +18,9 @@ use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
+
+/// What a queued request is charged besides its bytes, so that empty ones are bounded too.
+pub(crate) const REQUEST_COST_BYTES: usize = 256;
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
 const QUEUES_PER_REPLICA: usize = 3;
@@ -150,6 +153,10 @@ impl Context {
         *self.coverage.entry(path).or_default() += 1;
     }
 
+    pub(crate) fn settings(&self) -> Option<&Settings> {
+        self.map.as_ref().map(|map| &map.settings)
+    }
+
     pub(crate) fn map_version(&self) -> u64 {
         self.map.as_ref().map_or(0, |map| map.version)
     }
@@ -168,7 +175,7 @@ impl Context {
 
     /// Silence for this long means that a replica is not there.
     pub(crate) fn election_timeout(&self) -> Duration {
-        self.limits.tick * self.limits.election_ticks as u32
+        self.limits.election_timeout()
     }
 
     /// The bound of one of a replica's queues. Each gets an equal share of the node's bound, rather than

@@ -16,6 +16,7 @@ mod io;
 mod link;
 mod node;
 mod push;
+mod read;
 mod reserve;
 pub mod spare;
 mod transfer;

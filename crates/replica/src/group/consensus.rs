@@ -6,13 +6,11 @@ use embedps_table::mix;
 use rand::Rng;
 
 use super::leader::Leader;
-use super::recovery::Recovery;
-use super::regrowth::is_bare_majority;
 use super::{Replica, Stage};
 use crate::consensus::{Decisions, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
-use crate::trust::{Accepted, EarlyCommit};
+use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
 
 impl Replica {
     /// Enters the group. The rows are whole, and exact as of `self.applied`.
@@ -63,7 +61,7 @@ impl Replica {
         self.step_out(cx);
         self.meta.trust = Trust::RolledBack;
         self.save_meta(cx);
-        self.recovery = Some(Recovery::new(cx));
+        self.recovery = Some(Recovery::new(cx.now, cx.nonce()));
     }
 
     /// A leader's heartbeat names no entry beyond those that the follower has confirmed to it. Only a machine that
@@ -115,10 +113,10 @@ impl Replica {
             // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
                 if message.commit.term == message.term
-                    && self.is_swamped(cx)
+                    && self.is_backlogged(cx)
                     && message.entries.iter().any(|e| !e.payload.is_empty()) =>
             {
-                return cx.cover("append dropped by a swamped follower");
+                return cx.cover("append dropped by a backlogged follower");
             }
             // The library would count it towards a later trial vote, and so depose whoever won in between.
             RaftKind::PreVoteResponse
@@ -144,10 +142,13 @@ impl Replica {
         }
     }
 
-    /// See [`EarlyCommit`]. Three voters of five may all be old disks, which [`super::regrowth`] does not allow for here.
+    /// See [`EarlyCommit`]. Three voters of five may all be old disks, which `trust/regrowth.rs` does not allow for here.
     fn note_append(&mut self, cx: &Context, append: Accepted) {
         let is_accepted = append.term == self.meta.term && self.log().holds(append.end);
-        if is_accepted && self.recovery.is_none() && !is_bare_majority(cx, self.state.members.voters.len()) {
+        if is_accepted
+            && self.recovery.is_none()
+            && !is_bare_majority(cx.settings(), self.state.members.voters.len())
+        {
             let next_change = self.log().memberships.front().map(|members| members.index);
             self.early_commit.accept(append, &self.state.members, next_change);
         }
@@ -235,7 +236,7 @@ impl Replica {
             RaftKind::TimeoutNow => true,
             RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
             // In memory too it waits for the replica's next advance, to tell what has been committed early.
-            RaftKind::AppendResponse => return self.hold_until_synced(to, Body::Raft(message)),
+            RaftKind::AppendResponse => return self.journal.hold(to, Body::Raft(message)),
             _ => false,
         };
         if about_synced_entries && self.is_meta_synced(cx) {
@@ -398,7 +399,7 @@ impl Replica {
     }
 
     /// Whether more entries would take this follower past its bounds. The leader sends them again.
-    pub(super) fn is_swamped(&self, cx: &Context) -> bool {
+    pub(super) fn is_backlogged(&self, cx: &Context) -> bool {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
         (stalled && waiting_bytes > cx.queue_bound(2 * cx.limits.flight_bytes))

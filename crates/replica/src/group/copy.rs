@@ -1,83 +1,27 @@
-//! Copying the shard from another replica while pushes keep arriving.
-//!
-//! The copier asks any whole replica, again and again, for the committed entries after its own and for the
-//! next piece of rows. A piece is stamped with the source's applied index, which no entry sent so far is
-//! beyond. So the copier applies each entry at once, to the rows it has and whose stamp is older, and keeps
-//! no backlog: the rows it lacks will arrive with that entry in them. The source keeps nothing between
-//! requests, so when it fails another carries on from the same place.
-//!
-//! All this is outside Raft. A copier confirms no entry and casts no vote until it is whole and, on disk,
-//! has a checkpoint of its own.
+//! Both ends of a [copy](crate::transfer::Copy): the replica that takes one, and the source that serves it.
 
 use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Parcel, Start};
 use embedps_protocol::{Position, ReplicaId, ShardId, Time};
-use embedps_table::Cursor;
+use embedps_table::{Cursor, Piece};
 
-use super::load::Intake;
 use super::peers::{Peer, Standing};
 use super::state::State;
 use super::{Replica, Stage};
+use crate::RowJob;
 use crate::consensus::{Engine, Log, MAX_INDEX};
 use crate::context::Context;
-use crate::disk::{Meta, Origin};
+use crate::disk::{Origin, Ticket};
+use crate::transfer::{Copy, Fetch};
 
-/// However long the last parcel took, another source is asked after this many times the usual patience.
-const MAX_PATIENCES: u32 = 8;
-/// After this many slow parcels in a row, a source is left. One may be chance, and a leader needs time to slow down.
-const SLOW_PARCELS_OF_FOLLOWER: u32 = 2;
-const SLOW_PARCELS_OF_LEADER: u32 = 16;
-
-#[derive(Default)]
-pub(super) struct Copy {
-    /// From the first parcel on.
-    pub(super) intake: Option<Intake>,
-    source: Option<ReplicaId>,
-    request: Option<Request>,
-    /// How long the last parcel took to come.
-    parcel_time: Duration,
-    /// How many of its source's entries the last parcel left to fetch, and whether that was no fewer than before.
-    lag_entries: u64,
-    lost_ground: bool,
-    slow_parcels: u32,
-    next_request_at: Time,
-    /// The sources that have said no since the last parcel.
-    refusers: Vec<ReplicaId>,
-    /// Whether the last parcel brought all that its source had applied.
-    level: bool,
-    /// Whether the rows are exact, and entries go to the disk.
-    pub(super) whole: bool,
-}
-
-/// It keeps its nonce when it is repeated. On a slow link every answer may be late, and none would ever count.
-#[derive(Clone, Copy)]
-struct Request {
-    nonce: u64,
-    first_sent: Time,
-    last_sent: Time,
-}
-
-impl Copy {
-    /// A slow follower may not keep up with the shard, and only the leader can slow that down.
-    fn leave_slow_source(&mut self, cx: &Context, meta: &Meta, source: ReplicaId, leader: Option<ReplicaId>) {
-        // Any source loses ground to a burst of pushes. If its parcels are prompt, no other would do better.
-        let lost_ground = self.lost_ground && self.parcel_time > cx.limits.tick;
-        let is_slow = (self.parcel_time > cx.limits.peer_patience / 2 || lost_ground) && leader.is_some();
-        // A quick parcel that leaves it behind may only have been a small one.
-        if is_slow || self.level {
-            self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
-        }
-        let (enough, next) = if leader == Some(source) {
-            (SLOW_PARCELS_OF_LEADER, next_source(meta, leader))
-        } else {
-            (SLOW_PARCELS_OF_FOLLOWER, leader)
-        };
-        if is_slow && self.slow_parcels >= enough {
-            (self.source, self.slow_parcels) = (next, 0);
-        }
-    }
-}
+/// A copier that takes longer than an election timeout over a parcel gets this fraction of one next. A whole one
+/// could outlast its patience, and be sent again and again.
+const SMALL_PARCELS_PER_PARCEL: usize = 16;
+/// A copy starts over if the entries that it lacks outweigh the rows this many times, and would take the present
+/// load this many election timeouts to write. So a copier that keeps up never does.
+const STALE_ROW_WEIGHTS: usize = 2;
+const STALE_TIMEOUTS: usize = 100;
 
 impl Replica {
     /// Drops the log and the rows, to copy them anew from `committed` or later.
@@ -98,12 +42,10 @@ impl Replica {
 
     pub(super) fn continue_copy(&mut self, cx: &mut Context) {
         let Stage::Copying(copy) = &mut self.stage else { return };
-        let exact = |intake: &Intake| intake.is_complete() && self.applied >= intake.newest_stamp;
-        if !copy.whole && copy.intake.as_ref().is_some_and(exact) {
-            copy.whole = true;
+        if copy.becomes_whole(self.applied) {
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
-        if matches!(self.stage, Stage::Copying(Copy { whole: true, .. })) && self.secure(cx) {
+        if matches!(&self.stage, Stage::Copying(copy) if copy.is_whole()) && self.secure(cx) {
             tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
             cx.counters.copies += 1;
             self.stage = Stage::Whole;
@@ -113,12 +55,9 @@ impl Replica {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let swamped = self.is_swamped(cx);
+        let is_backlogged = self.is_backlogged(cx);
         let Stage::Copying(copy) = &mut self.stage else { return };
-        let usual = cx.limits.peer_patience;
-        let patience = (2 * copy.parcel_time).clamp(usual, usual * MAX_PATIENCES);
-        let is_awaited = copy.request.is_some_and(|request| cx.now - request.last_sent < patience);
-        if is_awaited || swamped || cx.now < copy.next_request_at {
+        if is_backlogged || !copy.is_request_due(cx.now, &cx.limits) {
             return;
         }
         // The memory limit holds back no voter. Its group counts on it, and cannot even delete rows without a
@@ -127,32 +66,17 @@ impl Replica {
             self.meta.members.is_voter(self.meta.id) || cx.has_room_to_join(self.shard, &self.meta.members);
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
         let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && has_room);
-        let (committed, rows_from) = match &copy.intake {
-            None if !may_grow => return,
-            None => (self.meta.origin.position(), Cursor::START),
-            Some(intake) => {
-                let wants_piece = intake.wants_piece() && may_grow;
-                if !wants_piece && copy.level && cx.now < copy.next_request_at + cx.limits.tick {
-                    return;
-                }
-                let rows_from = if wants_piece { intake.next } else { Cursor::END };
-                (self.engine.log().last(), rows_from)
-            }
-        };
-        if copy.request.is_some() {
+        let Some(rows_from) = copy.wanted_rows(cx.now, &cx.limits, may_grow) else { return };
+        let begun = copy.has_begun();
+        let committed = if begun { self.engine.log().last() } else { self.meta.origin.position() };
+        if copy.has_request() {
             cx.cover("copy changes its source");
-            copy.source = next_source(&self.meta, copy.source);
         }
         let lively = |id| self.peers.get(id).is_some_and(|peer| peer.standing == Standing::InGroup);
         let voters = self.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != self.meta.id);
         // The leader has the most to do, so a follower is asked first.
-        let first_choice = || voters.clone().max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
-        copy.source = copy.source.filter(|id| self.meta.members.is_voter(*id)).or_else(first_choice);
-        if let Some(source) = copy.source {
-            let (nonce, first_sent) =
-                copy.request.map_or_else(|| (cx.nonce(), cx.now), |it| (it.nonce, it.first_sent));
-            copy.request = Some(Request { nonce, first_sent, last_sent: cx.now });
-            let begun = copy.intake.is_some();
+        let first_choice = voters.max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
+        if let Some((source, nonce)) = copy.ask(cx.now, &self.meta, first_choice, || cx.nonce()) {
             self.send(cx, source, Body::Fetch { nonce, committed, begun, rows_from });
         }
     }
@@ -165,55 +89,46 @@ impl Replica {
         parcel: Option<Box<Parcel>>,
     ) {
         let Stage::Copying(copy) = &mut self.stage else { return };
-        let Some(request) = copy.request.take_if(|request| request.nonce == nonce) else { return };
-        match parcel {
+        if !copy.awaits(nonce) {
+            return;
+        }
+        let must_start_over = match parcel {
             Some(parcel) => {
-                (copy.next_request_at, copy.parcel_time) = (cx.now, cx.now - request.first_sent);
-                copy.refusers.clear();
                 let is_heard = |peer: &Peer| peer.heard_within(cx.election_timeout(), cx.now);
                 let leader = self.last_leader.filter(|id| self.peers.get(*id).is_some_and(is_heard));
-                copy.leave_slow_source(cx, &self.meta, from, leader);
-                if self.unpack(cx, *parcel).is_none() {
-                    self.restart_copy(cx);
-                }
+                copy.handle_parcel(cx.now, &cx.limits, &self.meta, from, leader);
+                self.unpack(cx, *parcel).is_none()
             }
-            None => {
-                // Asked a second time, it still cannot go on from here, and no other source has in between.
-                let exhausted = copy.refusers.contains(&from);
-                copy.refusers.push(from);
-                copy.source = next_source(&self.meta, Some(from));
-                copy.next_request_at = cx.now + cx.limits.tick;
-                if exhausted && copy.intake.is_some() && !copy.whole {
-                    self.restart_copy(cx);
-                } else if exhausted {
-                    copy.refusers.clear();
-                }
-            }
+            None => copy.handle_refusal(cx.now, &cx.limits, &self.meta, from),
+        };
+        if must_start_over {
+            self.restart_copy(cx);
         }
     }
 
     /// `None` if the parcel does not fit what has come before.
     fn unpack(&mut self, cx: &mut Context, parcel: Parcel) -> Option<()> {
         if let Some(Start { position, state }) = parcel.start {
-            let Stage::Copying(copy @ Copy { intake: None, .. }) = &mut self.stage else { return None };
+            let Stage::Copying(copy) = &mut self.stage else { return None };
+            (!copy.has_begun()).then_some(())?;
             let plausible = (self.meta.origin.position().index.max(1)..MAX_INDEX).contains(&position.index);
             self.state =
                 State::decode(&state).filter(|_| plausible && (1..MAX_INDEX).contains(&position.term))?;
-            copy.intake = Some(Intake::new(position.index));
+            copy.begin(position.index);
             (self.engine, self.applied) = (Engine::out(Log::after(position)), position.index);
             self.peers.meet_all(&self.state.members);
             self.adopt_members(cx, self.state.members.clone());
             self.reset_rows(cx, false);
         }
-        let Stage::Copying(Copy { intake: Some(intake), .. }) = &mut self.stage else { return None };
+        matches!(&self.stage, Stage::Copying(copy) if copy.has_begun()).then_some(())?;
         if let Some(piece) = parcel.piece {
             (piece.stamp >= self.applied).then_some(())?;
             let pace = Duration::from_secs_f64(piece.rows.len() as f64 / cx.limits.copy_bytes_per_s as f64);
             // Time left unused carries over for one tick, since a throttled copier only wakes that often.
             let slack = Time::default() + (cx.now - Time::default()).saturating_sub(cx.limits.tick);
             cx.next_piece_at = cx.next_piece_at.max(slack) + pace;
-            intake.install(cx, self.shard, piece);
-            self.row_work.changed = true;
+            self.install(cx, piece);
+            self.row_work.note_changed_rows();
         }
         for entry in parcel.entries {
             (self.log().is_next(entry.position) && entry.position.term < MAX_INDEX).then_some(())?;
@@ -222,9 +137,7 @@ impl Replica {
         }
         self.meta.commit = self.log().last().index;
         let Stage::Copying(copy) = &mut self.stage else { return None };
-        let lag_entries = parcel.applied.saturating_sub(self.meta.commit);
-        copy.lost_ground = (1..=lag_entries).contains(&copy.lag_entries);
-        (copy.level, copy.lag_entries) = (lag_entries == 0, lag_entries);
+        copy.note_lag(parcel.applied.saturating_sub(self.meta.commit));
         Some(())
     }
 
@@ -232,10 +145,78 @@ impl Replica {
         cx.cover("copy starts over");
         self.hollow_out(cx, self.meta.origin.position());
     }
-}
 
-/// The voter after `current`, round and round.
-fn next_source(meta: &Meta, current: Option<ReplicaId>) -> Option<ReplicaId> {
-    let others = meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != meta.id);
-    others.clone().skip_while(|id| Some(*id) != current).nth(1).or_else(|| others.clone().next())
+    pub(super) fn handle_fetch(&mut self, cx: &Context, from: ReplicaId, fetch: Fetch) {
+        let mut max_bytes = cx.limits.replication_bytes;
+        if let Some(peer) = self.peers.get_mut(from) {
+            if peer.progressed.is_none_or(|at| cx.now - at > cx.election_timeout()) {
+                max_bytes = (max_bytes / SMALL_PARCELS_PER_PARCEL).max(cx.limits.piece_bytes).min(max_bytes);
+            }
+            peer.note_progress(if fetch.begun { fetch.committed.index } else { self.applied }, cx.now);
+        }
+        // With the leader gone, the copier may be the only one who knows it.
+        self.learn_commit(fetch.committed);
+        self.source.hold(from, fetch, max_bytes);
+    }
+
+    pub(super) fn serve_fetches(&mut self, cx: &mut Context) {
+        let in_use = self.pulls.idle_time(cx.now) < cx.election_timeout();
+        for (copier, (fetch, max_bytes)) in self.source.take_waiting() {
+            if self.source.gives_way(cx.now, &cx.limits, copier, &fetch, in_use) {
+                cx.cover("copy gives way to pulls");
+                self.source.hold(copier, fetch, max_bytes);
+                continue;
+            }
+            let after = if fetch.begun { fetch.committed.index } else { self.applied };
+            if !matches!(self.stage, Stage::Whole | Stage::Joined { .. })
+                || after < self.log().base().index
+                || (fetch.begun && after <= self.applied && !self.log().holds(fetch.committed))
+                || self.is_cheaper_to_start_over(cx, after)
+            {
+                self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: None });
+                continue;
+            }
+            let entries: Vec<_> =
+                (self.log()).run(after.saturating_add(1), self.applied, max_bytes).cloned().collect();
+            if self.applied < fetch.committed.index || (entries.is_empty() && after < self.applied) {
+                if self
+                    .peers
+                    .get(copier)
+                    .is_some_and(|peer| peer.heard_within(cx.limits.parcel_timeout(), cx.now))
+                {
+                    self.source.hold(copier, fetch, max_bytes);
+                }
+                continue;
+            }
+            let start = (!fetch.begun)
+                .then(|| Start { position: self.applied_position(), state: self.state.encode() });
+            // A copier that is behind gets entries alone, or it would fall further behind with each piece.
+            let level = after + entries.len() as u64 == self.applied;
+            let parcel = Parcel { start, entries, piece: None, applied: self.applied };
+            if fetch.rows_from == Cursor::END || !level {
+                self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
+            } else {
+                let ticket = cx.ticket();
+                let max_bytes = self.source.size_piece(cx.now, &cx.limits, copier, cx.threads_per_shard());
+                self.source.begin_cut(ticket, copier, fetch.nonce, parcel);
+                cx.rows(
+                    self.shard,
+                    RowJob::Cut { ticket, from: fetch.rows_from, stamp: self.applied, max_bytes },
+                );
+            }
+        }
+    }
+
+    fn is_cheaper_to_start_over(&self, cx: &Context, after: u64) -> bool {
+        let bytes_since = |index| self.log().cached_bytes_between(index, self.applied);
+        let recent_bytes = bytes_since(self.applied_lately.front().copied().unwrap_or(0));
+        let row_bytes = (self.row_bytes() as usize).max(cx.limits.piece_bytes);
+        bytes_since(after) > (row_bytes * STALE_ROW_WEIGHTS).max(recent_bytes * STALE_TIMEOUTS)
+    }
+
+    pub(super) fn send_piece(&mut self, cx: &mut Context, ticket: Ticket, piece: Piece) {
+        if let Some((copier, nonce, parcel)) = self.source.finish_cut(ticket, piece) {
+            self.send(cx, copier, Body::Parcel { nonce, parcel: Some(Box::new(parcel)) });
+        }
+    }
 }

@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use embedps_protocol::{ClusterMap, History, Member, Membership, Position, Reign, ReplicaId, ShardId};
 
-use super::copy::Copy;
-use super::journal::Journal;
 use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Origin};
+use crate::push::Journal;
 use crate::push::sessions::Sessions;
 use crate::trust::Probation;
 
@@ -64,7 +63,7 @@ impl Replica {
     pub(crate) fn is_whole(&self) -> bool {
         match &self.stage {
             Stage::Invited { .. } | Stage::Gone(_) => false,
-            Stage::Copying(Copy { whole, .. }) => *whole,
+            Stage::Copying(copy) => copy.is_whole(),
             Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Whole | Stage::Joined { .. } => {
                 true
             }

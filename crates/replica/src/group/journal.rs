@@ -1,95 +1,45 @@
 //! A replica's share of the node's log on disk: what it writes there, what waits for the sync, and what
 //! it gives back.
 
-use std::collections::VecDeque;
-
 use embedps_protocol::peer::{Body, RaftKind};
 use embedps_protocol::{Command, Entry, ReplicaId};
 
 use super::{Replica, Stage};
 use crate::context::Context;
 use crate::disk::{Damaged, LogOp, Meta, Origin, Record, Ticket};
+use crate::push::Journal;
 
-/// Beyond this many messages waiting for the disk, more are dropped, as the network might drop them.
-const MAX_HELD_MESSAGES: usize = 1024;
 /// The newest entries that are kept in any case take at most this many times `replication_bytes`.
 const MAX_NEWEST_WINDOWS: usize = 16;
-/// The least log that calls for a checkpoint is tracked in this many steps.
-const OFFSET_STEPS: u64 = 64;
-
-#[derive(Default)]
-pub(super) struct Journal {
-    /// Whether entries go to the disk. Not in memory mode, and not before a copy is whole.
-    open: bool,
-    /// Of the last write, and of the last that changed the term, the vote or the members.
-    last_write: Ticket,
-    last_meta_write: Ticket,
-    /// Whether entries have been written without the commit index that came with them.
-    commit_unsaved: bool,
-    /// Writes under way, and the end of the log after each.
-    unsynced: VecDeque<(Ticket, u64)>,
-    held: VecDeque<(Ticket, ReplicaId, Body)>,
-    /// Some indexes, each with the offset in the node's log at which it was written.
-    offsets: VecDeque<(u64, u64)>,
-    reading: Option<Ticket>,
-    /// The disk has given up the entries to here. Those that the log still has are all in memory.
-    trimmed: u64,
-}
-
-impl Journal {
-    /// For a log found on the disk.
-    pub(super) fn reopened() -> Self {
-        Self { open: true, offsets: [(0, 0)].into(), ..Self::default() }
-    }
-
-    pub(super) fn is_open(&self) -> bool {
-        self.open
-    }
-
-    pub(super) fn drop_held_messages(&mut self) {
-        self.held.clear();
-    }
-
-    pub(super) fn holds_message_for(&self, id: ReplicaId) -> bool {
-        self.held.iter().any(|(_, to, _)| *to == id)
-    }
-
-    pub(super) fn awaits_sync(&self) -> bool {
-        !self.unsynced.is_empty() || !self.held.is_empty()
-    }
-}
 
 impl Replica {
     /// Writes `self.meta`. Call it whenever anything but the commit index has changed.
     pub(super) fn save_meta(&mut self, cx: &mut Context) {
         self.write_meta(cx);
-        self.journal.last_meta_write = self.journal.last_write;
+        self.journal.changed_meta();
     }
 
     fn write_meta(&mut self, cx: &mut Context) {
-        if self.durable
+        let is_on_disk = self.durable
             && !matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_))
-            && self.takeover.is_none()
-        {
-            self.journal.last_write = cx.write(Record::Meta(self.shard, self.meta.clone()));
-        }
-        self.journal.commit_unsaved = false;
+            && self.takeover.is_none();
+        self.journal.saved_commit(is_on_disk.then(|| cx.write(Record::Meta(self.shard, self.meta.clone()))));
     }
 
     pub(super) fn is_meta_synced(&self, cx: &Context) -> bool {
-        cx.is_synced(self.journal.last_meta_write)
+        cx.is_synced(self.journal.last_meta_write())
     }
 
     /// Adds the entry to the log, in place of any from its index on.
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         let index = entry.position.index;
         cx.links.count_logged(entry.cost_bytes());
-        if self.journal.open {
+        if self.journal.is_open() {
             self.write_entry(cx, entry.clone());
         }
         let log = self.engine.log_mut();
         log.append(entry);
-        if !self.journal.open {
+        if !self.journal.is_open() {
             log.synced = index;
         }
     }
@@ -100,21 +50,9 @@ impl Replica {
         // without knowing that the first is committed.
         let commit = self.meta.commit.min(index);
         let is_change = matches!(entry.command, Command::Members { .. });
-        let journal = &mut self.journal;
-        while journal.offsets.back().is_some_and(|(from, _)| *from >= index) {
-            journal.offsets.pop_back();
-        }
-        let step = cx.limits.min_checkpoint_log_bytes / OFFSET_STEPS;
-        if journal.offsets.back().is_none_or(|(_, offset)| cx.log_offset - offset >= step) {
-            journal.offsets.push_back((index, cx.log_offset));
-        }
-        journal.last_write = cx.write(Record::Entry(self.shard, entry));
-        journal.unsynced.iter_mut().for_each(|(_, end)| *end = (*end).min(index - 1));
-        if journal.unsynced.back().is_some_and(|(ticket, _)| *ticket == journal.last_write) {
-            journal.unsynced.pop_back();
-        }
-        journal.unsynced.push_back((journal.last_write, index));
-        journal.commit_unsaved = true;
+        let offset = cx.log_offset;
+        let write = cx.write(Record::Entry(self.shard, entry));
+        self.journal.wrote_entry(write, index, offset, &cx.limits);
         if is_change {
             cx.write(Record::Meta(self.shard, Meta { commit, ..self.meta.clone() }));
         }
@@ -127,9 +65,9 @@ impl Replica {
             return;
         }
         cx.write(Record::Clear(self.shard));
-        self.journal = Journal { open: !matches!(origin, Origin::Copy(_)), ..Journal::default() };
+        self.journal = if matches!(origin, Origin::Copy(_)) { Journal::default() } else { Journal::opened() };
         self.save_meta(cx);
-        if self.journal.open {
+        if self.journal.is_open() {
             let log = self.engine.log_mut();
             log.compact(origin.position().index);
             log.synced = origin.position().index;
@@ -140,7 +78,7 @@ impl Replica {
     /// Clears the replica from the disk. From now on its log is what it has in memory.
     pub(super) fn close_journal(&mut self, cx: &mut Context) {
         let cleared = cx.write(Record::Clear(self.shard));
-        self.journal = Journal { last_write: cleared, last_meta_write: cleared, ..Journal::default() };
+        self.journal = Journal::closed(cleared);
         let log = self.engine.log_mut();
         log.synced = log.last().index;
         log.compact(log.cached_from() - 1);
@@ -161,22 +99,17 @@ impl Replica {
 
     fn rewrite_entries(&mut self, cx: &mut Context) {
         let entries: Vec<Entry> = self.log().cached_after(self.base_on_disk()).cloned().collect();
-        self.journal.offsets.clear();
+        self.journal.forget_offsets();
         entries.into_iter().for_each(|entry| self.write_entry(cx, entry));
     }
 
     /// Sends the message once all that this replica has written so far is durable, and its rows keep up.
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
-        if cx.is_synced(self.journal.last_write) && self.journal.held.is_empty() && !self.has_backlog(cx) {
+        if cx.is_synced(self.journal.last_write()) && !self.journal.holds_messages() && !self.has_backlog(cx)
+        {
             self.release(cx, to, body);
         } else {
-            self.hold_until_synced(to, body);
-        }
-    }
-
-    pub(super) fn hold_until_synced(&mut self, to: ReplicaId, body: Body) {
-        if self.journal.held.len() < MAX_HELD_MESSAGES {
-            self.journal.held.push_back((self.journal.last_write, to, body));
+            self.journal.hold(to, body);
         }
     }
 
@@ -189,13 +122,13 @@ impl Replica {
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
         self.former_life = self.former_life.filter(|_| !self.is_meta_synced(cx));
-        while let Some((_, end)) = self.journal.unsynced.pop_front_if(|(ticket, _)| cx.is_synced(*ticket)) {
+        while let Some(end) = self.journal.pop_synced(|write| cx.is_synced(write)) {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);
         }
         self.commit_early(cx);
         while !self.has_backlog(cx)
-            && let Some((_, to, body)) = self.journal.held.pop_front_if(|(ticket, ..)| cx.is_synced(*ticket))
+            && let Some((to, body)) = self.journal.pop_released(|write| cx.is_synced(write))
         {
             self.release(cx, to, body);
         }
@@ -220,7 +153,7 @@ impl Replica {
 
     /// Saves the commit index beside the new entries of a turn.
     pub(crate) fn save_commit(&mut self, cx: &mut Context) {
-        if self.journal.commit_unsaved && cx.has_writes() {
+        if self.journal.is_commit_unsaved() && cx.has_writes() {
             self.write_meta(cx);
         }
     }
@@ -228,7 +161,7 @@ impl Replica {
     /// Reads back an entry that was missed.
     pub(super) fn read_back_wanted(&mut self, cx: &mut Context) {
         if let Some(from) = self.log().wanted.take()
-            && self.journal.reading.is_none()
+            && !self.journal.is_reading()
             && from > self.log().base().index
         {
             self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2));
@@ -237,9 +170,9 @@ impl Replica {
 
     pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
         let to = self.log().cached_from() - 1;
-        if self.journal.reading.is_none() && from <= to {
+        if !self.journal.is_reading() && from <= to {
             let ticket = cx.ticket();
-            self.journal.reading = Some(ticket);
+            self.journal.begin_reading(ticket);
             cx.log(LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
         }
     }
@@ -250,7 +183,7 @@ impl Replica {
         ticket: Ticket,
         entries: Result<Vec<Entry>, Damaged>,
     ) {
-        if self.journal.reading.take_if(|reading| *reading == ticket).is_some() {
+        if self.journal.finish_reading(ticket) {
             match entries {
                 Ok(entries) => {
                     cx.cover("entries read back from the disk");
@@ -263,12 +196,10 @@ impl Replica {
 
     /// How much the node has written to its log since this replica's entry after `index`.
     pub(super) fn log_bytes_after(&self, cx: &Context, index: u64) -> u64 {
-        if !self.journal.open || index >= self.log().last().index {
+        if !self.journal.is_open() || index >= self.log().last().index {
             return 0;
         }
-        let offsets = &self.journal.offsets;
-        let at = offsets.partition_point(|(from, _)| *from <= index + 1).saturating_sub(1);
-        offsets.get(at).map_or(0, |(_, offset)| cx.log_offset - offset)
+        self.journal.offset_after(index).map_or(0, |offset| cx.log_offset - offset)
     }
 
     /// How much of the node's log this replica keeps on the disk.
@@ -277,15 +208,15 @@ impl Replica {
     }
 
     pub(crate) fn entries_on_disk(&self) -> u64 {
-        if self.journal.open { self.log().last().index.saturating_sub(self.base_on_disk()) } else { 0 }
+        if self.journal.is_open() { self.log().last().index.saturating_sub(self.base_on_disk()) } else { 0 }
     }
 
     fn base_on_disk(&self) -> u64 {
-        self.log().base().index.max(self.journal.trimmed)
+        self.log().base().index.max(self.journal.trimmed())
     }
 
     pub(crate) fn uncommitted_log_bytes(&self) -> u64 {
-        if self.journal.open { self.log().cached_bytes_after(self.meta.commit) as u64 } else { 0 }
+        if self.journal.is_open() { self.log().cached_bytes_after(self.meta.commit) as u64 } else { 0 }
     }
 
     pub(crate) fn cache_bytes(&self) -> usize {
@@ -323,28 +254,21 @@ impl Replica {
             keep_cache_bytes.max(cx.queue_bound(MAX_NEWEST_WINDOWS * cx.limits.replication_bytes)),
         );
         log.evict_read_back(all_have);
-        if !self.journal.open {
+        if !self.journal.is_open() {
             return log.compact(log.cached_from() - 1);
         }
         let unneeded = if self.pinned_log_bytes(cx) > keep_log_bytes { not_new } else { all_have };
         self.trim_disk(cx, self.checkpoints.covered().min(unneeded));
         // A small disk is no reason to send a replica into a copy while the entries that it lacks fit in memory.
         let log = self.engine.log_mut();
-        log.compact(self.journal.trimmed.min(answering_have.max(log.cached_from() - 1)));
+        log.compact(self.journal.trimmed().min(answering_have.max(log.cached_from() - 1)));
     }
 
     fn trim_disk(&mut self, cx: &mut Context, through: u64) {
         if through <= self.base_on_disk() {
             return;
         }
-        self.journal.trimmed = through;
-        let offsets = &mut self.journal.offsets;
-        if through == self.engine.log().last().index {
-            offsets.clear();
-        }
-        while offsets.get(1).is_some_and(|(from, _)| *from <= through + 1) {
-            offsets.pop_front();
-        }
+        self.journal.trim(through, self.log().last().index);
         cx.log(LogOp::Trim { shard: self.shard, through });
     }
 }

@@ -10,18 +10,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, Change, Claim, Claims, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag,
-    SessionId, ShardId, SignedClaim, Time,
+    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
+    ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
-use super::aging::Aging;
-use super::pulls::REQUEST_COST_BYTES;
 use super::state::Outcome;
-use crate::Screened;
 use crate::consensus::Stalls;
-use crate::context::{Asker, Context};
-use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds, Pusher};
+use crate::context::{Asker, Context, REQUEST_COST_BYTES};
+use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds};
+use crate::push::{Aging, Proposal};
 use crate::reserve::Loan;
 use crate::spare;
 use crate::trust::Probation;
@@ -38,12 +36,6 @@ pub(super) const TURNS_PER_ENTRY: u32 = 2;
 const LATE_TICKS: u32 = 2;
 /// On disk, a node's replicas share the working bytes of this many. A slow sync is known only afterwards.
 const WORKING_REPLICAS: usize = 8;
-
-/// What a client wants in the log.
-pub(crate) enum Proposal {
-    Push { tag: PushTag, claims: Claims, tables_version: u64, batch: Bytes, screened: Option<Screened> },
-    Command(Command),
-}
 
 /// Lives as long as one term of leadership.
 pub(super) struct Leader {
@@ -157,38 +149,6 @@ fn inbox_bounds(cx: &Context) -> InboxBounds {
     InboxBounds {
         bytes: half_share(cx, cx.limits.pending_push_bytes),
         grant_lifetime: cx.limits.grant_lifetime,
-    }
-}
-
-impl Proposal {
-    fn pusher(&self) -> Pusher {
-        match self {
-            Self::Push { tag: PushTag { session, .. }, .. }
-            | Self::Command(Command::CloseSession(session)) => Some(*session),
-            Self::Command(_) => None,
-        }
-    }
-
-    fn tag(&self) -> Option<PushTag> {
-        if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
-    }
-
-    pub(crate) fn cost_bytes(&self) -> usize {
-        REQUEST_COST_BYTES
-            + match self {
-                Self::Push { claims, batch, .. } => size_of_val(&**claims) + batch.len(),
-                Self::Command(command) => command.extra_bytes(),
-            }
-    }
-
-    /// Whether it may go into a full log. That takes the cluster's secret, and may be what makes room.
-    fn is_an_operators(&self) -> bool {
-        match self {
-            Self::Command(Command::Catalog(changes)) => {
-                changes.iter().all(|change| matches!(change, Change::DropTable(_) | Change::Node(..)))
-            }
-            other => matches!(other, Self::Command(Command::Digest(_))),
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A node may run on without its mark, and return to it with the disk of that time. But without the mark its
 //! replicas had to recover, and each recovery begins a new *life*: the replica takes the next number, and every
-//! other voter syncs that before the replica promises anything ([`super::recovery`]).
+//! other voter syncs that before the replica promises anything ([`crate::trust::Recovery`]).
 //!
 //! - Every note carries the lives that its sender knows. So new members and recovered ones learn them with the
 //!   first thing that they are told.
@@ -12,7 +12,7 @@
 //!   may have answered a note that was under way since before its later life.
 //!
 //! Every majority has a voter with a sound disk, so the old disk is part of none. A restart with a mark asks nobody.
-//! Just after `embedps recover` that takes more care: see [`super::regrowth`].
+//! Just after `embedps recover` that takes more care: see `trust/regrowth.rs`.
 
 use embedps_protocol::ReplicaId;
 use embedps_protocol::peer::Lives;
@@ -50,12 +50,10 @@ impl Replica {
     }
 
     /// Call it once every other voter has been heard, since the disk may not know the latest number.
-    pub(super) fn begin_life(&mut self, cx: &mut Context) -> u64 {
-        let life = self.meta.lives.of(self.meta.id) + 1;
+    pub(super) fn begin_life(&mut self, cx: &mut Context, life: u64) {
         self.former_life.get_or_insert(life - 1);
         self.note_life(self.meta.id, life);
         self.save_meta(cx);
-        life
     }
 
     /// What goes with a note. It is empty until a member has rebooted.

@@ -1,13 +1,8 @@
 //! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
 
-use std::collections::VecDeque;
-
 use embedps_protocol::{Entry, ShardId};
 use embedps_table::{Cursor, Piece};
 
-use super::checkpoint::Checkpoints;
-use super::copy::Copy;
-use super::journal::Journal;
 use super::state::State;
 use super::stop::is_in_memory;
 use super::{Replica, Stage};
@@ -15,44 +10,14 @@ use crate::RowJob;
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, Damaged, LogOp, Meta, Origin, Ticket};
+use crate::push::Journal;
+use crate::transfer::{Checkpoints, Copy, Intake};
 use crate::trust::Probation;
-
-/// Pieces that may wait for the rows at once.
-const MAX_PIECES_IN_FLIGHT: usize = 2;
-
-/// Hands pieces to the rows, from a checkpoint or from another replica.
-pub(super) struct Intake {
-    pub(super) next: Cursor,
-    /// The rows are exact again once the log has been applied up to here.
-    pub(super) newest_stamp: u64,
-    installing: VecDeque<Ticket>,
-}
 
 pub(super) struct Load {
     pub(super) intake: Intake,
     next_number: u64,
     reading: Option<Ticket>,
-}
-
-impl Intake {
-    pub(super) fn new(start_index: u64) -> Self {
-        Self { next: Cursor::START, newest_stamp: start_index, installing: VecDeque::new() }
-    }
-
-    pub(super) fn wants_piece(&self) -> bool {
-        self.next != Cursor::END && self.installing.len() < MAX_PIECES_IN_FLIGHT
-    }
-
-    pub(super) fn is_complete(&self) -> bool {
-        self.next == Cursor::END && self.installing.is_empty()
-    }
-
-    pub(super) fn install(&mut self, cx: &mut Context, shard: ShardId, piece: Piece) {
-        let ticket = cx.ticket();
-        (self.next, self.newest_stamp) = (piece.to, self.newest_stamp.max(piece.stamp));
-        self.installing.push_back(ticket);
-        cx.rows(shard, RowJob::Install { ticket, piece });
-    }
 }
 
 impl Replica {
@@ -114,7 +79,7 @@ impl Replica {
     pub(super) fn continue_loading(&mut self, cx: &mut Context) {
         let Stage::Loading(load) = &mut self.stage else { return };
         if load.intake.is_complete() {
-            let stamp = load.intake.newest_stamp;
+            let stamp = load.intake.newest_stamp();
             if stamp > self.log().last().index && self.takeover.is_none() {
                 return self.give_up(cx, "its log ends before its checkpoint does");
             }
@@ -133,26 +98,29 @@ impl Replica {
             return;
         }
         load.next_number += 1;
-        self.row_work.changed = true;
+        self.row_work.note_changed_rows();
         match piece {
-            Ok(piece) => load.intake.install(cx, self.shard, piece),
+            Ok(piece) => self.install(cx, piece),
             Err(Damaged) if self.takeover.is_some() => {
                 tracing::error!(shard = %self.shard, "the checkpoint is damaged; recovering the rows before the damage");
-                let Intake { next: from, newest_stamp: stamp, .. } = load.intake;
+                let (from, stamp) = (load.intake.next(), load.intake.newest_stamp());
                 let rest = Piece { from, to: Cursor::END, stamp, table: None, rows: Default::default() };
-                load.intake.install(cx, self.shard, rest);
+                self.install(cx, rest);
             }
             Err(Damaged) => self.give_up(cx, "a piece of its checkpoint is damaged"),
         }
     }
 
+    /// Hands the rows a piece, from the checkpoint or from a copy's source.
+    pub(super) fn install(&mut self, cx: &mut Context, piece: Piece) {
+        let ticket = cx.ticket();
+        self.stage.intake_mut().expect("it is loading or copying").install(ticket, &piece);
+        cx.rows(self.shard, RowJob::Install { ticket, piece });
+    }
+
     pub(super) fn handle_installed(&mut self, cx: &mut Context, ticket: Ticket, sound: bool) {
-        let (Stage::Loading(Load { intake, .. }) | Stage::Copying(Copy { intake: Some(intake), .. })) =
-            &mut self.stage
-        else {
-            return;
-        };
-        if intake.installing.pop_front_if(|ours| *ours == ticket).is_none() || sound {
+        let Some(intake) = self.stage.intake_mut() else { return };
+        if !intake.handle_installed(ticket) || sound {
             return;
         }
         match self.stage {

@@ -8,18 +8,17 @@
 //! ```
 //!
 //! It goes from `Whole` to `Joined` only once its disk is trusted ([`recovery`]), and only when `Joined`
-//! does it vote, confirm entries or serve. Each file here is one sub-protocol. The path of a push is
-//! [`leader`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to [`leader`]; that of a pull is
-//! [`pulls`], on the strength of [`freshness`].
+//! does it vote, confirm entries or serve.
+//!
+//! The files here are the wiring: they tell the parts in [`crate::consensus`], [`crate::push`], [`crate::read`],
+//! [`crate::transfer`], [`crate::trust`] and [`crate::grants`] what has happened, and carry out what those decide. No part
+//! knows the replica. The path of a push is [`leader`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
+//! [`leader`]; that of a pull is [`reads`].
 
-mod aging;
-mod barriers;
 mod checkpoint;
 mod consensus;
 mod copy;
 mod founding;
-mod freshness;
-mod gauges;
 mod handover;
 mod journal;
 mod leader;
@@ -28,13 +27,11 @@ mod load;
 mod members;
 mod notes;
 mod peers;
-mod pulls;
+mod reads;
 mod recovery;
-mod regrowth;
 mod report;
 mod rollbacks;
 mod row_work;
-mod source;
 mod state;
 mod status;
 mod stop;
@@ -49,28 +46,21 @@ use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Membership, Position, ReplicaId, ShardId, Time,
 };
 
-use self::barriers::Barriers;
-use self::checkpoint::Checkpoints;
-use self::copy::Copy;
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
-use self::freshness::Proofs;
-use self::journal::Journal;
 use self::leader::Leader;
-pub(crate) use self::leader::Proposal;
 use self::load::Load;
 use self::peers::Peers;
-use self::pulls::Pulls;
-pub(crate) use self::pulls::{Pull, Wanted};
-use self::recovery::Recovery;
 use self::row_work::RowWork;
-use self::source::Source;
 use self::state::State;
 use crate::RowResult;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log};
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::Lag;
-use crate::trust::{EarlyCommit, Probation};
+use crate::push::Journal;
+use crate::read::{Barriers, Proofs, Pulls};
+use crate::transfer::{Checkpoints, Copy, Intake, Source};
+use crate::trust::{EarlyCommit, Probation, Recovery};
 
 pub(crate) struct Replica {
     shard: ShardId,
@@ -110,7 +100,7 @@ pub(crate) struct Replica {
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
     former_life: Option<u64>,
-    /// See [`regrowth`].
+    /// See [`Self::hold_lone_vote`].
     lone_vote: Option<(ReplicaId, RaftMessage)>,
     /// The sender of the last heartbeat.
     last_leader: Option<ReplicaId>,
@@ -130,6 +120,16 @@ enum Stage {
         started_at: Position,
     },
     Gone(Fate),
+}
+
+impl Stage {
+    fn intake_mut(&mut self) -> Option<&mut Intake> {
+        match self {
+            Self::Loading(load) => Some(&mut load.intake),
+            Self::Copying(copy) => copy.intake_mut(),
+            _ => None,
+        }
+    }
 }
 
 /// Why a replica ended.
@@ -156,7 +156,8 @@ impl Replica {
         Self {
             shard,
             durable: !stop::is_in_memory(cx, shard),
-            recovery: (meta.trust != Trust::Current && meta.halted.is_none()).then(|| Recovery::new(cx)),
+            recovery: (meta.trust != Trust::Current && meta.halted.is_none())
+                .then(|| Recovery::new(cx.now, cx.nonce())),
             meta,
             stage,
             engine: Engine::out(Log::default()),
@@ -204,13 +205,13 @@ impl Replica {
 
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
         match result {
-            RowResult::Applied => self.handle_applied(ticket),
+            RowResult::Applied => self.row_work.handle_applied(ticket),
             RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, rows),
-            RowResult::Cut(piece) if self.is_checkpoint_cut(ticket) => self.add_to_checkpoint(cx, piece),
+            RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => self.add_to_checkpoint(cx, piece),
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
-            RowResult::Digest(digest) => self.handle_digest(ticket, digest),
-            RowResult::Measured { bytes, rows } => self.handle_measured(ticket, bytes, rows),
+            RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
+            RowResult::Measured { bytes, rows } => self.row_work.handle_measured(ticket, bytes, rows),
         }
     }
 
@@ -353,7 +354,7 @@ impl Replica {
     }
 
     pub(crate) fn row_bytes(&self) -> u64 {
-        self.row_work.bytes
+        self.row_work.bytes()
     }
 
     /// The map, in a replica of the catalog.

@@ -4,9 +4,9 @@ use embedps_protocol::peer::{Body, Lives};
 use embedps_protocol::{Claim, Holder, ReplicaId};
 
 use super::peers::Standing;
-use super::source::Fetch;
 use super::{Replica, Sender, Stage};
 use crate::context::Context;
+use crate::transfer::Fetch;
 
 impl Replica {
     pub(crate) fn handle_note(
@@ -105,7 +105,7 @@ impl Replica {
 
     /// Answers one who expects this replica to be in the group.
     pub(super) fn excuse(&self, cx: &mut Context, to: ReplicaId) {
-        let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx));
+        let stuck = self.recovery.as_ref().is_some_and(|recovery| recovery.is_stuck(cx.now, &cx.limits));
         self.send(cx, to, Body::Away { stuck, headway: self.headway() });
     }
 }

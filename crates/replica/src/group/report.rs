@@ -1,9 +1,12 @@
-//! What a replica says of itself, to operators and to the clients that it turns away.
+//! What a replica says of itself, to operators, to its leader and to the clients that it turns away.
 
-use embedps_protocol::{Address, Decline, Member, Phase, ReplicaReport};
+use embedps_protocol::peer::Headway;
+use embedps_protocol::{Address, Decline, Gauges, Member, Phase, ReplicaReport, Time};
+use embedps_table::Cursor;
 
 use super::{Replica, Stage};
 use crate::context::Context;
+use crate::transfer::Intake;
 
 impl Replica {
     /// The lack of a majority if that is the trouble, and otherwise `decline`.
@@ -54,11 +57,57 @@ impl Replica {
             rolled_back: self.is_rolled_back(),
             halted: self.meta.halted.clone().filter(|_| self.takeover.is_none()),
             updates: self.state.updates,
-            rows: self.row_work.counts.iter().copied().filter(|(_, rows)| *rows > 0).collect(),
-            row_bytes: self.row_work.bytes,
+            rows: self.row_work.counts().iter().copied().filter(|(_, rows)| *rows > 0).collect(),
+            row_bytes: self.row_work.bytes(),
             sessions: self.state.sessions.len() as u64,
-            checkpoints: self.checkpoints.count,
+            checkpoints: self.checkpoints.count(),
             gauges: self.gauges(cx.now),
         }
+    }
+
+    fn gauges(&self, now: Time) -> Gauges {
+        let voters = self.meta.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        let committed = voters.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
+        let next_piece = match &self.stage {
+            Stage::Loading(load) => Some(load.intake.next()),
+            Stage::Copying(copy) => Some(copy.intake().map_or(Cursor::START, Intake::next)),
+            Stage::Invited { .. } => Some(Cursor::START),
+            _ => None,
+        };
+        Gauges {
+            proof_age: self.proofs.age(now),
+            lag_entries: if next_piece.is_some() { 0 } else { committed.saturating_sub(self.applied) },
+            pull_bytes: self.pulls.pending_bytes() as u64,
+            push_bytes: self.leader.as_ref().map_or(0, |leader| leader.pending_bytes() as u64),
+            apply_bytes: self.row_work.applying_bytes() as u64,
+            progress: next_piece.map(|next| self.share_before(next)),
+        }
+    }
+
+    pub(super) fn headway(&self) -> Headway {
+        match &self.stage {
+            Stage::Loading(load) => Headway::Rows(load.intake.next()),
+            Stage::Copying(copy) => match copy.intake() {
+                _ if copy.is_whole() => Headway::Checkpoint(self.checkpoints.next()),
+                Some(intake) if intake.is_complete() => Headway::Log(self.applied),
+                Some(intake) => Headway::Rows(intake.next()),
+                None => Headway::Nothing,
+            },
+            Stage::Replaying => Headway::Log(self.applied),
+            Stage::Whole | Stage::Joined { .. } => Headway::Whole,
+            Stage::Invited { .. } | Stage::Founding | Stage::Gone(_) => Headway::Nothing,
+        }
+    }
+
+    /// Whether its size is that of its shard.
+    pub(crate) fn has_all_rows(&self) -> bool {
+        self.headway() > Headway::Rows(Cursor::END)
+    }
+
+    /// Takes all tables to be equally large, since the sizes of those to come are not known.
+    fn share_before(&self, next: Cursor) -> f32 {
+        let tables = &self.state.tables.tables;
+        let done = tables.iter().filter(|table| table.id < next.table).count();
+        (done as f32 + next.hash as f32 / u32::MAX as f32) / tables.len().max(1) as f32
     }
 }

@@ -6,17 +6,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, Entry, Lineage, MapDelta, Membership, Position, PushTag, SessionId,
+    Answer, Change, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position, PushTag,
+    SessionId,
 };
-use embedps_table::{TableSet, batch};
+use embedps_table::{Cursor, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
+use super::{Replica, Stage};
 use crate::RowJob;
 use crate::catalog::Records;
 use crate::consensus::{Role, is_sound};
-use crate::context::Context;
+use crate::context::{Asker, Context};
+use crate::disk::Ticket;
 use crate::push::sessions::{Intent, Sessions, Verdict};
 
 /// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
@@ -31,7 +34,7 @@ pub(super) struct State {
     pub(super) updates: u64,
     pub(super) sessions: Sessions,
     pub(super) tables: TableSet,
-    /// See [`super::aging`].
+    /// See [`crate::push::Aging`].
     pub(super) age_s: u32,
     /// In the catalog's group alone.
     pub(super) map: Option<Arc<ClusterMap>>,
@@ -63,7 +66,7 @@ impl Replica {
     /// Applies committed entries, as far as the rows keep up.
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         while self.applied < self.meta.commit
-            && self.row_work.applying_bytes < cx.limits.apply_bytes * cx.threads_per_shard()
+            && self.row_work.applying_bytes() < cx.limits.apply_bytes * cx.threads_per_shard()
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;
@@ -104,7 +107,7 @@ impl Replica {
             Command::CloseSession(session) => self.state.sessions.close(*session),
             Command::Tables(changes) => {
                 self.state.tables.apply(changes);
-                self.row_work.table_bytes = None;
+                self.row_work.note_changed_tables();
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
             }
@@ -185,5 +188,48 @@ impl Replica {
             table: table.clone(),
             tables_version: map.tables.version,
         })
+    }
+
+    fn begin_applying(&mut self, cx: &mut Context, entry: &Entry) -> Ticket {
+        let ticket = cx.ticket();
+        self.row_work.begin_applying(ticket, entry.cost_bytes());
+        ticket
+    }
+
+    /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
+    pub(super) fn reset_rows(&mut self, cx: &mut Context, whole: bool) {
+        let seed = cx.map.as_ref().map_or(0, |map| map.seed);
+        cx.rows(self.shard, RowJob::Reset { seed, whole });
+        cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
+        cx.rows(self.shard, RowJob::Age(self.state.age_s));
+        self.row_work.note_changed_tables();
+        self.row_work.note_changed_rows();
+    }
+
+    /// What the replica holds besides its rows and its log.
+    pub(crate) fn state_bytes(&self) -> u64 {
+        (self.state.sessions.memory_bytes() + self.row_work.table_bytes()) as u64
+    }
+
+    pub(super) fn measure_rows(&mut self, cx: &mut Context) {
+        if let Some(ticket) = self.row_work.measure(|| list_bytes(&self.state.tables.tables), || cx.ticket())
+        {
+            cx.rows(self.shard, RowJob::Measure { ticket });
+        }
+    }
+
+    fn take_digest(&mut self, cx: &mut Context, from: Cursor) {
+        // Before that, some rows may be ahead of this entry, or missing.
+        if matches!(self.stage, Stage::Joined { .. }) {
+            let state = self.state.encode().iter().fold(0, |hash, byte| mix(hash ^ u64::from(*byte) ^ 0x100));
+            let ticket = cx.ticket();
+            self.row_work.begin_digest(ticket, self.applied, state);
+            cx.rows(self.shard, RowJob::Digest { ticket, from });
+        }
+    }
+
+    pub(crate) fn read_digest(&self, cx: &mut Context, asker: Asker, index: u64) {
+        let answer = self.row_work.digest(index).map(|(rows, state)| Answer::Digest { rows, state });
+        self.respond(cx, asker, answer.ok_or(Decline::Behind));
     }
 }

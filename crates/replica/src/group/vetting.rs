@@ -1,4 +1,5 @@
-//! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer.
+//! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer. And those that it adds
+//! by itself, for changed tables and for the passing of time.
 //!
 //! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
@@ -6,7 +7,7 @@
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
 use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId};
-use embedps_table::{TableSet, batch};
+use embedps_table::{Sweep, TableSet, batch};
 
 use super::Replica;
 use crate::context::Context;
@@ -71,10 +72,30 @@ impl Replica {
     /// Deletions are the way out of a lack of memory, so they are let through.
     fn check_memory(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
         let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
-        let full =
-            voters.any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.peer_patience, cx.now));
+        let full = voters
+            .any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.out_of_memory_lifetime(), cx.now));
         let may_grow =
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
         if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
+    }
+
+    /// At each tick. See [`crate::push::Aging`].
+    pub(super) fn age(&mut self, cx: &mut Context) {
+        if !self.is_in_office() || (self.durable && cx.log_full) {
+            return;
+        }
+        let Some(rows) = self.rows_to_sweep_each_second() else { return };
+        let (age_s, leader) = (self.state.age_s, self.leader_mut());
+        if let Some(sweep) = leader.aging.poll(cx.now, age_s, rows, leader.oldest_unanswered()) {
+            self.propose(cx, Command::Sweep(sweep), Bytes::new());
+        }
+    }
+
+    /// `None` if no table's rows expire.
+    fn rows_to_sweep_each_second(&self) -> Option<u64> {
+        let share = |(table, rows): &(_, u64)| {
+            Some(rows / u64::from(Sweep::pass_s(self.state.tables.get(*table)?.spec.expire_after_s?)))
+        };
+        self.row_work.counts().iter().filter_map(share).reduce(|sum, rows| sum + rows)
     }
 }

@@ -1,4 +1,4 @@
-//! The questions of a node's [freshness proofs](crate::group), for all its replicas at once.
+//! The questions of a node's [freshness proofs](crate::read), for all its replicas at once.
 //!
 //! Every frame names its sender's round, and echoes the newest that the sender has heard from the receiver. So
 //! whatever was put into a frame as it left was so after that round began.

@@ -15,7 +15,7 @@ use crate::{Config, Output};
 /// After this many announcements without a word, a node counts as down.
 pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
 /// For this many announcements after its start, a node exits if its seeds are of another cluster.
-const PROBATION_ANNOUNCEMENTS: u32 = 20;
+const STARTUP_ANNOUNCEMENTS: u32 = 20;
 /// Every so many announcements go to the seeds as well, which are then looked up again. If they have all come back
 /// empty, they know of nobody but each other.
 const SEED_ANNOUNCEMENTS: u64 = 8;
@@ -85,7 +85,7 @@ impl Node {
     /// The seed of an [`Output::Meet`] has led to these nodes.
     pub fn handle_seed(&mut self, now: Time, seed: &Address, nodes: Vec<Identity>) {
         self.set_time(now);
-        let on_probation = self.is_on_probation();
+        let is_starting_up = self.is_starting_up();
         let (cx, Discovery { seeds, lobby, .. }) = (&mut self.cx, &mut self.discovery);
         let ours = cx.map.as_ref().map(|map| map.cluster);
         for Identity { name, cluster } in seeds.met(seed, nodes) {
@@ -103,7 +103,7 @@ impl Node {
                 },
             }
         }
-        if let Some(ours) = ours.filter(|ours| on_probation && seeds.are_mostly_foreign(*ours)) {
+        if let Some(ours) = ours.filter(|ours| is_starting_up && seeds.are_mostly_foreign(*ours)) {
             cx.outputs.push(Output::Fatal(format!(
                 "this data folder belongs to cluster {ours}, but --join leads to another cluster; check --data \
                  and --join"
@@ -111,8 +111,8 @@ impl Node {
         }
     }
 
-    fn is_on_probation(&self) -> bool {
-        self.cx.now - self.started < self.cx.limits.announce * PROBATION_ANNOUNCEMENTS
+    fn is_starting_up(&self) -> bool {
+        self.cx.now - self.started < self.cx.limits.announce * STARTUP_ANNOUNCEMENTS
     }
 
     /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.

@@ -14,7 +14,7 @@ use embedps_protocol::{Address, Decline, Op, Response, ShardId};
 use super::Node;
 use crate::ConnectionId;
 use crate::context::{Asker, Route};
-use crate::group::Proposal;
+use crate::push::Proposal;
 
 impl Node {
     /// Gives the push to this node's replica, or to its leader if the client asked for that.

@@ -48,7 +48,7 @@ impl Node {
     }
 
     fn has_just_started(&self) -> bool {
-        self.cx.now - self.started < self.cx.limits.peer_patience
+        self.cx.now - self.started < self.cx.limits.map_comparison_period()
     }
 
     pub(super) fn note_map_version(&mut self, frame: &Frame) {

@@ -13,8 +13,10 @@ use super::Node;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
 use crate::context::{Asker, Route};
-use crate::group::{Proposal, Pull, Replica, Takeover, Wanted};
+use crate::group::{Replica, Takeover};
+use crate::push::Proposal;
 use crate::push::sessions::opening;
+use crate::read::{Pull, Wanted};
 use crate::{ConnectionId, Screened};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;

@@ -1,5 +1,13 @@
-//! The parts that a push passes on its way into the log.
+//! The parts that a push passes, in order: [`screening`] as it arrives, a [`proposal`] at the leader, the [`journal`] on
+//! each disk, and its session's verdict as it is applied ([`sessions`]). [`aging`] keeps its rows from expiring meanwhile.
 
+mod aging;
+mod journal;
+mod proposal;
 mod refusals;
 pub(crate) mod screening;
 pub(crate) mod sessions;
+
+pub(crate) use self::aging::Aging;
+pub(crate) use self::journal::Journal;
+pub(crate) use self::proposal::Proposal;

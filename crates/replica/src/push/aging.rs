@@ -13,12 +13,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use embedps_protocol::{Command, PushTag, SessionId, Time};
+use embedps_protocol::{PushTag, SessionId, Time};
 use embedps_table::Sweep;
-
-use super::Replica;
-use crate::context::Context;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The rows that one entry should look at, which takes about a millisecond.
@@ -32,7 +28,7 @@ const MAX_TURNED_AWAY: usize = 4096;
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
 #[derive(Default)]
-pub(super) struct Aging {
+pub(crate) struct Aging {
     /// The last sweep that this leader proposed, and when its second began. `None` until some table's rows expire.
     second: Option<(Sweep, Time)>,
     /// Of each session, the first push that was declined and has not entered the log since.
@@ -47,7 +43,7 @@ struct TurnedAway {
 
 impl Aging {
     /// The push was declined, so its client will send it again.
-    pub(super) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
+    pub(crate) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
         if let Some(push) = self.turned_away.get_mut(&session) {
             push.last_seen = now;
         } else if self.second.is_some() && self.turned_away.len() < MAX_TURNED_AWAY {
@@ -56,14 +52,20 @@ impl Aging {
     }
 
     /// The push has entered the log, to be saved or refused.
-    pub(super) fn logged(&mut self, tag: PushTag) {
+    pub(crate) fn logged(&mut self, tag: PushTag) {
         if self.turned_away.get(&tag.session).is_some_and(|push| push.sequence <= tag.sequence) {
             self.turned_away.remove(&tag.session);
         }
     }
 
     /// The sweep that is due, if any. `unanswered` is since when the leader has held its oldest request.
-    fn poll(&mut self, now: Time, age_s: u32, rows: u64, unanswered: Option<Time>) -> Option<Sweep> {
+    pub(crate) fn poll(
+        &mut self,
+        now: Time,
+        age_s: u32,
+        rows: u64,
+        unanswered: Option<Time>,
+    ) -> Option<Sweep> {
         let (last, began) = self.second.get_or_insert((Sweep { age_s, part: 0, parts: 1 }, now));
         if last.part + 1 < last.parts {
             last.part += 1;
@@ -81,27 +83,6 @@ impl Aging {
         let parts = rows.div_ceil(PART_ROWS).clamp(1, MAX_PARTS) as u8;
         (*last, *began) = (Sweep { age_s: last.age_s.saturating_add(1), part: 0, parts }, now);
         Some(*last)
-    }
-}
-
-impl Replica {
-    pub(super) fn age(&mut self, cx: &mut Context) {
-        if !self.is_in_office() || (self.durable && cx.log_full) {
-            return;
-        }
-        let Some(rows) = self.rows_to_sweep_each_second() else { return };
-        let (age_s, leader) = (self.state.age_s, self.leader_mut());
-        if let Some(sweep) = leader.aging.poll(cx.now, age_s, rows, leader.oldest_unanswered()) {
-            self.propose(cx, Command::Sweep(sweep), Bytes::new());
-        }
-    }
-
-    /// `None` if no table's rows expire.
-    fn rows_to_sweep_each_second(&self) -> Option<u64> {
-        let share = |(table, rows): &(_, u64)| {
-            Some(rows / u64::from(Sweep::pass_s(self.state.tables.get(*table)?.spec.expire_after_s?)))
-        };
-        self.row_work.counts.iter().filter_map(share).reduce(|sum, rows| sum + rows)
     }
 }
 

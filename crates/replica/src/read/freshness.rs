@@ -1,7 +1,7 @@
 //! Why a replica may answer a pull without asking the leader.
 //!
 //! A push is acknowledged only once a majority of the voters know that it is committed. Every tick a
-//! replica notes the time of its node's new round. A [status](super::status) that echoes the round answers it with a
+//! replica notes the time of its node's new round. A status that echoes the round answers it with a
 //! commit index. Once a majority, itself included, has answered and it has applied that far, it holds every push acknowledged before that time,
 //! because the two majorities share a voter. So it may serve for 200 ms from then, on its own clock alone.
 //!
@@ -16,10 +16,7 @@ use std::time::Duration;
 
 use embedps_protocol::{MAX_STALENESS, Membership, Position, ReplicaId, Time};
 
-use super::{Replica, Stage};
-use crate::context::Context;
 use crate::link::is_no_earlier;
-use crate::trust::Probation;
 
 /// How long a proof lasts. The 2% held back cover a clock that runs slow.
 const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 * 98 / 100);
@@ -28,14 +25,14 @@ const LEASE: Duration = Duration::from_micros(MAX_STALENESS.as_micros() as u64 *
 const IDLE_SPARE_TICKS: u32 = 2;
 
 #[derive(Default)]
-pub(super) struct Proofs {
+pub(crate) struct Proofs {
     /// Those that could still extend the lease, oldest first.
     rounds: VecDeque<Round>,
     lease_end: Option<Time>,
     /// The number of the round on which the lease rests.
     proven: Option<u64>,
     /// Rounds from this one on are of use however long they take. See [`super::barriers`].
-    pub(super) awaited: Option<u64>,
+    awaited: Option<u64>,
 }
 
 struct Round {
@@ -53,40 +50,51 @@ impl Round {
 }
 
 impl Proofs {
-    pub(super) fn clear(&mut self) {
+    pub(crate) fn clear(&mut self) {
         self.rounds.clear();
         (self.lease_end, self.proven) = (None, None);
     }
 
     /// Whether the rows hold every push acknowledged more than 200 ms before `time`.
-    pub(super) fn cover(&self, time: Time) -> bool {
+    pub(crate) fn cover(&self, time: Time) -> bool {
         self.lease_end.is_some_and(|end| time <= end)
     }
 
     /// How long ago the question was asked on which the lease rests.
-    pub(super) fn age(&self, now: Time) -> Option<Duration> {
+    pub(crate) fn age(&self, now: Time) -> Option<Duration> {
         self.lease_end.map(|end| (now + LEASE) - end)
     }
 
     /// Whether it waits for the answers to that round, or to a later one.
-    pub(super) fn has_begun(&self, round: u64) -> bool {
+    pub(crate) fn has_begun(&self, round: u64) -> bool {
         self.rounds.back().is_some_and(|newest| is_no_earlier(newest.number, round))
     }
 
     /// Whether the rows hold every push acknowledged before that round began.
-    pub(super) fn has_proven(&self, round: u64) -> bool {
+    pub(crate) fn has_proven(&self, round: u64) -> bool {
         self.proven.is_some_and(|proven| is_no_earlier(proven, round))
     }
 
+    /// Whether the others' answers should be hurried. They come by themselves, but perhaps too late.
+    pub(crate) fn needs_answers(&self, now: Time, tick: Duration, is_in_use: bool) -> bool {
+        let spare = if is_in_use { LEASE / 2 } else { tick * IDLE_SPARE_TICKS };
+        !self.cover(now + spare) || self.awaited.is_some()
+    }
+
+    /// Keeps the rounds from this one on until they are proven.
+    pub(crate) fn await_from(&mut self, round: Option<u64>) {
+        self.awaited = round;
+    }
+
     /// No frame may have named the round yet.
-    fn begin(&mut self, number: u64, now: Time, me: ReplicaId, commit: Position) {
+    pub(crate) fn begin(&mut self, number: u64, now: Time, me: ReplicaId, commit: Position) {
         let is_awaited = |round: &Round| self.awaited.is_some_and(|first| is_no_earlier(round.number, first));
         self.rounds.retain(|round| now - round.asked_at < LEASE || is_awaited(round));
         self.rounds.push_back(Round { number, asked_at: now, answers: vec![(me, commit)] });
     }
 
     /// What was so after one round began, was so after all earlier ones did.
-    pub(super) fn record(&mut self, number: u64, from: ReplicaId, commit: Position) {
+    pub(crate) fn record(&mut self, number: u64, from: ReplicaId, commit: Position) {
         for round in self.rounds.iter_mut().take_while(|round| is_no_earlier(number, round.number)) {
             if round.answer_of(from).is_none() {
                 round.answers.push((from, commit));
@@ -95,7 +103,7 @@ impl Proofs {
     }
 
     /// Extends the lease by the newest round that is now proven. `members` are those of the applied state.
-    pub(super) fn conclude(&mut self, members: &Membership, is_applied: impl Fn(Position) -> bool) {
+    pub(crate) fn conclude(&mut self, members: &Membership, is_applied: impl Fn(Position) -> bool) {
         let proven = self
             .rounds
             .iter()
@@ -108,48 +116,36 @@ impl Proofs {
     }
 }
 
-impl Replica {
-    /// The commit position, unless the replica may have known a later one before it started.
-    pub(super) fn trusted_commit(&self, cx: &Context) -> Option<Position> {
-        let Stage::Joined { started_at } = self.stage else { return None };
-        self.log().position(self.meta.commit).filter(|committed| {
-            *committed >= started_at && self.recovery.is_none() && !self.awaits_three_votes(cx)
-        })
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Member;
+
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::default() + Duration::from_millis(ms)
     }
 
-    pub(super) fn conclude_proofs(&mut self) {
-        self.proofs.conclude(&self.state.members, |commit| self.state.lineage.reigns_since(commit).is_some());
+    fn commit(index: u64) -> Position {
+        Position { term: 1, index, ..Position::default() }
     }
 
-    /// Whether this replica may answer a pull that arrived at `time`.
-    pub(super) fn is_fresh(&self, time: Time) -> bool {
-        self.proofs.cover(time) && self.state.members.is_voter(self.meta.id)
-    }
+    #[test]
+    fn a_proof_needs_a_majority_whose_commits_are_applied_and_lasts_from_the_question() {
+        let member = |id| Member { id: ReplicaId(id), node: format!("node{id}:1").as_str().into() };
+        let members = Membership { voters: (1..=3).map(member).collect(), ..Membership::default() };
+        let mut proofs = Proofs::default();
+        proofs.begin(7, at(1000), ReplicaId(1), commit(4));
+        proofs.record(6, ReplicaId(2), commit(4));
+        proofs.record(7, ReplicaId(9), commit(4));
+        proofs.conclude(&members, |_| true);
+        assert!(!proofs.cover(at(1000)), "an earlier round's answer counts, or a stranger's");
 
-    pub(super) fn can_prove(&self, cx: &Context) -> bool {
-        self.trusted_commit(cx).is_some() && self.probation == Probation::Over
-    }
+        proofs.record(7, ReplicaId(2), commit(5));
+        proofs.conclude(&members, |position| position.index <= 4);
+        assert!(!proofs.cover(at(1000)), "a commit counts before it is applied");
 
-    /// Notes its own answer to the round that the node has just begun.
-    pub(super) fn join_round(&mut self, cx: &Context) {
-        self.proofs.begin(cx.links.rounds.newest(), cx.now, self.meta.id, self.committed_position());
-    }
-
-    /// At each tick. The others' answers come by themselves, and are hurried only if the proof is running out.
-    pub(super) fn renew_proof(&mut self, cx: &mut Context) {
-        if !self.can_prove(cx) {
-            return;
-        }
-        self.join_round(cx);
-        let is_in_use = cx.now - self.pulls.last_arrival <= cx.election_timeout();
-        let spare = if is_in_use { LEASE / 2 } else { cx.limits.tick * IDLE_SPARE_TICKS };
-        if !self.proofs.cover(cx.now + spare) || self.proofs.awaited.is_some() {
-            self.hurry_members(cx);
-        }
-    }
-
-    pub(super) fn hurry_members(&self, cx: &mut Context) {
-        let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
-        others.for_each(|member| cx.links.hurry(&member.node));
+        proofs.conclude(&members, |position| position.index <= 5);
+        assert!(proofs.has_proven(7) && proofs.cover(at(1190)) && !proofs.cover(at(1201)));
     }
 }

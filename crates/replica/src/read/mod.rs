@@ -1,0 +1,10 @@
+//! What lets any replica answer a read by itself: its proofs of [`freshness`], and the [`pulls`] and [`barriers`] that
+//! wait for them.
+
+mod barriers;
+mod freshness;
+mod pulls;
+
+pub(crate) use self::barriers::{Barrier, Barriers};
+pub(crate) use self::freshness::Proofs;
+pub(crate) use self::pulls::{Pull, Pulls, Room, Wanted};

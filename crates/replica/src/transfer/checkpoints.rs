@@ -1,0 +1,189 @@
+//! Writing the shard to disk while pushes keep arriving: no pause, and no second copy of the rows.
+//!
+//! A checkpoint is the state as of the index at which it began, and then the rows piece by piece, each
+//! stamped with the index at which it was cut. Replay starts at the first index, and the rows skip every
+//! entry that their stamp already covers. So a checkpoint counts only once the log is synced up to its
+//! newest stamp.
+
+use std::time::Duration;
+
+use embedps_protocol::Time;
+use embedps_table::{Cursor, Piece};
+
+use crate::disk::{CheckpointHead, Ticket};
+
+/// Pieces that may wait for the disk at once.
+const MAX_PIECES_IN_FLIGHT: usize = 2;
+
+pub(crate) struct Checkpoints {
+    draft: Option<Draft>,
+    /// The index at which this replica's finished checkpoint began, or 0.
+    covered: u64,
+    last_begun: Time,
+    retry_at: Time,
+    count: u64,
+    /// For the node to collect.
+    finished: Option<CheckpointHead>,
+}
+
+struct Draft {
+    head: CheckpointHead,
+    next: Cursor,
+    newest_stamp: u64,
+    cut_bytes: u64,
+    cutting: Option<Ticket>,
+    writing: Vec<Ticket>,
+    finishing: bool,
+    /// Whether it waits for the node's credit. One that a replica needs before it can serve does not.
+    paced: bool,
+}
+
+/// What the checkpoint that is being written needs next.
+#[derive(Debug, PartialEq)]
+pub(crate) enum CheckpointStep {
+    Cut { ticket: Ticket, from: Cursor },
+    Finish { ticket: Ticket },
+}
+
+impl Checkpoints {
+    pub(crate) fn new(covered: u64, now: Time) -> Self {
+        Self { draft: None, covered, last_begun: now, retry_at: now, count: 0, finished: None }
+    }
+
+    /// The rows before this are in the checkpoint that is being written.
+    pub(crate) fn next(&self) -> Cursor {
+        self.draft.as_ref().map_or(Cursor::START, |draft| draft.next)
+    }
+
+    pub(crate) fn covered(&self) -> u64 {
+        self.covered
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// How long ago the last one was begun.
+    pub(crate) fn age(&self, now: Time) -> Duration {
+        now - self.last_begun
+    }
+
+    pub(crate) fn is_backing_off(&self, now: Time) -> bool {
+        now < self.retry_at
+    }
+
+    /// Of the one that is being written.
+    pub(crate) fn draft_index(&self) -> Option<u64> {
+        self.draft.as_ref().map(|draft| draft.head.position.index)
+    }
+
+    pub(crate) fn cut_bytes(&self) -> u64 {
+        self.draft.as_ref().map_or(0, |draft| draft.cut_bytes)
+    }
+
+    pub(crate) fn begin(&mut self, now: Time, head: CheckpointHead, paced: bool) {
+        self.last_begun = now;
+        self.draft = Some(Draft {
+            newest_stamp: head.position.index,
+            head,
+            next: Cursor::START,
+            cut_bytes: 0,
+            cutting: None,
+            writing: Vec::new(),
+            finishing: false,
+            paced,
+        });
+    }
+
+    /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
+    pub(crate) fn poll(
+        &mut self,
+        has_credit: bool,
+        synced: Option<u64>,
+        ticket: impl FnOnce() -> Ticket,
+    ) -> Option<CheckpointStep> {
+        let draft = self.draft.as_mut().filter(|draft| draft.cutting.is_none())?;
+        if draft.next != Cursor::END {
+            let may_cut = draft.writing.len() < MAX_PIECES_IN_FLIGHT && (!draft.paced || has_credit);
+            return may_cut
+                .then(|| CheckpointStep::Cut { ticket: *draft.cutting.insert(ticket()), from: draft.next });
+        }
+        (draft.writing.is_empty() && synced >= Some(draft.newest_stamp)).then(|| {
+            let ticket = ticket();
+            draft.writing.push(ticket);
+            draft.finishing = true;
+            CheckpointStep::Finish { ticket }
+        })
+    }
+
+    pub(crate) fn is_cutting(&self, ticket: Ticket) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.cutting == Some(ticket))
+    }
+
+    /// The piece that was being cut goes to the disk. Returns what it takes of the node's credit.
+    pub(crate) fn add(&mut self, write: Ticket, piece: &Piece) -> i64 {
+        let draft = self.draft.as_mut().expect("a piece was being cut");
+        (draft.cutting, draft.next, draft.newest_stamp) = (None, piece.to, piece.stamp);
+        draft.cut_bytes += piece.rows.len() as u64;
+        draft.writing.push(write);
+        if draft.paced { piece.rows.len() as i64 } else { 0 }
+    }
+
+    pub(crate) fn is_writing(&self, write: Ticket) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.writing.contains(&write))
+    }
+
+    /// Returns whether that has finished the checkpoint.
+    pub(crate) fn handle_written(&mut self, write: Ticket) -> bool {
+        self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
+        let Some(Draft { head, .. }) = self.draft.take_if(|draft| draft.finishing) else { return false };
+        self.count += 1;
+        self.covered = head.position.index;
+        self.finished = Some(head);
+        true
+    }
+
+    pub(crate) fn fail(&mut self, retry_at: Time) {
+        (self.draft, self.retry_at) = (None, retry_at);
+    }
+
+    pub(crate) fn take_finished(&mut self) -> Option<CheckpointHead> {
+        self.finished.take()
+    }
+
+    /// No checkpoint so far counts any more. Returns whether one was being written.
+    pub(crate) fn disown(&mut self) -> bool {
+        self.covered = 0;
+        self.draft.take().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{Position, ReplicaId};
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_counts_only_once_the_log_is_synced_up_to_its_newest_stamp() {
+        let position = Position { term: 1, index: 5, ..Position::default() };
+        let head = CheckpointHead { replica: ReplicaId(1), position, state: Default::default() };
+        let mut checkpoints = Checkpoints::new(0, Time::default());
+        checkpoints.begin(Time::default(), head, true);
+        assert_eq!(checkpoints.poll(false, Some(5), || Ticket(1)), None, "it runs ahead of its pace");
+        assert!(checkpoints.poll(true, Some(5), || Ticket(1)).is_some() && checkpoints.is_cutting(Ticket(1)));
+
+        let piece =
+            Piece { table: None, from: Cursor::START, to: Cursor::END, stamp: 8, rows: Default::default() };
+        checkpoints.add(Ticket(2), &piece);
+        assert!(!checkpoints.handle_written(Ticket(2)));
+        assert_eq!(checkpoints.poll(true, Some(7), || Ticket(3)), None, "its rows are ahead of the log");
+        assert_eq!(checkpoints.poll(true, None, || Ticket(3)), None);
+        assert_eq!(
+            checkpoints.poll(true, Some(8), || Ticket(3)),
+            Some(CheckpointStep::Finish { ticket: Ticket(3) })
+        );
+        assert_eq!(checkpoints.covered(), 0);
+        assert!(checkpoints.handle_written(Ticket(3)) && checkpoints.covered() == 5);
+    }
+}

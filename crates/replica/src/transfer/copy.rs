@@ -1,0 +1,199 @@
+//! Copying the shard from another replica while pushes keep arriving.
+//!
+//! The copier asks any whole replica, again and again, for the committed entries after its own and for the
+//! next piece of rows. A piece is stamped with the source's applied index, which no entry sent so far is
+//! beyond. So the copier applies each entry at once, to the rows it has and whose stamp is older, and keeps
+//! no backlog: the rows it lacks will arrive with that entry in them. The source keeps nothing between
+//! requests, so when it fails another carries on from the same place.
+//!
+//! All this is outside Raft. A copier confirms no entry and casts no vote until it is whole and, on disk,
+//! has a checkpoint of its own.
+
+use std::time::Duration;
+
+use embedps_protocol::{ReplicaId, Time};
+use embedps_table::Cursor;
+
+use super::Intake;
+use crate::Limits;
+use crate::disk::Meta;
+
+/// However long the last parcel took, another source is asked after this many times the usual timeout.
+const MAX_TIMEOUT_FACTOR: u32 = 8;
+/// After this many slow parcels in a row, a source is left. One may be chance, and a leader needs time to slow down.
+const SLOW_PARCELS_OF_FOLLOWER: u32 = 2;
+const SLOW_PARCELS_OF_LEADER: u32 = 16;
+
+#[derive(Default)]
+pub(crate) struct Copy {
+    /// From the first parcel on.
+    intake: Option<Intake>,
+    source: Option<ReplicaId>,
+    request: Option<Request>,
+    /// How long the last parcel took to come.
+    parcel_time: Duration,
+    /// How many of its source's entries the last parcel left to fetch, and whether that was no fewer than before.
+    lag_entries: u64,
+    lost_ground: bool,
+    slow_parcels: u32,
+    next_request_at: Time,
+    /// The sources that have said no since the last parcel.
+    refusers: Vec<ReplicaId>,
+    /// Whether the last parcel brought all that its source had applied.
+    level: bool,
+    /// Whether the rows are exact, and entries go to the disk.
+    whole: bool,
+}
+
+/// It keeps its nonce when it is repeated. On a slow link every answer may be late, and none would ever count.
+#[derive(Clone, Copy)]
+struct Request {
+    nonce: u64,
+    first_sent: Time,
+    last_sent: Time,
+}
+
+impl Copy {
+    pub(crate) fn intake(&self) -> Option<&Intake> {
+        self.intake.as_ref()
+    }
+
+    pub(crate) fn intake_mut(&mut self) -> Option<&mut Intake> {
+        self.intake.as_mut()
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.intake.is_some()
+    }
+
+    /// The first parcel has brought the state as of `index`.
+    pub(crate) fn begin(&mut self, index: u64) {
+        assert!(self.intake.replace(Intake::new(index)).is_none(), "a copy begins once");
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.whole
+    }
+
+    /// True once: when all pieces are there, and the log is applied up to their stamps.
+    pub(crate) fn becomes_whole(&mut self, applied: u64) -> bool {
+        let is_exact = self.intake().is_some_and(|it| it.is_complete() && applied >= it.newest_stamp());
+        is_exact && !std::mem::replace(&mut self.whole, true)
+    }
+
+    pub(crate) fn has_request(&self) -> bool {
+        self.request.is_some()
+    }
+
+    /// Whether the last request is answered or late, and any pause is over.
+    pub(crate) fn is_request_due(&self, now: Time, limits: &Limits) -> bool {
+        let usual = limits.parcel_timeout();
+        let timeout = (2 * self.parcel_time).clamp(usual, usual * MAX_TIMEOUT_FACTOR);
+        self.request.is_none_or(|request| now - request.last_sent >= timeout) && now >= self.next_request_at
+    }
+
+    /// The rows to ask for, which are [`Cursor::END`] for entries alone. `None` if nothing is worth asking for yet.
+    pub(crate) fn wanted_rows(&self, now: Time, limits: &Limits, may_grow: bool) -> Option<Cursor> {
+        match &self.intake {
+            None => may_grow.then_some(Cursor::START),
+            Some(intake) if intake.wants_piece() && may_grow => Some(intake.next()),
+            Some(_) if self.level && now < self.next_request_at + limits.tick => None,
+            Some(_) => Some(Cursor::END),
+        }
+    }
+
+    /// Whom to ask, and with which nonce. A request that was not answered goes to the next source.
+    pub(crate) fn ask(
+        &mut self,
+        now: Time,
+        meta: &Meta,
+        first_choice: Option<ReplicaId>,
+        new_nonce: impl FnOnce() -> u64,
+    ) -> Option<(ReplicaId, u64)> {
+        if self.request.is_some() {
+            self.source = next_source(meta, self.source);
+        }
+        self.source = self.source.filter(|id| meta.members.is_voter(*id)).or(first_choice);
+        let source = self.source?;
+        let (nonce, first_sent) =
+            self.request.map_or_else(|| (new_nonce(), now), |it| (it.nonce, it.first_sent));
+        self.request = Some(Request { nonce, first_sent, last_sent: now });
+        Some((source, nonce))
+    }
+
+    pub(crate) fn awaits(&self, nonce: u64) -> bool {
+        self.request.is_some_and(|request| request.nonce == nonce)
+    }
+
+    /// The awaited parcel has come. `leader` is the group's, if that is heard from.
+    pub(crate) fn handle_parcel(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        meta: &Meta,
+        from: ReplicaId,
+        leader: Option<ReplicaId>,
+    ) {
+        let request = self.request.take().expect("a parcel was awaited");
+        (self.next_request_at, self.parcel_time) = (now, now - request.first_sent);
+        self.refusers.clear();
+        self.leave_slow_source(limits, meta, from, leader);
+    }
+
+    /// How many of its source's entries the parcel has left to fetch.
+    pub(crate) fn note_lag(&mut self, lag_entries: u64) {
+        self.lost_ground = (1..=lag_entries).contains(&self.lag_entries);
+        (self.level, self.lag_entries) = (lag_entries == 0, lag_entries);
+    }
+
+    /// The source has said no. Returns whether the copy must start over.
+    pub(crate) fn handle_refusal(
+        &mut self,
+        now: Time,
+        limits: &Limits,
+        meta: &Meta,
+        from: ReplicaId,
+    ) -> bool {
+        // Asked a second time, it still cannot go on from here, and no other source has in between.
+        let exhausted = self.refusers.contains(&from);
+        if exhausted {
+            self.refusers.clear();
+        } else {
+            self.refusers.push(from);
+        }
+        (self.request, self.next_request_at) = (None, now + limits.tick);
+        self.source = next_source(meta, Some(from));
+        exhausted && self.has_begun() && !self.whole
+    }
+
+    /// A slow follower may not keep up with the shard, and only the leader can slow that down.
+    fn leave_slow_source(
+        &mut self,
+        limits: &Limits,
+        meta: &Meta,
+        source: ReplicaId,
+        leader: Option<ReplicaId>,
+    ) {
+        // Any source loses ground to a burst of pushes. If its parcels are prompt, no other would do better.
+        let lost_ground = self.lost_ground && self.parcel_time > limits.tick;
+        let is_slow = (self.parcel_time > limits.slow_parcel_time() || lost_ground) && leader.is_some();
+        // A quick parcel that leaves it behind may only have been a small one.
+        if is_slow || self.level {
+            self.slow_parcels = if is_slow { self.slow_parcels + 1 } else { 0 };
+        }
+        let (enough, next) = if leader == Some(source) {
+            (SLOW_PARCELS_OF_LEADER, next_source(meta, leader))
+        } else {
+            (SLOW_PARCELS_OF_FOLLOWER, leader)
+        };
+        if is_slow && self.slow_parcels >= enough {
+            (self.source, self.slow_parcels) = (next, 0);
+        }
+    }
+}
+
+/// The voter after `current`, in a circle.
+fn next_source(meta: &Meta, current: Option<ReplicaId>) -> Option<ReplicaId> {
+    let others = meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != meta.id);
+    others.clone().skip_while(|id| Some(*id) != current).nth(1).or_else(|| others.clone().next())
+}

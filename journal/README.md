@@ -83,3 +83,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
 - [066: The entry node](066-entry-node.md)
 - [067: The retry budget](067-retry-budget.md)
+- [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)

@@ -53,6 +53,15 @@ class Authority:
         self.certificate, self.key = folder / "ca.pem", folder / "ca.key"
         _make_certificate(self.certificate, self.key, folder.name, "-addext", "keyUsage=critical,keyCertSign")
 
+    def sign_again(self, folder: Path, days: int) -> None:
+        """Replaces a node's certificate by one for whatever key it has now. Negative days make it expired."""
+        request = ["req", "-new", "-key", str(folder / "node.key"), "-subj", "/CN=node"]
+        request += ["-addext", "subjectAltName=IP:127.0.0.1"]
+        asked = subprocess.run([needs("openssl"), *request], check=True, capture_output=True).stdout
+        sign = ["x509", "-req", "-copy_extensions", "copy", "-days", str(days)]
+        files: list[str | Path] = ["-CA", self.certificate, "-CAkey", self.key, "-out", folder / "node.pem"]
+        subprocess.run([needs("openssl"), *sign, *files], input=asked, check=True)
+
     def issue(self, folder: Path, use: pytest.MonkeyPatch | None = None, name: str = "IP:127.0.0.1") -> Path:
         """Fills a new folder with a node's three files. With `use`, the environment names them."""
         folder.mkdir()

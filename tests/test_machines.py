@@ -78,6 +78,9 @@ def test_disks_fill_up(start_cluster: StartCluster, start_load: StartLoad, disks
         ack = client.table("bulk").push([1], np.ones((1, 64), np.float32))
         with pytest.raises(embedps.ShardUnavailable, match="disk"):
             client.flush(timeout=5)
+        checked = cluster.run("status", "--check", check=False)
+        headline = checked.stdout.splitlines()[0]
+        assert checked.returncode == 1 and ("REFUSING" in headline or "UNAVAILABLE" in headline), headline
         for filler in fillers:
             filler.unlink()
         ack.result(PATIENCE_S)

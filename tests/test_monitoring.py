@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 
 import numpy as np
 
-from cluster import ROOT, StartCluster, eventually
+from cluster import ROOT, Cluster, StartCluster, eventually
 from web import free_address, get, needs, open_http
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
@@ -75,6 +75,54 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
                 eventually(lambda: query("embedps_freshness_age_seconds > 0.2"), "the proofs to age")
             finally:
                 prometheus.kill()
+
+
+def test_a_shard_that_refuses_wakes_somebody_within_two_minutes(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """With the supplied settings, and so in real time. The cases share one Prometheus, and one wait."""
+    program, jobs, clusters = needs("prometheus"), [], dict[str, Cluster]()
+    for name, durability in {"rebooted": "disk", "crashed": "memory", "one-down": "disk"}.items():
+        cluster = clusters[name] = start_cluster(init_arguments=None)
+        targets = [url.removeprefix("http://") for url in open_http(cluster)]
+        cluster.init("--durability", durability)
+        with cluster.connect() as client:
+            client.table("t", dim=4).push(np.arange(1000), np.ones((1000, 4), np.float32)).result()
+        jobs.append({"job_name": f"embedps-{name}", "static_configs": [{"targets": targets}]})
+    settings = RULES.with_name("prometheus.yml").read_text().partition("scrape_configs:")[0]
+    settings = settings.replace("[alerts.yml]", f"[{RULES}]")
+    (tmp_path / "prometheus.yml").write_text(f"{settings}scrape_configs: {json.dumps(jobs)}")
+
+    def jobs_with(expression: str) -> set[str]:
+        code, body = get(f"http://{address}/api/v1/query?{urlencode({'query': expression})}")
+        return {at["metric"]["job"] for at in json.loads(body)["data"]["result"]} if code == 200 else set()
+
+    flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+    with (
+        free_address() as address,
+        subprocess.Popen([program, f"--web.listen-address={address}", *flags], cwd=tmp_path) as prometheus,
+    ):
+        try:
+            eventually(lambda: len(jobs_with("sum by (job) (up) == 3")) == 3, "the first scrapes")
+            deadline = time.monotonic() + 120
+            clusters["one-down"].nodes[0].kill()
+            dead, rebooted, _ = clusters["rebooted"].nodes
+            dead.kill()
+            rebooted.power_off()
+            for node in clusters["crashed"].nodes:
+                node.kill()
+            for node in (rebooted, *clusters["crashed"].nodes):
+                node.start()
+            eventually(
+                lambda: (
+                    jobs_with('ALERTS{severity="critical", alertstate="firing"}')
+                    == {"embedps-rebooted", "embedps-crashed"}
+                ),
+                "critical alerts for the clusters that refuse, and no other",
+                deadline - time.monotonic(),
+            )
+        finally:
+            prometheus.kill()
 
 
 def test_the_number_of_series_does_not_grow_with_shards_tables_or_clients(

@@ -32,7 +32,7 @@ def wait_for_problem(cluster: Cluster, *words: str) -> None:
 
     def is_told() -> bool:
         problems = [problem for problem in cluster.status()["problems"] if "shard 0" in problem]
-        return any(all(word in p for word in words) and "mends itself" not in p for p in problems)
+        return any(all(word in p for word in words) and "Wait while" not in p for p in problems)
 
     eventually(is_told, f"status to say {words}")
 

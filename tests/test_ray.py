@@ -91,3 +91,57 @@ def test_a_cluster_outlives_a_process_and_a_ray_node(machines: Any, tmp_path: Pa
 
         with start(str(tmp_path), **options) as cluster:
             assert ray.get(train.remote(cluster.address), timeout=PATIENCE_S) == [3]
+
+
+def test_a_start_goes_where_the_data_is(
+    machines: Any, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    from embedps.ray import start
+
+    secret = "0123456789abcdef"
+    (tmp_path / "secret").write_text(secret)
+    monkeypatch.delenv("EMBEDPS_TOKEN")
+    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secret"))
+    with reserve_port() as reservation:
+        options: dict[str, Any] = {"nodes": 3, "port": reservation.getsockname()[1]}
+        with (
+            start(str(tmp_path), **options) as cluster,
+            embedps.connect(cluster.address, PATIENCE_S) as client,
+        ):
+            table = client.table("t", dim=1, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros())
+            table.push(IDS, np.full((len(IDS), 1), -1, np.float32)).result(PATIENCE_S)
+            first = cluster.address.split(",")
+            assert secret.encode() not in Path(f"/proc/{pid_of(first[0], tmp_path)}/environ").read_bytes()
+
+        # Their addresses sort before all others.
+        for nth in (10, 11):
+            machines.add_node(num_cpus=2, node_ip_address=f"127.0.0.{nth}", object_store_memory=80 << 20)
+        with start(str(tmp_path), **options) as cluster:
+            assert cluster.address.split(",") == first
+            with embedps.connect(cluster.address, PATIENCE_S) as client:
+                assert (client.table("t").pull(IDS, timeout=PATIENCE_S) == 1).all()
+
+        for address in first[1:]:
+            machines.remove_node(machine_of(machines, address))
+        with pytest.raises(embedps.Error, match="no majority"):
+            start(str(tmp_path), **options)
+        assert len(list(tmp_path.glob("127.*"))) == 3 and not pid_of(first[0], tmp_path)
+
+
+def test_a_busy_spare_is_passed_over(machines: Any, tmp_path: Path) -> None:
+    from embedps.ray import start
+
+    @ray.remote(num_cpus=2, resources={"node:127.0.0.4": 0.01})
+    class Worker:
+        def run(self) -> None: ...
+
+    with reserve_port() as reservation:
+        port, worker = reservation.getsockname()[1], Worker.remote()  # type: ignore[attr-defined]
+        ray.get(worker.run.remote(), timeout=PATIENCE_S)
+        with start(str(tmp_path), nodes=1, port=port, init_arguments=["--replicas", "1"]) as cluster:
+            machines.remove_node(machine_of(machines, cluster.address), allow_graceful=False)
+            eventually(lambda: pid_of(f"127.0.0.5:{port}", tmp_path), "a node on the spare that has room")
+
+
+def machine_of(machines: Any, address: str) -> Any:
+    return next(at for at in machines.worker_nodes if address.startswith(f"{at.node_ip_address}:"))

@@ -2,6 +2,14 @@
 groups:
   - name: embedps
     rules:
+      # It counts the shards that work, since a shard whose nodes are gone or empty has nobody to speak for it.
+      - alert: EmbedpsShardRefuses
+        expr: clamp_min(max by (job) (embedps_cluster_shards), 1) - sum by (job) (embedps_shards_led) > 0
+        for: 40s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.job }} have no working leader, and refuse requests; see `embedps status`"
+
       - alert: EmbedpsShardWithoutMajority
         expr: embedps_replicas_without_majority > 0
         for: 30s
@@ -50,6 +58,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has replicas that do not catch up, or belongs to no cluster"
+
+      - alert: EmbedpsCertificateExpiresSoon
+        expr: (embedps_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}"
+
+      - alert: EmbedpsCredentialsRejected
+        expr: embedps_credentials_rejected == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new certificate or secret, and keeps the old one"
 
       - alert: EmbedpsMemoryNearLimit
         expr: embedps_row_bytes / embedps_row_limit_bytes > 0.85

@@ -88,3 +88,35 @@ tests:
           - {labels: '{alertname="EmbedpsOverloaded", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsLeadersUnstable", job="bad"}', value: 1}
           - {labels: '{alertname="EmbedpsHotShard", job="bad"}', value: 1}
+
+  - name: an election wakes nobody, and a shard that stays without a leader does
+    interval: 30s
+    input_series:
+      - {series: 'embedps_cluster_shards{job="election", instance="a"}', values: 5x6}
+      - {series: 'embedps_shards_led{job="election", instance="a"}', values: 5 5 5 5 3 5 5}
+      - {series: 'embedps_cluster_shards{job="stuck", instance="a"}', values: 5x6}
+      - {series: 'embedps_shards_led{job="stuck", instance="a"}', values: 3x6}
+      - {series: 'embedps_shards_led{job="stuck", instance="b"}', values: 2 1x5}
+      - {series: 'embedps_cluster_shards{job="emptied", instance="a"}', values: 5 0x5}
+      - {series: 'embedps_shards_led{job="emptied", instance="a"}', values: 5 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsShardRefuses", job="stuck"}', value: 1}
+          - {labels: '{alertname="EmbedpsShardRefuses", job="emptied"}', value: 1}
+
+  - name: a renewal has failed on one node, and another has no certificate at all
+    interval: 1m
+    input_series:
+      - {series: 'embedps_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x5}
+      - {series: 'embedps_certificate_expiry_timestamp_seconds{instance="b"}', values: 8640000x5}
+      - {series: 'embedps_certificate_expiry_timestamp_seconds{instance="c"}', values: 0x5}
+      - {series: 'embedps_credentials_rejected{instance="a"}', values: 1x5}
+      - {series: 'embedps_credentials_rejected{instance="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsCertificateExpiresSoon", instance="a"}', value: 1}
+          - {labels: '{alertname="EmbedpsCredentialsRejected", instance="a"}', value: 1}

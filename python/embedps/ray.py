@@ -4,16 +4,19 @@ On each machine an actor owns an ordinary `embedps serve` process. A thread in t
 again whatever dies, and puts a node on a spare machine when Ray loses one. Replication does the rest.
 """
 
+import json
 import logging
 import os
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import ray
+from ray._private.state import available_resources_per_node
 from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
@@ -26,6 +29,10 @@ _WATCH_PERIOD_S = 1.0
 _CALL_TIMEOUT_S = 10.0
 # With memory durability a stopping node writes all its rows to the disk.
 _STOP_TIMEOUT_S = 900.0
+# For Ray to start an actor or a task, or to notice that CPUs have been freed.
+_PLACEMENT_TIMEOUT_S = 60.0
+# For the nodes that have data to open it and answer.
+_START_TIMEOUT_S = 300.0
 _ZONE_LABEL = "ray.io/availability-zone"
 # So that a node finds the cluster even if some of those that it is told of are gone.
 _JOIN_NODES = 5
@@ -38,6 +45,9 @@ class _Server:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
+
+    def is_placed(self) -> bool:
+        return True
 
     def keep_running(self, arguments: list[str], environment: dict[str, str]) -> int | None:
         """Returns the exit code of the node, if it had ended and has been started again."""
@@ -58,6 +68,15 @@ class _Server:
 class _Machine(NamedTuple):
     node_id: str
     zone: str
+    cpus: float
+
+    def pinned(self) -> NodeAffinitySchedulingStrategy:
+        return NodeAffinitySchedulingStrategy(self.node_id, soft=False)
+
+
+def _has_data(folder: str) -> bool:
+    """Runs on the machine that is asked about."""
+    return os.path.isdir(folder) and bool(os.listdir(folder))
 
 
 class Cluster:
@@ -66,7 +85,10 @@ class Cluster:
     def __init__(self, nodes: int | None, data: str, port: int, cpus: int, arguments: Sequence[str]) -> None:
         self._data, self._port, self._cpus, self._arguments = data, port, cpus, list(arguments)
         self._environment = {name: value for name, value in os.environ.items() if name.startswith("EMBEDPS_")}
-        found = len(self._machines())
+        if self._environment.get("EMBEDPS_TOKEN_FILE"):
+            # A node refuses to have both, and its machine may have the other set.
+            self._environment.setdefault("EMBEDPS_TOKEN", "")
+        found = sum(machine.cpus >= cpus for machine in self._machines().values())
         self._size = found if nodes is None else nodes
         if not 1 <= self._size <= found:
             raise ValueError(f"cannot start {self._size} nodes on {found} machines that have {cpus} CPUs")
@@ -81,7 +103,7 @@ class Cluster:
         return ",".join(self._servers)
 
     def stop(self) -> None:
-        """Stops the nodes. Their data stays, so `start` on the same machines brings the tables back."""
+        """Stops the nodes. Their data stays, so another `start` brings the tables back."""
         self._stopping.set()
         if self._watcher.is_alive():
             self._watcher.join()
@@ -99,33 +121,66 @@ class Cluster:
     def _machines(self) -> dict[str, _Machine]:
         """By address, and so one for each IP address even where several Ray nodes share it."""
         machines = {}
-        for node in sorted(ray.nodes(), key=lambda node: (node["NodeManagerAddress"], node["NodeID"])):
-            if node["Alive"] and node["Resources"].get("CPU", 0) >= self._cpus:
+        for node in sorted(ray.nodes(), key=lambda node: (node["NodeManagerAddress"], _cpus_of(node))):
+            if node["Alive"]:
                 host = node["NodeManagerAddress"]
                 address = f"[{host}]:{self._port}" if ":" in host else f"{host}:{self._port}"
-                machines[address] = _Machine(node["NodeID"], node.get("Labels", {}).get(_ZONE_LABEL, ""))
+                zone = node.get("Labels", {}).get(_ZONE_LABEL, "")
+                machines[address] = _Machine(node["NodeID"], zone, _cpus_of(node))
         return machines
 
-    def _tend(self) -> list[str]:
-        """Restores the number of actors, and a running node in each. Names the nodes that had ended."""
-        machines, servers = self._machines(), dict(self._servers)
-        alive = {node["NodeID"] for node in ray.nodes() if node["Alive"]}
-        for address in [address for address, (machine, _) in servers.items() if machine.node_id not in alive]:
-            _log.warning("Ray has lost the machine of the embedps node %s", address)
-            del servers[address]
-        spare = [address for address in machines if address not in servers]
-        for address in spare[: self._size - len(servers)]:
-            pinned = NodeAffinitySchedulingStrategy(machines[address].node_id, soft=False)
-            actor = ray.remote(_Server).options(
-                num_cpus=self._cpus, max_restarts=-1, scheduling_strategy=pinned
-            )
-            servers[address] = (machines[address], actor.remote())
-        self._servers = servers
+    def _folder(self, address: str) -> str:
+        return str(Path(self._data, address.replace(":", "-")))
 
+    def _find_data(self) -> dict[str, _Machine]:
+        """A machine that cannot be asked is an error, as it may be the one with the data."""
+        machines, ask = self._machines(), ray.remote(_has_data)
+        calls = [
+            ask.options(num_cpus=0, scheduling_strategy=machine.pinned()).remote(self._folder(address))
+            for address, machine in machines.items()
+        ]
+        try:
+            answers = ray.get(calls, timeout=_PLACEMENT_TIMEOUT_S)
+        except RayError as error:
+            raise Error(f"cannot find out which machines hold data in {self._data}: {error}") from error
+        return dict(machine for machine, has_data in zip(machines.items(), answers, strict=True) if has_data)
+
+    def _place(self, machines: dict[str, _Machine]) -> None:
+        """Puts an actor on each. One that finds no room is given up, so that another machine can be tried."""
+        actors = {
+            address: ray.remote(_Server)
+            .options(num_cpus=self._cpus, max_restarts=-1, scheduling_strategy=machine.pinned())
+            .remote()
+            for address, machine in machines.items()
+        }
+        calls = {actor.is_placed.remote(): address for address, actor in actors.items()}
+        for call in ray.wait(list(calls), num_returns=len(calls), timeout=_PLACEMENT_TIMEOUT_S)[1]:
+            ray.kill(actors.pop(calls[call]))
+        self._servers = self._servers | {address: (machines[address], it) for address, it in actors.items()}
+
+    def _fill_up(self) -> None:
+        """Restores the number of actors, as far as spare machines have CPUs free."""
+        alive = {node["NodeID"] for node in ray.nodes() if node["Alive"]}
+        kept = {address: server for address, server in self._servers.items() if server[0].node_id in alive}
+        for address in self._servers.keys() - kept.keys():
+            _log.warning("Ray has lost the machine of the embedps node %s", address)
+        self._servers = kept
+        if len(kept) < self._size:
+            free = available_resources_per_node()
+            spares = [
+                (address, machine)
+                for address, machine in self._machines().items()
+                if address not in kept and free.get(machine.node_id, {}).get("CPU", 0) >= self._cpus
+            ]
+            self._place(dict(spares[: self._size - len(kept)]))
+
+    def _tend(self) -> list[str]:
+        """Keeps a node running in each actor. Names the nodes that had ended."""
+        servers = self._servers
         join = ",".join(list(servers)[:_JOIN_NODES])
         calls, ended = {}, []
         for address, (machine, actor) in servers.items():
-            folder = str(Path(self._data, address.replace(":", "-")))
+            folder = self._folder(address)
             arguments = ["--listen", address, "--join", join, "--data", folder, "--zone", machine.zone]
             arguments += ["--threads", str(self._cpus), *self._arguments]
             calls[actor.keep_running.remote(arguments, self._environment)] = address
@@ -141,22 +196,80 @@ class Cluster:
     def _watch(self) -> None:
         while not self._stopping.wait(_WATCH_PERIOD_S) and ray.is_initialized():
             try:
+                self._fill_up()
                 self._tend()
             except RayError as error:
                 _log.warning("cannot watch the embedps nodes just now: %s", error)
 
-    def _form(self, arguments: Sequence[str]) -> None:
+    def _launch(self) -> None:
         self._tend()
-        # A node that cannot start, for want of a secret or a port, should not take `init`'s minutes to show.
+        # A node that cannot start, for want of a secret or a port, should not take minutes to show.
         self._stopping.wait(_WATCH_PERIOD_S)
         if ended := self._tend():
             raise Error(f"{', '.join(ended)} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set?")
+
+    def _form(self, arguments: Sequence[str]) -> None:
+        holders = self._find_data()
+        # These start alone at first, so that a start that fails leaves no folder on any other machine.
+        is_new = not (holders and self._resume(holders))
+        deadline = time.monotonic() + _PLACEMENT_TIMEOUT_S
+        self._fill_up()
+        while is_new and len(self._servers) < self._size:
+            if time.monotonic() > deadline:
+                raise Error(f"only {len(self._servers)} of {self._size} machines have {self._cpus} CPUs free")
+            self._stopping.wait(_WATCH_PERIOD_S)
+            self._fill_up()
+        self._launch()
         self._watcher.start()
-        command = [sys.executable, "-m", "embedps", "init", "--address", self.address]
-        command += ["--nodes", str(self._size), *arguments]
-        done = subprocess.run(command, capture_output=True, text=True)
-        if done.returncode != 0 and "already belongs to a cluster" not in done.stderr:
-            raise Error(f"cannot start the cluster; the nodes' own errors are in Ray's logs\n{done.stderr}")
+        if is_new:
+            done = _run("init", "--address", self.address, "--nodes", str(len(self._servers)), *arguments)
+            if done.returncode != 0:
+                raise Error(
+                    f"cannot start the cluster; the nodes' own errors are in Ray's logs\n{done.stderr}"
+                )
+
+    def _resume(self, holders: dict[str, _Machine]) -> bool:
+        """Starts the nodes that have data. Returns false if all they have is left from before any `init`."""
+        self._place({address: machine for address, machine in holders.items() if machine.cpus >= self._cpus})
+        crowded = sorted(holders.keys() - self._servers.keys())
+        no_room = (
+            f"{', '.join(crowded)} hold data, but do not have {self._cpus} CPUs free. " if crowded else ""
+        )
+        self._launch()
+        deadline, unused = time.monotonic() + _START_TIMEOUT_S, set[str]()
+        while unused != self._servers.keys():
+            for address in self._servers.keys() - unused:
+                done = _run("status", "--json", "--address", address)
+                if "belongs to no cluster" in done.stderr:
+                    unused.add(address)
+                elif done.returncode == 0:
+                    status = json.loads(done.stdout)
+                    groups = [*status["shards"], status["catalog"]]
+                    if all(2 * len(group["missing"]) < len(group["replicas"]) for group in groups):
+                        return True
+                    down = [node["address"] for node in status["nodes"] if not node["up"]]
+                    if self._servers.keys().isdisjoint(down):
+                        raise Error(
+                            f"the machines that hold data in {self._data} are no majority for every shard. "
+                            f"{no_room}Bring {', '.join(down) or 'the other disks'} back into Ray; if "
+                            "that is impossible, start these with `embedps serve` and run `embedps recover`"
+                        )
+                    break
+            if time.monotonic() > deadline:
+                raise Error(f"the nodes that hold data do not all answer; see Ray's logs\n{done.stderr}")
+            self._stopping.wait(_WATCH_PERIOD_S)
+            self._tend()
+        if crowded:
+            raise Error(f"{no_room}Free some, or lower `cpus`")
+        return False
+
+
+def _cpus_of(node: dict[str, Any]) -> float:
+    return float(node["Resources"].get("CPU", 0))
+
+
+def _run(*arguments: str) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run([sys.executable, "-m", "embedps", *arguments], capture_output=True, text=True)
 
 
 def start(
@@ -170,7 +283,11 @@ def start(
 ) -> Cluster:
     """Starts a cluster on the Ray cluster that `ray.init` has connected to, or starts it again on its data.
 
-    The nodes get this process's `EMBEDPS_*` variables, and so its secret. Zones are those that Ray knows.
+    Every machine that holds data gets a node, even beyond `nodes`. The cluster is new only if none does.
+
+    The nodes get this process's `EMBEDPS_*` variables, and Ray carries those unencrypted. With
+    `EMBEDPS_TOKEN_FILE` it carries only the path, and each node reads the secret on its own machine.
+    Zones are those that Ray knows.
 
     Args:
         data: A folder on each machine's own disk.
@@ -181,7 +298,8 @@ def start(
         init_arguments: Added to `embedps init`, such as `["--shards", "64"]`.
 
     Raises:
-        Error: The cluster did not form. Nothing is left running.
+        Error: The cluster did not form, or the machines with its data are no majority. Nothing is left
+            running.
     """
     cluster = Cluster(nodes, data, port, cpus, serve_arguments)
     try:

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, History, Loss, Member, Membership, NodeState, Phase, Relic, ReplicaReport, Settings,
-    ShardId,
+    Address, ClusterMap, Durability, History, Loss, Member, Membership, NodeState, Phase, Relic,
+    ReplicaReport, Settings, ShardId,
 };
 
 use crate::Reports;
@@ -167,6 +167,26 @@ impl<'a> Group<'a> {
     /// Whether some voter answers pulls.
     pub(crate) fn is_fresh(&self) -> bool {
         self.voters().any(|(_, replica)| replica.fresh)
+    }
+
+    /// Whether a leader hears a majority that can write, and no voter's node lacks the memory for new rows.
+    pub(crate) fn takes_pushes(&self, reports: &Reports) -> bool {
+        let Some(leader) = self.leader() else { return false };
+        let is_durable = self.id == ShardId::CATALOG || self.settings.durability == Durability::Disk;
+        let is_heard =
+            |node: &Address| self.voters().all(|(at, it)| at != leader || !it.missing.contains(node));
+        let writers = self.voters().filter(|&(node, replica)| {
+            matches!(replica.phase, Phase::Leading | Phase::Following)
+                && is_heard(node)
+                && !(is_durable && reports[node].disk_trouble)
+        });
+        let writers: Vec<_> = writers.map(|(node, _)| node).collect();
+        let is_full =
+            self.id != ShardId::CATALOG && self.voters().any(|(node, _)| reports[node].out_of_memory);
+        writers.contains(&leader)
+            && writers.len() >= self.members.majority()
+            && !is_full
+            && self.halted().next().is_none()
     }
 
     pub(crate) fn is_healthy(&self) -> bool {

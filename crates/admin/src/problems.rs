@@ -8,7 +8,8 @@ use crate::NodeStatus;
 use crate::group::{Group, sorted};
 use crate::text::{group_names, listed};
 
-const WAIT: &str = "It mends itself; wait, and take no other node down meanwhile";
+/// One survey cannot tell whether a repair advances, so it promises nothing.
+const WAIT: &str = "Wait while that advances, and take no other node down meanwhile";
 const IF_IT_LASTS: &str = "If it makes no progress for minutes, lower the load, and see docs/recovery.md";
 
 /// The gravest first.
@@ -155,7 +156,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     }
     let behind = sorted(group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node));
     let learners: Vec<_> = group.members.learners.iter().map(|learner| &learner.node).collect();
-    if !missing.is_empty() {
+    let is_stuck =
+        |address: &&&Address| nodes.iter().any(|node| node.disk_trouble && node.address == ***address);
+    let stuck: Vec<_> = behind.iter().chain(&learners).filter(is_stuck).collect();
+    if !stuck.is_empty() {
+        format!("the replica on {} gains nothing until the disk there works again", listed(&stuck))
+    } else if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {
         format!("catching up on {}. {WAIT}. {IF_IT_LASTS}", listed(&behind))

@@ -18,6 +18,8 @@ use crate::{EventStatus, HotIdStatus, Reports, Silences, Times, lately, outliers
 pub struct Status {
     /// Every shard, and the catalog, has a leader and all its replicas, caught up.
     pub healthy: bool,
+    /// It is healthy, every shard takes pushes, and there are no problems. `status --check` goes by this.
+    pub well: bool,
     /// Some replica is still to be built or removed.
     pub moving: bool,
     /// What is wrong, and what to do about it.
@@ -54,6 +56,8 @@ pub struct NodeStatus {
     pub why_silent: Option<String>,
     /// Whether it runs, and would not talk to this command.
     pub turned_away: bool,
+    /// The release that it runs.
+    pub version: Option<String>,
     pub zone: String,
     pub state: NodeState,
     /// Whether it gets no new replicas, because one has lagged there and gained nothing.
@@ -84,6 +88,8 @@ pub struct GroupStatus {
     pub healthy: bool,
     /// Whether some replica answers pulls.
     pub serving: bool,
+    /// Whether it can save pushes, or for the catalog changes to the map.
+    pub takes_pushes: bool,
     /// Whether it has lost acknowledged pushes, and refuses everybody until `embedps recover`.
     pub halted: bool,
     pub leader: Option<Address>,
@@ -144,7 +150,7 @@ impl Status {
     /// As [`Self::assemble`], where it is known why some nodes gave no report.
     pub fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
         let groups = groups(map, reports);
-        let mut shards: Vec<_> = groups.values().map(GroupStatus::of).collect();
+        let mut shards: Vec<_> = groups.values().map(|group| GroupStatus::of(group, reports)).collect();
         let healthy = shards.iter().all(|group| group.healthy);
         let catalog = shards.pop().expect("the catalog has the highest number");
 
@@ -187,8 +193,10 @@ impl Status {
             weight_bytes: rows.get(&table.id).map_or(0, |rows| rows * u64::from(table.spec.dim) * 4),
         });
 
+        let takes_pushes = shards.iter().chain([&catalog]).all(|group| group.takes_pushes);
         Self {
             healthy,
+            well: healthy && takes_pushes && problems.is_empty(),
             moving: groups.values().any(Group::is_moving),
             problems,
             warnings,
@@ -223,6 +231,7 @@ impl NodeStatus {
             up: report.is_some(),
             why_silent: None,
             turned_away: false,
+            version: report.map(|report| report.activity.version.clone()),
             zone: info.zone.clone(),
             state: info.state,
             stalled: info.stalled,
@@ -243,11 +252,12 @@ impl NodeStatus {
 }
 
 impl GroupStatus {
-    fn of(group: &Group) -> Self {
+    fn of(group: &Group, reports: &Reports) -> Self {
         Self {
             id: group.id,
             healthy: group.is_healthy(),
             serving: group.is_fresh(),
+            takes_pushes: group.takes_pushes(reports),
             halted: group.halted().next().is_some(),
             leader: group.leader().cloned(),
             replicas: group.members.voters.iter().map(|voter| voter.node.clone()).collect(),

@@ -1,5 +1,6 @@
 //! The status in words and columns, short enough to read however large the cluster is.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use bytesize::ByteSize;
@@ -29,18 +30,13 @@ impl Display for Count {
 
 impl Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let verdict = match (self.healthy, self.groups().all(|group| group.serving)) {
-            (true, _) => "healthy",
-            (false, true) => "DEGRADED, with every shard serving",
-            (false, false) if self.shards.iter().all(|shard| shard.serving) => "WITHOUT ITS CATALOG",
-            (false, false) => "UNAVAILABLE on some shards",
-        };
-        let moving = if self.moving { "; replicas are being moved" } else { "" };
-        writeln!(f, "Cluster {} is {verdict}{moving}.", self.cluster)?;
+        let moving = if self.moving { "; some replicas have yet to be moved" } else { "" };
+        writeln!(f, "Cluster {} is {}{moving}.", self.cluster, self.verdict())?;
         let up = self.nodes.iter().filter(|node| node.up).count();
         let kept = if self.durability == Durability::Disk { "on disk" } else { "in memory" };
         let (nodes, shards, replicas) = (self.nodes.len(), self.shards.len(), self.replicas);
-        writeln!(f, "Nodes up: {up} of {nodes}. Shards: {shards}. Replicas of each: {replicas}, {kept}.")?;
+        write!(f, "Nodes up: {up} of {nodes}. Shards: {shards}. Replicas of each: {replicas}, {kept}.")?;
+        writeln!(f, " {}", self.versions())?;
         if !self.problems.is_empty() || !self.warnings.is_empty() {
             writeln!(f)?;
             self.problems.iter().chain(&self.warnings).try_for_each(|problem| writeln!(f, "! {problem}."))?;
@@ -55,7 +51,7 @@ impl Display for Status {
         write!(f, "\n{}", columns(head, shown.map(node_line)))?;
         let shown = select(self.groups(), |group| {
             let is_rebuilt = group.members.iter().any(|member| !member.voter);
-            (!group.healthy || group.hot || is_rebuilt, group.load.rows_per_s())
+            (!group.healthy || !group.takes_pushes || group.hot || is_rebuilt, group.load.rows_per_s())
         });
         write!(f, "\n{}", columns(["SHARD", "ROWS", "ROWS/S", "REPLICAS (* leads)"], shown.map(group_line)))?;
         if nodes.max(shards + 1) > MAX_LINES {
@@ -69,6 +65,31 @@ impl Display for Status {
 }
 
 impl Status {
+    /// The gravest thing that is true.
+    fn verdict(&self) -> String {
+        let refusing = self.shards.iter().filter(|shard| !shard.takes_pushes).count();
+        match () {
+            () if self.shards.iter().any(|shard| !shard.serving) => "UNAVAILABLE on some shards".into(),
+            () if refusing > 0 => format!("REFUSING PUSHES on {refusing} of {} shards", self.shards.len()),
+            () if !self.catalog.serving || !self.catalog.takes_pushes => "WITHOUT ITS CATALOG".into(),
+            () if !self.well => "DEGRADED, with every shard serving".into(),
+            () => "healthy".into(),
+        }
+    }
+
+    /// During an upgrade, it names the nodes of each release.
+    fn versions(&self) -> String {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            node.version.iter().for_each(|version| nodes.entry(version).or_default().push(&node.address));
+        }
+        let each = nodes.iter().map(|(version, on)| match nodes.len() {
+            1 => format!("{version} on the nodes; "),
+            _ => format!("{version} on {}; ", listed(on)),
+        });
+        format!("Versions: {}{} of this command.", each.collect::<String>(), env!("CARGO_PKG_VERSION"))
+    }
+
     fn fmt_lately(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(ids) = self.hot_ids.as_ref().filter(|ids| !ids.is_empty()) {
             let lines = ids.iter().take(MAX_HOT_IDS).map(|hot| {

@@ -14,13 +14,18 @@ pub(crate) async fn init(args: args::Init) -> Outcome {
     show(args.cluster.admin()?.init(args.nodes, settings, args.timeout, tell).await?)
 }
 
-/// Succeeds whenever it can say how the cluster is, well or not.
+/// Without `--check`, it succeeds whenever it can say how the cluster is, well or not.
 pub(crate) async fn status(args: args::Status) -> Outcome {
     if args.page_key {
         return show(Credentials::from_env()?.page_key()? + "\n");
     }
     let status = args.cluster.admin()?.status().await?;
-    if args.json { show(serde_json::to_string_pretty(&status)? + "\n") } else { show(status) }
+    if args.json {
+        show(serde_json::to_string_pretty(&status)? + "\n")?
+    } else {
+        show(&status)?
+    }
+    if args.check && !status.well { Err("not all is well with the cluster".into()) } else { Ok(()) }
 }
 
 pub(crate) fn token(args: args::Token) -> Outcome {

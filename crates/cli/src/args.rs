@@ -201,6 +201,9 @@ pub(crate) struct Status {
     /// Print everything, as JSON
     #[arg(long)]
     pub(crate) json: bool,
+    /// Exit with 1 unless the cluster is healthy, takes pushes and has no problems
+    #[arg(long, conflicts_with = "page_key")]
+    pub(crate) check: bool,
     /// Only print the key for which the status page shows the hottest IDs
     #[arg(long, conflicts_with = "json")]
     pub(crate) page_key: bool,

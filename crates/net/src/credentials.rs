@@ -7,8 +7,9 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use embedps_protocol::{ClaimKeys, Role};
+use embedps_protocol::{Address, ClaimKeys, Role};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -24,6 +25,7 @@ struct Shared {
     sources: Sources,
     is_node: bool,
     held: watch::Sender<Arc<Held>>,
+    has_rejected_files: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -31,6 +33,7 @@ pub(crate) struct Held {
     /// At least one, and all of one role.
     secrets: Vec<Secret>,
     certificates: Certificates,
+    expiry_s: Option<u64>,
     pub(crate) connector: Option<TlsConnector>,
     pub(crate) acceptor: Option<TlsAcceptor>,
 }
@@ -58,7 +61,9 @@ impl Held {
         let connector = certificates.authorities.as_deref().map(tls::connector).transpose()?;
         let acceptor =
             certificates.identity.as_ref().map(|(chain, key)| tls::acceptor(chain, key)).transpose()?;
-        Ok(Self { secrets, certificates, connector, acceptor })
+        let expiry_s =
+            certificates.of_node().and_then(|(authorities, chain)| tls::expiry_s(authorities, chain));
+        Ok(Self { secrets, certificates, expiry_s, connector, acceptor })
     }
 
     pub(crate) fn secrets(&self) -> &[Secret] {
@@ -88,14 +93,24 @@ impl Credentials {
         let certificates = sources.read_certificates(is_node)?;
         let secrets = sources.parse_secrets(&sources.read_secrets()?)?;
         let held = watch::Sender::new(Arc::new(Held::new(secrets, certificates)?));
-        Ok(Self(Arc::new(Shared { sources, is_node, held })))
+        Ok(Self(Arc::new(Shared { sources, is_node, held, has_rejected_files: false.into() })))
     }
 
     /// Reads the files again, which blocks. The secrets and the certificates are replaced independently.
     pub fn reload(&self) -> Reloaded {
+        self.reload_for(None)
+    }
+
+    /// As [`Self::reload`], for the node of this name. It takes no certificate that its callers would turn down.
+    pub fn reload_as(&self, name: &Address) -> Reloaded {
+        self.reload_for(Some(name))
+    }
+
+    fn reload_for(&self, name: Option<&Address>) -> Reloaded {
         let old = self.held();
         let mut new = Held::clone(&old);
-        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new)];
+        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new, name)];
+        self.0.has_rejected_files.store(results.iter().any(Result::is_err), Relaxed);
         let has_changed = new.secrets != old.secrets || new.certificates != old.certificates;
         if has_changed {
             self.0.held.send_replace(Arc::new(new));
@@ -119,12 +134,33 @@ impl Credentials {
         Ok(())
     }
 
-    fn reload_certificates(&self, held: &mut Held) -> Result<(), SettingError> {
+    fn reload_certificates(&self, held: &mut Held, name: Option<&Address>) -> Result<(), SettingError> {
         let certificates = self.0.sources.read_certificates(self.0.is_node)?;
         if certificates != held.certificates {
+            if let Some(((authorities, chain), name)) = certificates.of_node().zip(name) {
+                tls::check(authorities, chain, name)?;
+            }
             *held = Held::new(held.secrets.clone(), certificates)?;
         }
         Ok(())
+    }
+
+    /// Fails if callers would turn down the certificate in use, when they dial this name.
+    pub fn check_certificate(&self, name: &Address) -> Result<(), SettingError> {
+        let held = self.held();
+        held.certificates
+            .of_node()
+            .map_or(Ok(()), |(authorities, chain)| tls::check(authorities, chain, name))
+    }
+
+    /// When the node's certificate ends, in seconds since 1970.
+    pub fn certificate_expiry_s(&self) -> Option<u64> {
+        self.held().expiry_s
+    }
+
+    /// Whether the last reading of the files found a fault.
+    pub fn has_rejected_files(&self) -> bool {
+        self.0.has_rejected_files.load(Relaxed)
     }
 
     /// Whether there is anything to read again.

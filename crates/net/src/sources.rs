@@ -49,6 +49,13 @@ pub(crate) struct Certificates {
     pub(crate) identity: Option<(Vec<u8>, Vec<u8>)>,
 }
 
+impl Certificates {
+    /// The authorities and the node's certificates, if this is a node under TLS.
+    pub(crate) fn of_node(&self) -> Option<(&[u8], &[u8])> {
+        Some((self.authorities.as_ref()?, &self.identity.as_ref()?.0))
+    }
+}
+
 /// The environment's names for the fields.
 #[allow(missing_docs)]
 impl Sources {

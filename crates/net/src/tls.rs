@@ -5,15 +5,21 @@
 //! only the channel's two ends know, so whoever relays it into another channel gains nothing.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_protocol::Address;
-use rustls::client::Resumption;
+use rustls::Error::InvalidCertificate;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::version::TLS13;
-use rustls::{ClientConfig, ConnectionCommon, InvalidMessage, RootCertStore, ServerConfig};
+use rustls::{
+    CertificateError as Fault, ClientConfig, ConnectionCommon, InvalidMessage, RootCertStore, ServerConfig,
+};
 use tokio::io::{AsyncReadExt, BufReader, Join, Take, join};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -29,15 +35,22 @@ const BUFFER_BYTES: usize = 32 << 10;
 const STRANGER_BYTES: u64 = 12 << 10;
 /// From RFC 9266.
 const BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
+/// Just after the year 9999, and so later than any time that a certificate can name.
+const LAST_TIME: Duration = Duration::from_secs(253_402_300_800);
 
 type Socket = Join<BufReader<Take<OwnedReadHalf>>, OwnedWriteHalf>;
 pub(crate) type Accepted = server::TlsStream<Socket>;
 
-pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError> {
+fn roots(authorities: &[u8]) -> Result<RootCertStore, SettingError> {
     let mut roots = RootCertStore::empty();
     for certificate in certificates(Sources::TLS_CA, authorities)? {
         roots.add(certificate).map_err(|error| SettingError::new(Sources::TLS_CA, error))?;
     }
+    Ok(roots)
+}
+
+pub(crate) fn connector(authorities: &[u8]) -> Result<TlsConnector, SettingError> {
+    let roots = roots(authorities)?;
     let builder = ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&TLS13]);
     let mut config = builder.expect("ring has TLS 1.3").with_root_certificates(roots).with_no_client_auth();
     // Every connection checks the certificate anew.
@@ -57,6 +70,61 @@ pub(crate) fn acceptor(chain: &[u8], key: &[u8]) -> Result<TlsAcceptor, SettingE
     })?;
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
+}
+
+/// Judges a node's certificate as a caller will, who dials this address and trusts these authorities.
+pub(crate) fn check(authorities: &[u8], chain: &[u8], address: &Address) -> Result<(), SettingError> {
+    let name = server_name(address).map_err(|error| SettingError::new(Sources::TLS_CERT, error))?;
+    let Err(error) = verify(authorities, chain, &name, UnixTime::now())? else { return Ok(()) };
+    // The library's own words include the present time, so the same fault would look new at every reading.
+    let why = match error {
+        InvalidCertificate(Fault::Expired | Fault::ExpiredContext { .. }) => "has expired".into(),
+        InvalidCertificate(Fault::NotValidYet | Fault::NotValidYetContext { .. }) => {
+            "is not valid yet".into()
+        }
+        InvalidCertificate(Fault::NotValidForName | Fault::NotValidForNameContext { .. }) => {
+            format!("lacks the node's name, {}", name.to_str())
+        }
+        InvalidCertificate(Fault::UnknownIssuer | Fault::BadSignature) => {
+            format!("is not signed by an authority in {}", Sources::TLS_CA)
+        }
+        other => format!("is of no use: {other}"),
+    };
+    Err(SettingError::new(Sources::TLS_CERT, format!("the certificate {why}")))
+}
+
+/// When the first of the chain's certificates ends, in seconds since 1970.
+///
+/// The verifier names the end of whichever has expired, so it is asked about ever earlier times. That spares a parser.
+pub(crate) fn expiry_s(authorities: &[u8], chain: &[u8]) -> Option<u64> {
+    let (anybody, mut end) = (ServerName::from(Ipv4Addr::UNSPECIFIED), None);
+    loop {
+        let time = end.unwrap_or(UnixTime::since_unix_epoch(LAST_TIME));
+        match verify(authorities, chain, &anybody, time).ok()? {
+            Err(InvalidCertificate(Fault::ExpiredContext { not_after, .. })) if not_after < time => {
+                end = Some(not_after)
+            }
+            _ => return end.map(|end| end.as_secs()),
+        }
+    }
+}
+
+fn verify(
+    authorities: &[u8],
+    chain: &[u8],
+    name: &ServerName,
+    time: UnixTime,
+) -> Result<Result<(), rustls::Error>, SettingError> {
+    let verifier =
+        WebPkiServerVerifier::builder_with_provider(roots(authorities)?.into(), provider()).build();
+    let verifier = verifier.map_err(|error| SettingError::new(Sources::TLS_CA, error))?;
+    let chain = certificates(Sources::TLS_CERT, chain)?;
+    Ok(verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], time).map(drop))
+}
+
+fn server_name(address: &Address) -> io::Result<ServerName<'static>> {
+    let host = address.as_str().rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
+    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
 // It is deprecated for lack of a post-quantum key exchange. SECURITY.md says so.
@@ -79,9 +147,7 @@ pub(crate) async fn connect(
     address: &Address,
     stream: TcpStream,
 ) -> Result<client::TlsStream<Socket>, Error> {
-    let host = address.as_str().rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
-    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    connector.connect(name, socket(stream, u64::MAX)).await.map_err(explain)
+    connector.connect(server_name(address)?, socket(stream, u64::MAX)).await.map_err(explain)
 }
 
 /// The stream ends after [`STRANGER_BYTES`], unless it is passed to [`trust`].

@@ -7,6 +7,7 @@
 //! Every request passes through here, and one that its connection's role does not allow goes no further.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -16,7 +17,9 @@ use embedps_protocol::{Answer, Decline, Refusal, Response, Role};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::audit;
 use crate::inbox::Inbox;
+use crate::lobby::complain;
 use crate::quota::{Guest, Pool};
 
 /// While more than this waits for a client, none of its requests is read.
@@ -41,6 +44,7 @@ pub(crate) struct Clients {
 #[derive(Clone)]
 pub(crate) struct Outlet {
     outbox: Outbox,
+    from: SocketAddr,
     role: Role,
     /// Its role's room for the answers to clients that keep up.
     reserve: Pool,
@@ -62,10 +66,10 @@ impl Drop for Paid {
 }
 
 impl Outlet {
-    fn new(role: Role, reserve: Pool) -> Self {
+    fn new(from: SocketAddr, role: Role, reserve: Pool) -> Self {
         // There is room for acknowledgements even behind the largest answer.
         let outbox = Outbox::new(MAX_MESSAGE_BYTES + MAX_UNREAD_BYTES);
-        Self { outbox, role, reserve, paid_chunks: Arc::default() }
+        Self { outbox, from, role, reserve, paid_chunks: Arc::default() }
     }
 
     fn pay(&self, chunks: usize, room: OwnedSemaphorePermit) -> Paid {
@@ -90,6 +94,10 @@ impl Clients {
 
     pub(crate) fn close(&mut self, id: ConnectionId) {
         self.outlets.remove(&id);
+    }
+
+    pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {
+        self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
     }
 
     /// A client asks again for what it does not get.
@@ -151,16 +159,18 @@ impl Drop for Open<'_> {
 /// Serves one connection until it ends.
 pub(crate) async fn serve(
     id: ConnectionId,
+    from: SocketAddr,
     mut reader: Reader,
     mut writer: Writer,
     guest: Guest,
     inbox: &Inbox,
 ) -> Result<(), Error> {
-    let open = Open { id, outlet: Outlet::new(guest.role, guest.reserve()), inbox };
+    let open = Open { id, outlet: Outlet::new(from, guest.role, guest.reserve()), inbox };
     inbox.opened(id, open.outlet.clone());
     tokio::select! {
         result = read_requests(&open, &guest, &mut reader) => result,
         result = writer.drain(&open.outlet.outbox) => result,
+        () = guest.displaced() => Ok(()),
     }
 }
 
@@ -174,6 +184,9 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
         if guest.role >= needed {
             open.inbox.request(open.id, request, room);
         } else {
+            if let Some(wish) = audit::describe(&request.op, None) {
+                complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));
+            }
             let why = format!("this needs {needed}, and the client has {}", guest.role);
             let result = Ok(Answer::Refused(Refusal::Invalid(why)));
             let _ = open.outlet.outbox.send(Response {
@@ -202,7 +215,7 @@ mod tests {
     }
 
     fn open(clients: &mut Clients, id: u64, role: Role, reserve: &Pool) -> Outlet {
-        let outlet = Outlet::new(role, reserve.clone());
+        let outlet = Outlet::new(([127, 0, 0, 1], 0).into(), role, reserve.clone());
         clients.open(ConnectionId(id), outlet.clone());
         outlet
     }

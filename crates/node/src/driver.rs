@@ -22,7 +22,7 @@ use crate::peers::Peers;
 use crate::rows::Rows;
 use crate::seeds::Seeds;
 use crate::watch::Watch;
-use crate::{Error, machine};
+use crate::{Error, audit, machine};
 
 /// From each queue in one batch, so that none starves another.
 const BATCH_INPUTS: usize = 256;
@@ -149,6 +149,8 @@ impl Driver {
             totals: self.watch.totals.clone(),
             response_bytes: self.clients.queued_bytes(),
             peer_bytes: self.peers.queued_bytes(),
+            certificate_expiry_s: self.credentials.certificate_expiry_s(),
+            are_credentials_rejected: self.credentials.has_rejected_files(),
         }
     }
 
@@ -158,6 +160,11 @@ impl Driver {
             FromClient::Request(id, request, screened, queued, _room) => {
                 let now = now();
                 self.watch.request(now, id, &request);
+                if let Some(wish) = audit::describe(&request.op, self.node.map().map(AsRef::as_ref))
+                    && let Some((from, role)) = self.clients.caller(id)
+                {
+                    tracing::info!("{from}, with {role}, asks to {wish}");
+                }
                 self.node.note_request_wait(now - queued);
                 self.node.handle_screened_request(now, id, request, screened);
             }

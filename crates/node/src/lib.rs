@@ -9,6 +9,7 @@
 //! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of
 //! about a millisecond, so a heartbeat is not held up by rows even where everything shares one thread.
 
+mod audit;
 mod clients;
 mod driver;
 mod express;
@@ -148,6 +149,9 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         None => None,
     };
     let address = options.advertise.unwrap_or_else(|| port.name());
+    if let Err(fault) = options.credentials.check_certificate(&address) {
+        tracing::warn!("callers will turn this node down: {fault}");
+    }
 
     let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
     let (inbox, inputs) = inbox::new(budget.inbox_bytes());

@@ -8,7 +8,7 @@ use embedps_protocol::codec::MAX_MESSAGE_BYTES;
 use embedps_replica::Limits;
 
 use crate::machine::{Disk, descriptor_limit};
-use crate::quota::{Quota, Quotas};
+use crate::quota::{Overflow, Pool, Quota, Quotas};
 
 /// What a stranger's connection can hold at worst, under TLS.
 const STRANGER_BYTES: usize = 64 << 10;
@@ -56,7 +56,7 @@ impl Budget {
         (self.handshakes() / 2).clamp(1, MAX_HTTP_CONNECTIONS)
     }
 
-    /// With the strangers' connections, these leave an eighth of the descriptors for files, nodes and operators.
+    /// With the strangers' connections, these leave an eighth of the descriptors for files and nodes.
     pub(crate) fn quotas(&self) -> Quotas {
         let most = ((self.row_bytes + self.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
         let connections = |divisor| most.min(descriptor_limit() / divisor);
@@ -66,6 +66,8 @@ impl Budget {
             owner: Quota::new(usize::MAX, push_bytes, answer_bytes),
             train: Quota::new(connections(2), push_bytes, answer_bytes),
             read: Quota::new(connections(8), self.share(32, MAX_MESSAGE_BYTES), answer_bytes),
+            descriptors: Pool::new((descriptor_limit() / 2).min(u32::MAX as usize)),
+            overflow: Overflow::new(descriptor_limit() / 32),
         }
     }
 
@@ -87,6 +89,7 @@ impl Budget {
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
             log_bytes,
+            log_block_bytes: embedps_store::BLOCK_BYTES,
             log_entries: self.slack_bytes / 8 / INDEXED_ENTRY_BYTES,
             min_checkpoint_log_bytes: usual.min_checkpoint_log_bytes.min(log_bytes / 4),
             ..usual

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Connection, Credentials, Error, Purpose};
-use embedps_protocol::Role;
 use embedps_protocol::peer::Lane;
+use embedps_protocol::{Address, Role};
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -48,9 +48,11 @@ pub(crate) fn spawn(
     express: Express,
 ) -> io::Result<()> {
     if credentials.has_files() {
-        let credentials = credentials.clone();
+        let (credentials, name) = (credentials.clone(), own.get().name);
         // A thread of its own, because the files may be on a filesystem that hangs.
-        std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(&credentials))?;
+        std::thread::Builder::new()
+            .name("credentials".into())
+            .spawn(move || keep_reloading(&credentials, &name))?;
     }
     let door = Arc::new(Door {
         own,
@@ -86,18 +88,24 @@ impl Door {
         let _entered = self.workers.enter();
         let (door, role) = (self.clone(), connection.pass.role);
         self.express.spawn(purpose == Purpose::Peer(Lane::Control), async move {
-            door.serve(id, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
+            door.serve(id, from, purpose, connection).await.unwrap_or_else(|error| ended(from, &error));
         });
         Ok(role > Role::Read)
     }
 
-    async fn serve(&self, id: ConnectionId, purpose: Purpose, connection: Connection) -> Result<(), Error> {
+    async fn serve(
+        &self,
+        id: ConnectionId,
+        from: SocketAddr,
+        purpose: Purpose,
+        connection: Connection,
+    ) -> Result<(), Error> {
         let Connection { reader, writer, pass, .. } = connection;
         let serving = async {
             match purpose {
                 Purpose::Peer(lane) => self.exchange.answer(lane, reader, writer).await,
                 Purpose::Client => match self.quotas.admit(pass.role) {
-                    Some(guest) => clients::serve(id, reader, writer, guest, &self.inbox).await,
+                    Some(guest) => clients::serve(id, from, reader, writer, guest, &self.inbox).await,
                     None => Ok(()),
                 },
             }
@@ -113,11 +121,11 @@ fn ended(from: SocketAddr, error: &Error) {
     }
 }
 
-fn keep_reloading(credentials: &Credentials) {
+fn keep_reloading(credentials: &Credentials, name: &Address) {
     let mut last_errors = Vec::new();
     loop {
         std::thread::sleep(RELOAD_PERIOD);
-        let reloaded = credentials.reload();
+        let reloaded = credentials.reload_as(name);
         if reloaded.has_changed {
             tracing::info!(secrets = credentials.count(), "the credentials have been replaced");
         }

@@ -4,12 +4,16 @@
 //! is paid for by callers who turn out to be welcome. Without those, the newcomer gets in at once, and the host with the
 //! most connections loses its oldest. So sockets that are held open in silence lock nobody out, and a flood from one
 //! host pushes out only itself.
+//!
+//! A TLS greeting costs the node far more than it costs the caller. So the hosts take turns: each begins one visit in a
+//! round of the thread's tasks, while every round accepts many. A flood then waits in here, where it can be pushed out
+//! for nothing, and not in the kernel's queue, where everybody would wait behind it.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::panic::Location;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
@@ -30,9 +34,15 @@ type Seat = (IpAddr, u64);
 struct Lobby {
     /// Also those that have been pushed out and have not yet closed their socket.
     tasks: JoinSet<(Seat, bool)>,
-    hosts: BTreeMap<IpAddr, BTreeMap<u64, AbortHandle>>,
+    hosts: BTreeMap<IpAddr, Host>,
     seated: usize,
     patience: Duration,
+}
+
+#[derive(Default)]
+struct Host {
+    tasks: BTreeMap<u64, AbortHandle>,
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// Runs `attend` for each caller, on a new thread, until the process ends. It gets the caller's number too,
@@ -104,13 +114,20 @@ impl Lobby {
     }
 
     fn seat(&mut self, (host, number): Seat, visit: impl Future<Output = bool> + Send + 'static) {
-        let task = self.tasks.spawn(async move { ((host, number), visit.await) });
-        self.hosts.entry(host).or_default().insert(number, task);
+        let Host { tasks, turn } = self.hosts.entry(host).or_default();
+        let turn = turn.clone();
+        let task = self.tasks.spawn(async move {
+            let turn = turn.lock().await;
+            tokio::task::yield_now().await;
+            drop(turn);
+            ((host, number), visit.await)
+        });
+        tasks.insert(number, task);
         self.seated += 1;
     }
 
     fn push_out(&mut self) {
-        let oldest = self.hosts.iter().filter_map(|(host, tasks)| {
+        let oldest = self.hosts.iter().filter_map(|(host, Host { tasks, .. })| {
             let (number, task) = tasks.first_key_value()?;
             Some((tasks.len(), (*host, *number), task))
         });
@@ -124,7 +141,7 @@ impl Lobby {
     fn vacate(&mut self, ended: Result<(Seat, bool), JoinError>) {
         let Ok(((host, number), was_welcome)) = ended else { return };
         self.patience = MAX_PATIENCE.min(self.patience + PATIENCE_PER_WELCOME * u32::from(was_welcome));
-        let Some(tasks) = self.hosts.get_mut(&host) else { return };
+        let Some(Host { tasks, .. }) = self.hosts.get_mut(&host) else { return };
         self.seated -= usize::from(tasks.remove(&number).is_some());
         if tasks.is_empty() {
             self.hosts.remove(&host);

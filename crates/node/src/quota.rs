@@ -2,18 +2,21 @@
 //!
 //! Each role has a quota of its own, so readers that misbehave take nothing from trainers, and neither can
 //! lock out nodes and operators. Those hold the cluster's secret, with which one may as well stop the
-//! cluster, so they may have any number of connections, and their requests wait for nobody's.
+//! cluster, so their requests wait for nobody's. But workers may hold the secret too, and so its connections share
+//! the trainers' descriptors. When those are gone, a few more are left in which the newest caller displaces the oldest.
+//! A command needs its connection only for a moment, so it gets in however many workers there are.
 //!
 //! Of a request that is too large for the node, only the head is kept. That is enough to refuse it.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
 use embedps_protocol::{Request, Role};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::lobby::complain;
@@ -30,6 +33,33 @@ pub(crate) struct Quotas {
     pub(crate) owner: Arc<Quota>,
     pub(crate) train: Arc<Quota>,
     pub(crate) read: Arc<Quota>,
+    /// For the connections of trainers and of those who hold the secret.
+    pub(crate) descriptors: Pool,
+    pub(crate) overflow: Overflow,
+}
+
+/// The places for callers who hold the secret and find no descriptor left.
+pub(crate) struct Overflow {
+    places: usize,
+    /// The oldest first.
+    guests: Mutex<VecDeque<Weak<Notify>>>,
+}
+
+impl Overflow {
+    pub(crate) fn new(places: usize) -> Self {
+        Self { places, guests: Mutex::default() }
+    }
+
+    fn enter(&self, displace: &Arc<Notify>) {
+        let mut guests = self.guests.lock().expect("a panic aborts the process");
+        guests.retain(|guest| guest.strong_count() > 0);
+        if guests.len() >= self.places
+            && let Some(oldest) = guests.pop_front().and_then(|oldest| oldest.upgrade())
+        {
+            oldest.notify_one();
+        }
+        guests.push_back(Arc::downgrade(displace));
+    }
 }
 
 /// What all connections of one role share.
@@ -41,7 +71,7 @@ pub(crate) struct Quota {
     answers: Pool,
 }
 
-/// Room, in bytes. Its clones share it.
+/// Room, in bytes or descriptors. Its clones share it.
 #[derive(Clone)]
 pub(crate) struct Pool {
     room: Arc<Semaphore>,
@@ -52,7 +82,9 @@ pub(crate) struct Pool {
 pub(crate) struct Guest {
     pub(crate) role: Role,
     quota: Arc<Quota>,
+    displace: Arc<Notify>,
     _place: OwnedSemaphorePermit,
+    _descriptor: Option<OwnedSemaphorePermit>,
 }
 
 /// A request that has been read.
@@ -70,11 +102,16 @@ impl Quotas {
             Role::Train => &self.train,
             Role::Read => &self.read,
         };
-        let Ok(permit) = quota.connections.clone().try_acquire_owned() else {
+        let (place, displace) = (quota.connections.clone().try_acquire_owned().ok(), Arc::default());
+        let descriptor = (role > Role::Read).then(|| self.descriptors.try_take(1)).flatten();
+        if place.is_none() || (role > Role::Read && descriptor.is_none()) {
             complain(format_args!("too many connections with {role}; raise `ulimit -n` or --memory-limit"));
-            return None;
-        };
-        Some(Guest { role, quota: quota.clone(), _place: permit })
+            if role != Role::Owner {
+                return None;
+            }
+            self.overflow.enter(&displace);
+        }
+        Some(Guest { role, quota: quota.clone(), displace, _place: place?, _descriptor: descriptor })
     }
 }
 
@@ -110,6 +147,11 @@ impl Pool {
 }
 
 impl Guest {
+    /// Ends when the connection must make way for a newer one.
+    pub(crate) async fn displaced(&self) {
+        self.displace.notified().await;
+    }
+
     pub(crate) fn reserve(&self) -> Pool {
         self.quota.answers.clone()
     }

@@ -12,6 +12,8 @@ use crate::{Address, ShardId};
 /// Measured by the node's driver. A time is `None` if too little happened to tell.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
+    /// The release that the node runs.
+    pub version: String,
     /// Of the shards that clients asked it about.
     pub loads: Vec<(ShardId, Load)>,
     /// The mean time from taking a pull to having its rows.

@@ -86,6 +86,8 @@ pub struct Limits {
 
     /// The most log that the node keeps on disk. Checkpoints start well before, and pushes wait at it.
     pub log_bytes: u64,
+    /// Each write to the log takes a multiple of this on the disk, however little it holds.
+    pub log_block_bytes: u64,
     /// Each entry on the disk takes some memory too. Checkpoints keep them to about this many, however small they are.
     pub log_entries: u64,
     /// Log smaller than this is never a reason for a checkpoint.
@@ -195,6 +197,7 @@ impl Default for Limits {
             sessions: 65_536,
             session_bytes: usize::MAX,
             log_bytes: 16 << 30,
+            log_block_bytes: 1,
             log_entries: u64::MAX,
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),

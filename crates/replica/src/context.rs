@@ -265,6 +265,7 @@ impl Context {
         self.is_batch_urgent = false;
         if let Some((ticket, records)) = self.batch.take() {
             self.counters.log_syncs += 1;
+            self.log_offset = self.log_offset.next_multiple_of(self.limits.log_block_bytes);
             self.unsynced.push_back((ticket, self.now));
             self.outputs.push(Output::Log(LogOp::Write { ticket, records }));
         }

@@ -19,7 +19,7 @@ use crate::FileError;
 use crate::error::Action;
 
 /// No disk in use has larger sectors, so a torn write harms no block but its own.
-pub(crate) const BLOCK_BYTES: u64 = 4096;
+pub const BLOCK_BYTES: u64 = 4096;
 pub(crate) static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
 /// Less than this is cheaper to copy than to write from where it lies.
 pub(crate) const IN_PLACE_BYTES: usize = 128 << 10;

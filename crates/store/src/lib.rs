@@ -34,6 +34,7 @@ use embedps_replica::disk::{CheckpointOp, DiskEvent, Found, LogOp};
 
 use crate::checkpoint::Checkpoints;
 pub use crate::error::{FileError, OpenError};
+pub use crate::files::BLOCK_BYTES;
 use crate::files::Disk;
 use crate::folder::Lock;
 use crate::mark::Mark;

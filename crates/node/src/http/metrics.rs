@@ -90,7 +90,13 @@ fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
     let is_ready = readiness::judge(node, snapshot.map.as_deref()).is_ok();
     let pulled = node.activity.loads.iter().map(|(shard, load)| (load.pulled_rows_per_s as u64, *shard));
     let (busiest_rows_per_s, busiest) = pulled.max().unwrap_or((0, ShardId(0)));
+    let groups = snapshot.map.as_ref().map_or(0, |map| map.placements().count() as u64);
     for (name, value, help) in [
+        ("cluster_shards", groups, "In the whole cluster, the catalog included; 0 before init"),
+        ("certificate_expiry_timestamp_seconds", snapshot.certificate_expiry_s.unwrap_or(0),
+            "When the certificate in use ends; 0 without TLS"),
+        ("credentials_rejected", snapshot.are_credentials_rejected.into(),
+            "1 while a renewed certificate or secret is of no use, so that the old one stays"),
         ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
         ("ready", is_ready.into(), "1 while /readyz says so"),
         ("map_version", node.map_version, "Of the cluster map here; 0 before init"),
@@ -125,6 +131,7 @@ fn register_replicas(registry: &mut Registry, node: &NodeReport) {
     let progress: Vec<_> = replicas().filter_map(|at| at.gauges.progress).collect();
     let progress = if progress.is_empty() { 1.0 } else { progress.iter().sum::<f32>() / progress.len() as f32 };
     for (name, value, help) in [
+        ("shards_led", count(&|at| at.phase == Phase::Leading && at.fresh), "Leaders here that a majority has lately confirmed"),
         ("replicas_not_serving", count(&|at| !at.fresh), "Replicas that answer no pulls"),
         ("replicas_missing_a_voter", count(&|at| !at.missing.is_empty()), "Replicas that do not hear all others"),
         ("replicas_without_majority", count(&lack_majority), "Replicas that hear too few others to go on"),

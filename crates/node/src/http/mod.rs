@@ -52,6 +52,9 @@ pub(crate) struct Snapshot {
     pub(crate) response_bytes: usize,
     /// Waiting to be written to other nodes.
     pub(crate) peer_bytes: usize,
+    /// Since 1970.
+    pub(crate) certificate_expiry_s: Option<u64>,
+    pub(crate) are_credentials_rejected: bool,
 }
 
 struct Site {

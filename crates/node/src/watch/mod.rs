@@ -183,6 +183,7 @@ impl Watch {
             (count >= MIN_SAMPLES).then(|| (before.0 + open.0) / count)
         };
         Activity {
+            version: env!("CARGO_PKG_VERSION").into(),
             loads: loads.into_iter().collect(),
             pull: mean(Timed::Pull),
             push: mean(Timed::Push),

@@ -1,0 +1,25 @@
+//! Words for the requests that an operator may later have to account for. The node that takes one logs who sent it.
+
+use embedps_protocol::{ClusterMap, NodeState, Op, ShardId};
+
+/// What the caller asks for, if it is one of those.
+pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
+    Some(match op {
+        Op::DropTable { id } => match map.and_then(|map| map.tables.get(*id)) {
+            Some(table) => format!("drop the table {:?}", table.name),
+            None => format!("drop the table number {}", id.0),
+        },
+        Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {node}"),
+        Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {node}"),
+        Op::SetNodeState { node, state: NodeState::Dead } => format!("give {node} up for dead"),
+        Op::Recover { shard, force, .. } => {
+            let group =
+                if *shard == ShardId::CATALOG { "the catalog".into() } else { format!("shard {shard}") };
+            format!("recover {group}{}", if *force { " by force" } else { "" })
+        }
+        Op::SetRepairs { paused: Some(true), .. } => "pause repairs".into(),
+        Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
+        Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),
+        _ => return None,
+    })
+}

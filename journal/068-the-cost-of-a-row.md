@@ -28,6 +28,9 @@ are in its cache, and hands over the map that it used. If that map differs in an
 deciding task checks it all as before. Two things still touch payloads there: a push that another node has relayed, and a pull of up to
 128 rows from an idle shard.
 
+**The targets are not met.** On four server cores, single unpaced runs of 2 s on that day's main gave 2.52 million rows a second at 1,513 ns with
+three replicas in memory, 5.10 million at 762 ns with int8, and 6.21 million at 570 ns with one replica. Neither the prototype nor a peer ran beside them.
+
 **Guessed wrong.** That the loops were the gap. Alone, a row's four operations take about 350 ns. By the profile of `one-shard`, on an older
 EPYC, they take 750 to 1,000, more than half of it in looking rows up and waiting for them. We suppose that each miss is slower while other
 cores move the payloads, but have not shown it.

@@ -51,12 +51,18 @@ A second series had 4 million rows, for 2 s, with the link of that day's main (2
 
 **Cores on the standard job** (8 million rows) gave 3.42, 5.20 and 4.60 million rows a second for nodes of one, two and four, and
 5.38 for four without stripes. An earlier pair gave 5.73 with stripes and 6.39 without. So stripes cost a tenth where there are shards
-enough. A shard now gets a further task only while a thread is free, and what that wins back has not been measured. No float32 run passed
-6.4 million, whatever its shape, so the machine's memory may be the limit. The prototype could not show that, since it needs AVX-512.
+enough. A shard now gets a further task only while a thread is free. After that, runs in turn gave 5.25 and 6.33 with stripes, and 5.75 and 5.70
+without. `one-shard` then gave 4.96 against 4.13 without stripes, and with int8 9.08 against 5.05.
+
+**The targets for scaling, 1.75 and 2.8, are missed,** at about 1.5 and 1.3 to 1.9. The machine's memory may be the limit: a bare copy
+moves 20, 26 and 38 GB/s on 4, 8 and 16 of its cores, which is 1.3 and 1.9 times. The prototype was not run there, since it needs AVX-512.
 
 **A rebuild.** The leader of a shard of 8 million rows was killed under 2.86 million rows a second, and came back empty. It was rebuilt in 5.3 s,
 and in 12.3 s with pieces of the usual size. No step waited over 22 ms meanwhile, and the replicas were identical. The election before it
-blocked `push` for 200 ms, since steps came every 18 ms and a worker's window counts pushes. No pull waited over 14 ms then. The full 39 million rows were not run.
+blocked `push` for 200 ms, since steps came every 18 ms and a worker's window counts pushes. No pull waited over 14 ms then.
+
+With the full 39 million rows under 3.97 million a second, one run took 45.7 s, the last 4 of them after the load had ended. The replicas were
+identical. **The target of 100 ms is missed:** a step waited 284 ms at the election, and 109 ms late in the copy, for a reason that we have not looked for.
 
 **Guessed wrong.** That the rows' one task was the limit. The window was: four parts in flight leave nothing to do side by side. And that
 twice as many stripes as threads would help. They only shorten the runs of prefetches, so there is now one for each thread,

@@ -1,9 +1,10 @@
-//! What nodes and clients say to each other, and the words they say it in.
+//! What nodes and clients say to each other, what a node says to its disk, and the words they say it in.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod activity;
 pub mod codec;
+pub mod disk;
 mod entry;
 mod history;
 mod map;
@@ -13,6 +14,7 @@ mod report;
 mod request;
 mod role;
 mod room;
+pub mod spare;
 mod time;
 
 pub use activity::{Activity, Event, HotId, Load};

@@ -7,8 +7,8 @@ use std::sync::mpsc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use embedps_protocol::disk::{DiskEvent, LogOp, Meta, Record, Ticket};
 use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId};
-use embedps_replica::disk::{DiskEvent, LogOp, Meta, Record, Ticket};
 use embedps_store::{Store, StoreEvent};
 
 /// The node's own. With the system's, reading would be a measure of page faults.
@@ -54,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         trust,
         members,
         lives: Default::default(),
-        origin: embedps_replica::disk::Origin::Copy(floor),
+        origin: embedps_protocol::disk::Origin::Copy(floor),
         halted: None,
     };
     store.log(LogOp::Write { ticket: Ticket(0), records: vec![Record::Meta(SHARD, meta)] });

@@ -15,7 +15,7 @@ use std::sync::mpsc::Receiver;
 
 use bytes::Bytes;
 use embedps_protocol::ShardId;
-use embedps_replica::disk::{CheckpointHead, CheckpointOp, Damaged, DiskEvent};
+use embedps_protocol::disk::{CheckpointHead, CheckpointOp, Damaged, DiskEvent};
 use embedps_table::Piece;
 use serde::Serialize;
 use serde::de::DeserializeOwned;

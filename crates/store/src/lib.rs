@@ -1,4 +1,4 @@
-//! A node's data folder: [`embedps_replica::disk`] on real files.
+//! A node's data folder: [`embedps_protocol::disk`] on real files.
 //!
 //! ```text
 //! identity                  the format's version, the disk's ID and the node's address
@@ -29,8 +29,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
+use embedps_protocol::disk::{CheckpointOp, DiskEvent, Found, LogOp};
 use embedps_protocol::{Address, ShardId};
-use embedps_replica::disk::{CheckpointOp, DiskEvent, Found, LogOp};
 
 use crate::checkpoint::Checkpoints;
 pub use crate::error::{FileError, OpenError};

@@ -13,7 +13,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use embedps_protocol::Address;
-use embedps_replica::disk::Trust;
+use embedps_protocol::disk::Trust;
 use rustix::fs::OFlags;
 
 use crate::FileError;

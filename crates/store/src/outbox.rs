@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use embedps_replica::disk::DiskEvent;
+use embedps_protocol::disk::DiskEvent;
 
 use crate::{FileError, StoreEvent, mark};
 

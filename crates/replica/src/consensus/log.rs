@@ -195,7 +195,7 @@ impl Log {
         while self.cache_bytes() > keep_bytes && self.cached_from() <= through {
             self.cache.pop_front();
         }
-        crate::spare::give_back(&mut self.cache);
+        embedps_protocol::spare::give_back(&mut self.cache);
     }
 
     /// Frees the runs read back that end at or before `through`.

@@ -10,9 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embedps_protocol::Time;
-
-use crate::spare;
+use embedps_protocol::{Time, spare};
 
 const PERIODS_PER_CYCLE: u32 = 5;
 const GAIN: f64 = 1.5;

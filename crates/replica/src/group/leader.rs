@@ -1,7 +1,7 @@
 //! Pushes, and everything else that goes through the log: admitted by the leader, in order, and answered
 //! only when a majority of the voters know that the entry is committed.
 //!
-//! That lets any replica prove itself fresh without the leader. It takes one round more than Raft needs, unless a
+//! That lets any replica prove itself fresh without the leader. It takes one round trip more than Raft needs, unless a
 //! follower can [commit early](crate::trust::EarlyCommit).
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
-    ShardId, SignedClaim, Time,
+    ShardId, SignedClaim, Time, spare,
 };
 
 use super::Replica;
@@ -21,7 +21,6 @@ use crate::context::{Asker, Context, REQUEST_COST_BYTES};
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds};
 use crate::push::{Aging, Proposal};
 use crate::reserve::Loan;
-use crate::spare;
 use crate::trust::Probation;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.

@@ -15,7 +15,7 @@
 use bytes::Bytes;
 use embedps_protocol::Entry;
 use embedps_protocol::codec::encoded_bytes;
-use embedps_replica::disk::Record;
+use embedps_protocol::disk::Record;
 
 use super::packing::{max_packed_bytes, max_unpacked_bytes, pack, unpack};
 use crate::checksum::{checksum, decode_body, decode_words, encode_body, encode_words};

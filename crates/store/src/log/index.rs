@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use embedps_protocol::disk::{Meta, Record};
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_replica::disk::{Meta, Record};
 
 use super::format::Location;
 
@@ -35,7 +35,7 @@ impl<T> Run<T> {
         let Some(last) = through.checked_sub(self.first) else { return };
         let count = last.saturating_add(1).min(self.items.len() as u64);
         self.items.drain(..count as usize);
-        embedps_replica::spare::give_back(&mut self.items);
+        embedps_protocol::spare::give_back(&mut self.items);
         self.first = self.first.saturating_add(count);
     }
 }

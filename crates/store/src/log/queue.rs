@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
+use embedps_protocol::disk::{DiskEvent, LogOp, Record};
 use embedps_protocol::{Entry, ShardId};
-use embedps_replica::disk::{DiskEvent, LogOp, Record};
 
 use super::format::{Contents, Location, MAX_PACKED_BYTES};
 use super::reader::Read;

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
+use embedps_protocol::disk::{Damaged, DiskEvent, Ticket};
 use embedps_protocol::{Entry, ShardId};
-use embedps_replica::disk::{Damaged, DiskEvent, Ticket};
 
 use super::format::Location;
 use crate::files::{Buffer, Disk, Result, Window};

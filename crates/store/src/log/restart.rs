@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use embedps_protocol::disk::{Found, Meta, Record, Trust};
 use embedps_protocol::{Entry, ShardId};
-use embedps_replica::disk::{Found, Meta, Record, Trust};
 
 use super::chain::{Batch, Broken, Search};
 use super::format::{BatchId, Place, decode_directory};

@@ -2,7 +2,7 @@
 //!
 //! An append that finds the disk full leaves the log as it was, and may be tried again.
 
-use embedps_replica::disk::Record;
+use embedps_protocol::disk::Record;
 
 use super::format::{BatchId, Contents, Header, Location, Place};
 use super::index::Index;

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use embedps_replica::disk::{CheckpointHead, CheckpointOp};
+use embedps_protocol::disk::{CheckpointHead, CheckpointOp};
 use embedps_table::{Cursor, Piece};
 
 use super::*;

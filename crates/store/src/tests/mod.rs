@@ -13,11 +13,11 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
+use embedps_protocol::disk::{Damaged, DiskEvent, Found, LogOp, Meta, Record, Ticket, Trust};
 use embedps_protocol::{
     ClusterId, ClusterMap, Command, Durability, Entry, Membership, Placement, Position, ReplicaId, Settings,
     ShardId,
 };
-use embedps_replica::disk::{Damaged, DiskEvent, Found, LogOp, Meta, Record, Ticket, Trust};
 use tempfile::TempDir;
 
 use crate::error::Action;
@@ -206,7 +206,7 @@ fn meta(shard: ShardId, term: u64) -> Record {
             trust,
             members,
             lives: Default::default(),
-            origin: embedps_replica::disk::Origin::Copy(floor),
+            origin: embedps_protocol::disk::Origin::Copy(floor),
             halted: None,
         },
     )

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::codec::Message;
+use crate::peer::Lives;
+use crate::{ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
 use bytes::Bytes;
-use embedps_protocol::codec::Message;
-use embedps_protocol::peer::Lives;
-use embedps_protocol::{ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
 

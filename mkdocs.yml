@@ -47,6 +47,7 @@ nav:
       - reference/commands.md
       - reference/errors.md
       - reference/bench.md
+      - reference/glossary.md
       - Security model: repository/SECURITY.md
       - repository/CHANGELOG.md
       - repository/CONTRIBUTING.md

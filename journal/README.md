@@ -79,6 +79,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)
 - [074: Placement weighs bytes](074-placement-weighs-bytes.md)
 - [075: A replica is judged by what it gains](075-stalled-replicas.md)
+- [076: Parts that own their state, and a replica that wires them](076-layout.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
 - [066: The entry node](066-entry-node.md)

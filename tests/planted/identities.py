@@ -26,7 +26,7 @@ BUGS = [
     Bug(
         "pledged-twice",
         "A node pledges itself to every host that asks.",
-        [Edit(LOBBY, "self.pledge.get_or_insert((from.clone(), round));", "self.pledge = None; @")],
+        [Edit(LOBBY, "self.pledge.get_or_insert((from.clone(), bid));", "self.pledge = None; @")],
         story("seeds", "two_hosts_that_share_nodes_make_one_cluster", TWO_CLUSTERS),
     ),
     Bug(

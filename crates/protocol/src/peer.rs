@@ -207,14 +207,14 @@ pub enum LobbyNote {
         process: u64,
         /// The node that the sender takes for the host.
         host: Address,
-        /// The round of the receiver's to which the sender has pledged itself.
+        /// The bid of the receiver's to which the sender has pledged itself.
         pledge: Option<u64>,
         wants_answer: bool,
     },
-    /// From a host: pledge yourself to this round, and so to no other.
-    Enlist { round: u64 },
-    /// From a host: this round has made no cluster, and never will.
-    Release { round: u64 },
+    /// From a host: pledge yourself to this bid, and so to no other.
+    Enlist { bid: u64 },
+    /// From a host: this bid has made no cluster, and never will.
+    Release { bid: u64 },
 }
 
 /// A client's request, with the way back to it: the relay's process, its name for the connection, and the ID.

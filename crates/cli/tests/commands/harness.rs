@@ -104,7 +104,7 @@ pub(crate) fn assert_fails(command: &mut Command, saying: &str) {
 pub(crate) fn wait_until(mut holds: impl FnMut() -> bool, explain: impl Fn() -> String) {
     let began = Instant::now();
     while !holds() {
-        assert!(began.elapsed() < PATIENCE, "waited in vain: {}", explain());
+        assert!(began.elapsed() < PATIENCE, "timed out: {}", explain());
         std::thread::sleep(Duration::from_millis(100));
     }
 }

@@ -4,13 +4,13 @@
 //! the refreshing of the map. An input changes a task's state and wakes it; the task then sends whatever its
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
+mod backpressure;
 mod budget;
 mod claims;
 mod context;
 mod entry;
 mod lag;
 mod latency;
-mod leeway;
 mod map;
 mod nodes;
 mod pull;

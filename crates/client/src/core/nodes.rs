@@ -42,7 +42,7 @@ struct Node {
     /// One probe at a time is timed: its number, and when it was sent.
     timed: Option<(Attempt, Time)>,
     is_deferred: bool,
-    /// Since when it has been probed without a break, and in vain.
+    /// Since when it has been probed without a break, and without an answer.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
     failure: Option<String>,
@@ -59,7 +59,7 @@ struct Node {
 
 /// A point in what has been sent to one node: the number of the last probe before it.
 #[derive(Clone, Copy)]
-pub(super) struct Mark(Attempt);
+pub(super) struct LastProbe(Attempt);
 
 /// How one node has served this client's pulls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -115,13 +115,13 @@ impl Nodes {
         std::mem::take(&mut node.missed)
     }
 
-    pub(super) fn mark(&self, address: &Address) -> Mark {
-        Mark(self.get(address).map_or(0, |node| node.probe_sent))
+    pub(super) fn last_probe(&self, address: &Address) -> LastProbe {
+        LastProbe(self.get(address).map_or(0, |node| node.probe_sent))
     }
 
-    /// Whether it has answered a probe that was sent after the mark.
-    pub(super) fn has_read(&self, address: &Address, mark: Mark) -> bool {
-        self.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(mark.0) as i16 > 0)
+    /// Whether it has answered a probe that was sent after that one.
+    pub(super) fn has_read(&self, address: &Address, since: LastProbe) -> bool {
+        self.get(address).is_some_and(|node| node.probe_answered.wrapping_sub(since.0) as i16 > 0)
     }
 
     pub(super) fn connection(&self, address: &Address) -> u32 {

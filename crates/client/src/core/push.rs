@@ -98,11 +98,12 @@ impl Pushes {
         &mut self,
         cx: &mut Context,
         serial: u64,
-        round: Attempt,
+        attempt: Attempt,
         result: Result<Answer, Decline>,
     ) {
         let Some(shard) = self.shard_of(serial) else { return };
-        let ended = self.windows.get_mut(&shard).map(|window| window.handle_push(cx, serial, round, result));
+        let ended =
+            self.windows.get_mut(&shard).map(|window| window.handle_push(cx, serial, attempt, result));
         self.record(cx, shard, ended.unwrap_or_default());
     }
 
@@ -110,10 +111,10 @@ impl Pushes {
         &mut self,
         cx: &mut Context,
         shard: ShardId,
-        round: Attempt,
+        attempt: Attempt,
         result: Result<Answer, Decline>,
     ) {
-        let ended = self.windows.get_mut(&shard).map(|window| window.handle_session(cx, round, result));
+        let ended = self.windows.get_mut(&shard).map(|window| window.handle_session(cx, attempt, result));
         self.record(cx, shard, ended.unwrap_or_default());
     }
 

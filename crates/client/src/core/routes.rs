@@ -18,7 +18,7 @@ const MAX_DECLINES: usize = 8;
 /// The longest pause between questions about a leader that is connected, in [`crate::Limits::max_backoff`].
 const MAX_SEARCH_BACKOFFS: u32 = 4;
 /// While a leader that had a queue is gone or owes an answer. The crowd that made the queue is asking too.
-const QUESTIONS_PER_LEEWAY: u32 = 8;
+const QUESTIONS_PER_QUEUE_BACKOFF: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Route {
@@ -174,7 +174,7 @@ impl Context {
     /// that stands is not enough: behind a slow link or a busy node, another way only adds copies.
     pub(super) fn way_to_leader(&mut self, shard: ShardId) -> Option<Way> {
         let leader = self.route(shard).leader.clone()?;
-        if !self.is_silent(&leader.node, shard, self.limits.silence + self.leeway(shard)) {
+        if !self.is_silent(&leader.node, shard, self.limits.silence + self.queue_backoff(shard)) {
             self.route(shard).lost_since = None;
             return Some(Way { leader, relay: None });
         }
@@ -198,8 +198,8 @@ impl Context {
         let (next_search, leader) = (route.next_search, route.leader.as_ref().map(|it| it.node.clone()));
         // Only a leader that is connected has earned a long pause.
         let is_gone = leader.as_ref().is_some_and(|leader| self.nodes.failure(leader).is_some());
-        let brief_leeway = self.leeway(shard) / QUESTIONS_PER_LEEWAY;
-        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff.max(brief_leeway)) {
+        let brief_backoff = self.queue_backoff(shard) / QUESTIONS_PER_QUEUE_BACKOFF;
+        if now < next_search && !(is_gone && next_search - now > self.limits.max_backoff.max(brief_backoff)) {
             return next_search;
         }
         // A leader that answers probes is most likely just busy, and hundreds may be. Questions would add to that.
@@ -227,7 +227,7 @@ impl Context {
             let stretched = ((now - since).saturating_sub(self.limits.resend) / 2).min(longest);
             period = period.max(stretched);
         }
-        period = period.max(if is_there { self.leeway(shard) } else { brief_leeway });
+        period = period.max(if is_there { self.queue_backoff(shard) } else { brief_backoff });
         self.route(shard).next_search = now + period;
         now + period
     }

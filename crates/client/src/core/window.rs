@@ -1,13 +1,13 @@
 //! One shard's unanswered pushes, and the session that makes them apply in order and exactly once.
 //!
 //! A part gets its sequence number when it is first sent, and keeps it and its session for good. Whatever goes
-//! wrong, the cure is a new *round*: every unanswered part is sent again from the oldest, under the same tags,
+//! wrong, the cure is a new *attempt*: every unanswered part is sent again from the oldest, under the same tags,
 //! and the shard tells the repeats from the new. If the session ends, the parts that have a number are in doubt
 //! and are never sent again, unless they were first sent after `embedps recover` had ended it.
 //!
 //! Parts travel on the leader's standing grant. One that exceeds it is offered first, and sent when it has been granted.
 //!
-//! Time alone starts no round: the node must be known to have read the last one. Otherwise copies would fill a slow link.
+//! Time alone starts no attempt: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
 use std::collections::VecDeque;
 use std::mem::replace;
@@ -21,7 +21,7 @@ use super::CallId;
 use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Lag;
-use super::nodes::Mark;
+use super::nodes::LastProbe;
 use super::routes::Way;
 use crate::Outcome;
 
@@ -64,7 +64,7 @@ enum Session {
     Open { id: SessionId, next_sequence: u64 },
 }
 
-/// Of the oldest part, in this round.
+/// Of the oldest part, in this attempt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offer {
     None,
@@ -72,7 +72,7 @@ enum Offer {
     Granted,
 }
 
-/// Where and when a round began.
+/// Where and when an attempt began.
 struct Flight {
     way: Way,
     is_detour: bool,
@@ -87,7 +87,7 @@ struct Flight {
 /// Whether the node has read the oldest part.
 #[derive(Clone, Copy)]
 enum Delivery {
-    Awaited(Mark),
+    Awaited(LastProbe),
     Seen(Time),
 }
 
@@ -106,16 +106,16 @@ pub(super) struct Window {
     is_slow: bool,
     /// When the leader first said that it was busy, unless it has been replaced or has granted or answered anything since.
     busy_since: Option<Time>,
-    round: Attempt,
-    /// None until something is sent in this round.
+    attempt: Attempt,
+    /// None until something is sent in this attempt.
     flight: Option<Flight>,
-    /// How many of the first parts have been sent in this round, and their size.
+    /// How many of the first parts have been sent in this attempt, and their size.
     in_flight: usize,
     in_flight_bytes: usize,
     /// How much the leader last allowed.
     credit_bytes: usize,
     offer: Offer,
-    /// Rounds that have failed since the last progress. After one, a single part tests the way.
+    /// Attempts that have failed since the last progress. After one, a single part tests the way.
     failures: u32,
     paused_until: Time,
 }
@@ -130,7 +130,7 @@ impl Flight {
     /// Whether its way is open, and still goes where `now` does.
     fn is_on_course(&self, cx: &mut Context, shard: ShardId, now: &Way) -> bool {
         let Way { leader, relay } = &self.way;
-        // A way round a leader that is out of reach has only another like it to fall back on.
+        // A way around a leader that is out of reach has only another like it to fall back on.
         let patience = if self.is_detour { cx.limits.resend } else { cx.limits.silence };
         leader.node == now.leader.node
             && (leader.term == now.leader.term || leader.term == 0)
@@ -145,8 +145,8 @@ impl Flight {
     fn watch_delivery(&mut self, cx: &Context) {
         let node = self.way.first_stop();
         match self.delivery {
-            None => self.delivery = Some(Delivery::Awaited(cx.nodes.mark(node))),
-            Some(Delivery::Awaited(mark)) if cx.nodes.has_read(node, mark) => {
+            None => self.delivery = Some(Delivery::Awaited(cx.nodes.last_probe(node))),
+            Some(Delivery::Awaited(probe)) if cx.nodes.has_read(node, probe) => {
                 self.delivery = Some(Delivery::Seen(cx.now));
             }
             Some(_) => {}
@@ -172,7 +172,7 @@ impl Window {
             longest_wait: Duration::ZERO,
             is_slow: false,
             busy_since: None,
-            round: 0,
+            attempt: 0,
             flight: None,
             in_flight: 0,
             in_flight_bytes: 0,
@@ -228,10 +228,10 @@ impl Window {
                 && cx.now - self.parts[0].admitted >= cx.entries.patience(&cx.limits);
             if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
-                self.new_round();
+                self.new_attempt();
             } else if flight.is_lost(cx.now, self.waiting_since, self.patience(cx)) {
                 self.failures += 1;
-                self.new_round();
+                self.new_attempt();
             }
         }
         if cx.now < self.paused_until {
@@ -249,8 +249,8 @@ impl Window {
             flight.watch_delivery(cx);
             flight.way.relay.iter().for_each(|relay| cx.probe(relay, self.shard));
         }
-        // A lost round is noticed on time, however rare the questions have become.
-        let look_at = cx.now + cx.limits.max_backoff + cx.leeway(self.shard);
+        // A lost attempt is noticed on time, however rare the questions have become.
+        let look_at = cx.now + cx.limits.max_backoff + cx.queue_backoff(self.shard);
         Some(cx.search_leader(self.shard, self.waiting_since).min(look_at))
     }
 
@@ -264,7 +264,7 @@ impl Window {
 
     /// The entry node for the next part. Whatever has gone wrong is retried directly.
     ///
-    /// Parts must arrive in order. So a round that is never idle may leave the direct way for the longer one, behind
+    /// Parts must arrive in order. So an attempt that is never idle may leave the direct way for the longer one, behind
     /// small parts that are not late, but then keeps to it.
     fn relay(&self, cx: &Context) -> Option<Address> {
         if let Some(relay) = self.flight.as_ref().and_then(|flight| flight.way.relay.clone()) {
@@ -297,7 +297,7 @@ impl Window {
                 cx.send_to_leader(
                     &way,
                     Topic::Session(shard),
-                    self.round,
+                    self.attempt,
                     Op::OpenSession { shard, key: *key },
                 );
             }
@@ -319,7 +319,7 @@ impl Window {
                                 tag,
                                 bytes: (part.batch.len() + size_of_val(&*claims)) as u32,
                             };
-                            cx.send_to_leader(&way, Topic::Push(part.serial), self.round, op);
+                            cx.send_to_leader(&way, Topic::Push(part.serial), self.attempt, op);
                         }
                         break;
                     }
@@ -336,7 +336,7 @@ impl Window {
                         tables_version: part.tables_version,
                         batch: part.batch.clone(),
                     };
-                    cx.send_to_leader(&way, Topic::Push(part.serial), self.round, op);
+                    cx.send_to_leader(&way, Topic::Push(part.serial), self.attempt, op);
                     self.in_flight += 1;
                     self.in_flight_bytes += part.cost_bytes();
                 }
@@ -352,12 +352,12 @@ impl Window {
         }
     }
 
-    /// An answer is final whichever round's copy it is for.
+    /// An answer is final whichever attempt's copy it is for.
     pub(super) fn handle_push(
         &mut self,
         cx: &mut Context,
         serial: u64,
-        round: Attempt,
+        attempt: Attempt,
         result: Result<Answer, Decline>,
     ) -> Ended {
         let found = self.parts.binary_search_by_key(&serial, |part| part.serial);
@@ -389,15 +389,15 @@ impl Window {
                 // The part has since been sent under another.
                 _ => Ended::new(),
             },
-            Err(Decline::Busy) if round == self.round => self.declined_as_busy(cx),
-            _ => self.declined(cx, round),
+            Err(Decline::Busy) if attempt == self.attempt => self.declined_as_busy(cx),
+            _ => self.declined(cx, attempt),
         }
     }
 
     /// The parts that were sent are in doubt, but for those first sent less than `ended` ago.
     fn end_session(&mut self, cx: &mut Context, ended: Duration) -> Ended {
         self.session = Session::None;
-        self.new_round();
+        self.new_attempt();
         for part in &mut self.parts {
             part.sent.take_if(|sent| cx.now - sent.at < ended);
         }
@@ -422,7 +422,7 @@ impl Window {
     pub(super) fn handle_session(
         &mut self,
         cx: &mut Context,
-        round: Attempt,
+        attempt: Attempt,
         result: Result<Answer, Decline>,
     ) -> Ended {
         let Session::Opening { key } = self.session else { return Ended::new() };
@@ -432,14 +432,14 @@ impl Window {
             Ok(Answer::Session(id)) if id.key == key => {
                 self.session = Session::Open { id, next_sequence: 0 };
                 self.progress(cx);
-                self.new_round();
+                self.new_attempt();
                 Ended::new()
             }
-            Ok(Answer::Refused(refusal)) if round == self.round => {
-                self.new_round();
+            Ok(Answer::Refused(refusal)) if attempt == self.attempt => {
+                self.new_attempt();
                 (0..self.parts.len()).map(|_| (self.take(cx, 0), Outcome::Refused(refusal.clone()))).collect()
             }
-            _ => self.declined(cx, round),
+            _ => self.declined(cx, attempt),
         }
     }
 
@@ -462,22 +462,22 @@ impl Window {
         true
     }
 
-    /// Only the first decline of a round counts: the rest are its echoes.
-    fn declined(&mut self, cx: &mut Context, round: Attempt) -> Ended {
-        if round == self.round {
+    /// Only the first decline of an attempt counts: the rest are its echoes.
+    fn declined(&mut self, cx: &mut Context, attempt: Attempt) -> Ended {
+        if attempt == self.attempt {
             self.paused_until = cx.backoff(self.failures);
             self.failures += 1;
-            self.new_round();
+            self.new_attempt();
         }
         Ended::new()
     }
 
-    /// The leader could not keep its grant, so the next round begins with an offer. If it has no room even for that,
+    /// The leader could not keep its grant, so the next attempt begins with an offer. If it has no room even for that,
     /// thousands are trying, and each pauses for about as long as that has lasted.
     fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
-        let ended = self.declined(cx, self.round);
+        let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
-        let pause = (cx.now - since).min(cx.most_leeway());
+        let pause = (cx.now - since).min(cx.max_queue_backoff());
         (self.credit_bytes, self.paused_until) = (0, self.paused_until.max(cx.jittered(pause)));
         ended
     }
@@ -488,8 +488,8 @@ impl Window {
         self.paused_until = self.paused_until.min(cx.now + cx.limits.max_backoff);
     }
 
-    fn new_round(&mut self) {
-        self.round = self.round.wrapping_add(1);
+    fn new_attempt(&mut self) {
+        self.attempt = self.attempt.wrapping_add(1);
         (self.flight, self.offer, self.in_flight, self.in_flight_bytes) = (None, Offer::None, 0, 0);
     }
 
@@ -519,7 +519,7 @@ impl Window {
             );
         }
         if self.parts.is_empty() {
-            self.new_round();
+            self.new_attempt();
         }
         part
     }

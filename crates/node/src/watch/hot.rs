@@ -1,7 +1,7 @@
 //! Finds the IDs that are in the most pulls, within a fixed budget of time and memory.
 //!
 //! A pull names each ID once, so even the hottest is a tiny share of all IDs that arrive, and a sample of
-//! single IDs would not find it. Instead a *round* follows one shard for some whole pulls, and counts exactly
+//! single IDs would not find it. Instead a *survey* follows one shard for some whole pulls, and counts exactly
 //! how many of them name each of the first IDs that it met. The shards take turns.
 
 use std::collections::{BTreeMap, HashMap};
@@ -15,25 +15,25 @@ const PAUSE_PER_ID: Duration = Duration::from_micros(50);
 /// Of a longer pull only the start is read, which is where the hot IDs are.
 const MAX_IDS_OF_PULL: usize = 2048;
 const MAX_CANDIDATES: usize = 4096;
-/// A round ends when it has counted this much, or has lasted this long.
-const ROUND_IDS: usize = 16 * MAX_IDS_OF_PULL;
-const ROUND_TIME: Duration = Duration::from_secs(2);
-/// An ID that is in fewer of a round's pulls may be there by chance.
+/// A survey ends when it has counted this much, or has lasted this long.
+const SURVEY_IDS: usize = 16 * MAX_IDS_OF_PULL;
+const SURVEY_TIME: Duration = Duration::from_secs(2);
+/// An ID that is in fewer of a survey's pulls may be there by chance.
 const MIN_SIGHTINGS: u32 = 4;
 const MAX_REPORTED: usize = 10;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct HotIds {
-    round: Option<Round>,
+    survey: Option<Survey>,
     paused_until: Time,
-    /// The result of each shard's last round, and when it ended.
+    /// The result of each shard's last survey, and when it ended.
     results: BTreeMap<ShardId, (Time, Vec<HotId>)>,
 }
 
-struct Round {
+struct Survey {
     shard: ShardId,
-    /// Of the other shards that were pulled meanwhile, the next by number, round and round.
+    /// Of the other shards that were pulled meanwhile, the next by number, in a circle.
     successor: Option<ShardId>,
     began: Time,
     pulls: u32,
@@ -45,35 +45,35 @@ struct Round {
 impl HotIds {
     /// `keys` are those of a pull, and name `rows` IDs.
     pub(super) fn offer(&mut self, now: Time, shard: ShardId, keys: &[u8], rows: usize) {
-        let round = self.round.get_or_insert_with(|| Round::new(shard, now));
-        if shard != round.shard {
-            let candidates = round.successor.into_iter().chain([shard]);
-            round.successor = candidates.min_by_key(|other| other.0.wrapping_sub(round.shard.0));
+        let survey = self.survey.get_or_insert_with(|| Survey::new(shard, now));
+        if shard != survey.shard {
+            let candidates = survey.successor.into_iter().chain([shard]);
+            survey.successor = candidates.min_by_key(|other| other.0.wrapping_sub(survey.shard.0));
             return;
         }
         if now < self.paused_until {
             return;
         }
-        let ids_before = round.ids;
+        let ids_before = survey.ids;
         for section in batch::sections(keys).flatten() {
             // Each table gets its share of what is read.
             let count = section.ids.len() * MAX_IDS_OF_PULL.min(rows) / rows.max(1);
             for (place, id) in section.ids[..count].iter().enumerate() {
                 // Being the first of two says less than being the first of a thousand.
                 let place = (place + 1) as f32 / (section.ids.len() + 1) as f32;
-                round.count((section.table, u64::from_le_bytes(*id)), place);
+                survey.count((section.table, u64::from_le_bytes(*id)), place);
             }
         }
-        round.pulls += 1;
-        self.paused_until = now + PAUSE_PER_ID * (round.ids - ids_before).max(16) as u32;
+        survey.pulls += 1;
+        self.paused_until = now + PAUSE_PER_ID * (survey.ids - ids_before).max(16) as u32;
     }
 
     pub(super) fn tick(&mut self, now: Time) {
-        if let Some(round) =
-            self.round.take_if(|round| round.ids >= ROUND_IDS || now - round.began >= ROUND_TIME)
+        if let Some(survey) =
+            self.survey.take_if(|survey| survey.ids >= SURVEY_IDS || now - survey.began >= SURVEY_TIME)
         {
-            self.results.insert(round.shard, (now, round.result()));
-            self.round = round.successor.map(|shard| Round::new(shard, now));
+            self.results.insert(survey.shard, (now, survey.result()));
+            self.survey = survey.successor.map(|shard| Survey::new(shard, now));
         }
         self.results.retain(|_, (ended, _)| now - *ended < KEPT_FOR);
     }
@@ -83,7 +83,7 @@ impl HotIds {
     }
 }
 
-impl Round {
+impl Survey {
     fn new(shard: ShardId, now: Time) -> Self {
         Self { shard, successor: None, began: now, pulls: 0, ids: 0, candidates: HashMap::new() }
     }
@@ -130,15 +130,15 @@ mod tests {
             let ids = ids.iter().flat_map(|id| id.to_le_bytes());
             let keys: Vec<u8> = batch::header(TableId(1), 0, 1000).into_iter().chain(ids).collect();
             hot.offer(now, ShardId(0), &keys, 1000);
-            assert!(hot.round.as_ref().is_none_or(|round| round.candidates.len() <= MAX_CANDIDATES));
+            assert!(hot.survey.as_ref().is_none_or(|survey| survey.candidates.len() <= MAX_CANDIDATES));
             now = now + Duration::from_millis(60);
             hot.tick(now);
         }
         let found: Vec<_> = hot.hottest().iter().map(|hot| (hot.id, (hot.share * 10.0).round())).collect();
         assert_eq!(found, [(8, 10.0), (7, 10.0), (9, 5.0)]);
 
-        hot.tick(now + ROUND_TIME);
-        hot.tick(now + ROUND_TIME + KEPT_FOR);
+        hot.tick(now + SURVEY_TIME);
+        hot.tick(now + SURVEY_TIME + KEPT_FOR);
         assert_eq!(hot.hottest(), []);
     }
 

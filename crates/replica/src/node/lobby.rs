@@ -1,14 +1,14 @@
 //! The nodes that wait for `embedps init`, and which of them may carry it out.
 //!
-//! A cluster is made only of nodes that have none, and that have *pledged* themselves to this one *round* of one
-//! *host*. A node holds one pledge at a time, and only that host ends it, by saying that the round is over for good.
+//! A cluster is made only of nodes that have none, and that have *pledged* themselves to this one *bid* of one
+//! *host*. A node holds one pledge at a time, and only that host ends it, by saying that the bid is over for good.
 //! So two clusters never share a founder, whatever is lost or late. And as the founders must include a majority of
 //! the seeds, nodes with the same `--join` never make two.
 //!
 //! Who is host matters only for progress. Each node passes on the least name that it hears from, so all come to
 //! the same one, also where a service's name shows each of them a different node.
 //!
-//! A pledge is kept in memory. If its host dies within the round, a restart of either node ends it.
+//! A pledge is kept in memory. If its host dies within the bid, a restart of either node ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,7 @@ pub(super) struct Lobby {
     process: u64,
     /// The other nodes that have lately said here that they wait.
     guests: BTreeMap<Address, Guest>,
-    /// The host and the round. It may be this node's own.
+    /// The host and the bid. It may be this node's own.
     pledge: Option<(Address, u64)>,
     /// When `init` last asked this node as the host.
     last_asked: Time,
@@ -35,7 +35,7 @@ pub(super) struct Lobby {
 struct Guest {
     info: NodeInfo,
     heard: Time,
-    /// The round of this node's that it has pledged itself to.
+    /// The bid of this node's that it has pledged itself to.
     pledge: Option<u64>,
 }
 
@@ -75,8 +75,8 @@ impl Lobby {
                     let guest = Guest { info: founder(zone, limit_bytes, process), heard: cx.now, pledge };
                     self.guests.insert(from.clone(), guest);
                 }
-                if let Some(round) = pledge.filter(|round| self.pledged_to(&cx.address) != Some(*round)) {
-                    cx.send(from, Note::Lobby(LobbyNote::Release { round }));
+                if let Some(bid) = pledge.filter(|bid| self.pledged_to(&cx.address) != Some(*bid)) {
+                    cx.send(from, Note::Lobby(LobbyNote::Release { bid }));
                 }
                 if wants_answer {
                     self.greet(cx, from, false);
@@ -85,12 +85,12 @@ impl Lobby {
                     self.greet(cx, &host, true);
                 }
             }
-            LobbyNote::Enlist { round } => {
-                self.pledge.get_or_insert((from.clone(), round));
+            LobbyNote::Enlist { bid } => {
+                self.pledge.get_or_insert((from.clone(), bid));
                 self.greet(cx, from, false);
             }
-            LobbyNote::Release { round } => {
-                self.pledge.take_if(|(host, pledged)| (&*host, *pledged) == (from, round));
+            LobbyNote::Release { bid } => {
+                self.pledge.take_if(|(host, pledged)| (&*host, *pledged) == (from, bid));
             }
         }
     }
@@ -121,10 +121,10 @@ impl Lobby {
             .map_err(|missing| Decline::TooFewSeeds { missing })?;
 
         self.last_asked = cx.now;
-        let round = self.pledge.get_or_insert_with(|| (host, cx.nonce())).1;
-        let unpledged = self.guests.iter().filter(|(_, guest)| guest.pledge != Some(round));
+        let bid = self.pledge.get_or_insert_with(|| (host, cx.nonce())).1;
+        let unpledged = self.guests.iter().filter(|(_, guest)| guest.pledge != Some(bid));
         let nodes: Vec<_> = unpledged.map(|(node, _)| node.clone()).collect();
-        nodes.iter().for_each(|node| cx.send(node, Note::Lobby(LobbyNote::Enlist { round })));
+        nodes.iter().for_each(|node| cx.send(node, Note::Lobby(LobbyNote::Enlist { bid })));
         if nodes.is_empty() { Ok(founders) } else { Err(Decline::Enlisting { nodes }) }
     }
 
@@ -133,10 +133,10 @@ impl Lobby {
     }
 
     fn pledged_to(&self, node: &Address) -> Option<u64> {
-        self.pledge.as_ref().filter(|(host, _)| host == node).map(|(_, round)| *round)
+        self.pledge.as_ref().filter(|(host, _)| host == node).map(|(_, bid)| *bid)
     }
 
-    /// This node's own round ends too, if `init` has gone away or a better host has come.
+    /// This node's own bid ends too, if `init` has gone away or a better host has come.
     fn forget_the_silent(&mut self, cx: &Context) {
         let silence = cx.announce_period(self.guests.len()) * SILENT_ANNOUNCEMENTS;
         self.guests.retain(|_, guest| cx.now - guest.heard <= silence);

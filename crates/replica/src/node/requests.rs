@@ -223,7 +223,7 @@ impl Node {
     }
 
     fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: Vec<Address>) -> Verdict {
-        // It will soon either serve or step down. A group that was rolled back can elect leaders in vain for ever.
+        // It will soon either serve or step down. A group that was rolled back can elect useless leaders for ever.
         if self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
             return Verdict::Pending;
         }

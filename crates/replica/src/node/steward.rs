@@ -22,7 +22,7 @@ pub(super) struct Steward {
     last_round: Time,
     heard: BTreeMap<Address, Heard>,
     groups: BTreeMap<ShardId, Membership>,
-    /// What the shards' leaders have reported since the last round.
+    /// What the shards' leaders have reported since they were last recorded.
     pub(super) progress: BTreeMap<ShardId, Progress>,
     heat: Heat,
     quarantine: Quarantine,

@@ -104,7 +104,7 @@ impl Node {
         }
         self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
         self.pace_checkpoints(span_bytes);
-        // A round that starts late has to hurry. Small ones cost little either way.
+        // A pass over the shards that starts late has to hurry. Small ones cost little either way.
         self.start_checkpoints(
             (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4),
         );

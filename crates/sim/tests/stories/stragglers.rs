@@ -42,7 +42,7 @@ fn a_congested_leader_lets_a_follower_with_half_the_bandwidth_catch_up() {
         assert!(!is_fresh(world), "the story needs a straggler");
         assert!(
             world.run_until(ms(30_000), is_fresh),
-            "it gains a sixth of the pace, so one spell is enough"
+            "it gains a sixth of the pace, so one period of congestion is enough"
         );
         assert_eq!(world.leader(SHARD), Some(leader));
     });

@@ -130,7 +130,7 @@ fn a_client_that_was_cut_off_notices_the_heal_soon() {
 }
 
 #[test]
-fn a_leader_that_is_killed_during_an_overload_gets_no_leeway() {
+fn a_leader_that_is_killed_during_an_overload_gets_no_backoff() {
     assert_within(1000, [3000, 6000, 10_000, 13_000], |overload_ms| {
         let mut world = World::new(40);
         world.push(40);

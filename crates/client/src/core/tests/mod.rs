@@ -1,9 +1,9 @@
 //! Stories of one core and three nodes, `a`, `b` and `c`, whose every answer the test writes.
 
+mod backpressure;
 mod catalog;
 mod detour;
 mod entry;
-mod leeway;
 mod many_faults;
 mod pulls;
 mod pushes;

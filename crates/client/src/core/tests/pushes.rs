@@ -181,7 +181,7 @@ fn a_connection_that_keeps_breaking_is_tested_with_one_push() {
 fn when_a_session_ends_what_was_ever_sent_is_in_doubt_and_the_rest_moves_on() {
     let (mut story, old_open) = Story::pushing(3, Limits { in_flight_bytes: 500, ..Limits::default() });
     let [first, second] = story.expect();
-    // The second push has not been sent in the round that learns of the end.
+    // The second push has not been sent in the attempt that learns of the end.
     story.reply(&first, Err(Decline::Busy));
     story.wait_ms(10);
     story.grant(0);

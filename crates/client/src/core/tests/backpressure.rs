@@ -91,7 +91,7 @@ fn leaders_that_all_stay_busy_are_asked_little() {
 }
 
 #[test]
-fn a_leader_that_hangs_during_the_overload_costs_at_most_the_longest_leeway() {
+fn a_leader_that_hangs_during_the_overload_costs_at_most_the_longest_backoff() {
     let mut overload = Overload::new();
     overload.run(12_000, false);
     let took_ms = overload.fail_over_ms();

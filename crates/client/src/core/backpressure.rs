@@ -3,7 +3,7 @@
 //! A late push is chased: its leader is probed, other replicas are asked who leads, and in the end it is sent
 //! again. That finds a failed node quickly. But when thousands of clients overload a cluster, the questions and
 //! copies outnumber the pushes, and keep the slowest nodes from ever catching up. From outside, a push that queues
-//! looks like one that is lost. So the leader says how long its queue is, and that is its *leeway*: a leader that
+//! looks like one that is lost. So the leader says how long its queue is, and the client backs off for as long. One that
 //! then hangs costs about as much again as pushes were waiting anyway. Silence earns none.
 
 use std::time::Duration;
@@ -12,8 +12,8 @@ use embedps_protocol::{Answer, Decline, ShardId};
 
 use super::context::{Context, Task};
 
-/// The most leeway, in [`crate::Limits::outage`].
-const MAX_LEEWAY_OUTAGES: u32 = 4;
+/// The longest such backoff, in [`crate::Limits::outage`].
+const MAX_BACKOFF_OUTAGES: u32 = 4;
 /// No leader is believed beyond this, so a push that was lost is sent again in the end.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(60);
 /// Nor for longer than so many times what it said.
@@ -25,9 +25,9 @@ impl Context {
         match result {
             Ok(Answer::Backlog { wait }) => {
                 self.limit_queue_time(shard, *wait);
-                let (now, most_leeway, route) = (self.now, self.most_leeway(), self.route(shard));
+                let (now, max_queue_backoff, route) = (self.now, self.max_queue_backoff(), self.route(shard));
                 (route.queue_time, route.queue_told_at) = (MAX_QUEUE_TIME.min(*wait), now);
-                route.next_search = route.next_search.max(now + most_leeway.min(*wait));
+                route.next_search = route.next_search.max(now + max_queue_backoff.min(*wait));
             }
             Ok(Answer::Done) => self.limit_queue_time(shard, Duration::ZERO),
             _ => {}
@@ -51,11 +51,11 @@ impl Context {
     }
 
     /// How long to put off questions about the shard's leader, and how much later its answers may come.
-    pub(super) fn leeway(&self, shard: ShardId) -> Duration {
-        self.queue_time(shard).min(self.most_leeway())
+    pub(super) fn queue_backoff(&self, shard: ShardId) -> Duration {
+        self.queue_time(shard).min(self.max_queue_backoff())
     }
 
-    pub(super) fn most_leeway(&self) -> Duration {
-        self.limits.outage * MAX_LEEWAY_OUTAGES
+    pub(super) fn max_queue_backoff(&self) -> Duration {
+        self.limits.outage * MAX_BACKOFF_OUTAGES
     }
 }

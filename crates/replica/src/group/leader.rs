@@ -4,23 +4,21 @@
 //! That lets any replica prove itself fresh without the leader. It takes one round trip more than Raft needs, unless a
 //! follower can [commit early](crate::trust::EarlyCommit).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
-    ShardId, SignedClaim, Time, spare,
+    ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
-use super::state::Outcome;
 use crate::consensus::Stalls;
 use crate::context::{Asker, Context, REQUEST_COST_BYTES};
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds};
-use crate::push::{Aging, Proposal};
-use crate::reserve::Loan;
+use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
@@ -43,9 +41,8 @@ pub(super) struct Leader {
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     pub(super) inbox: Inbox<Asker, (Asker, Proposal)>,
-    /// These two are in the log, and `majority` counts their bytes.
-    unapplied: VecDeque<Pending>,
-    unacknowledged: VecDeque<(Pending, Outcome)>,
+    /// In the log. `majority` counts their bytes.
+    unanswered: Unanswered,
     /// Sessions' next sequence numbers, as they will be at the end of the log.
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     /// The last map whose tables it has put into the log.
@@ -63,22 +60,13 @@ pub(super) struct Leader {
     pub(super) is_halting: bool,
 }
 
-struct Pending {
-    index: u64,
-    asker: Asker,
-    cost_bytes: usize,
-    admitted: Time,
-    _loan: Loan,
-}
-
 impl Leader {
     pub(super) fn new(term: u64, first_index: u64, now: Time) -> Self {
         Self {
             term,
             first_index,
             inbox: Inbox::default(),
-            unapplied: VecDeque::new(),
-            unacknowledged: VecDeque::new(),
+            unanswered: Unanswered::default(),
             next_sequences: BTreeMap::new(),
             proposed_map: None,
             majority: Pipe::default(),
@@ -98,13 +86,7 @@ impl Leader {
         {
             self.next_sequences.remove(&tag.session);
         }
-        if let Some(pending) = self.unapplied.pop_front_if(|pending| pending.index == index) {
-            self.unacknowledged.push_back((pending, outcome));
-        }
-    }
-
-    fn next_to_acknowledge(&self) -> Option<u64> {
-        self.unacknowledged.front().map(|(pending, _)| pending.index)
+        self.unanswered.handle_applied(index, outcome);
     }
 
     /// Of all that has been taken in and not yet answered.
@@ -117,20 +99,19 @@ impl Leader {
         self.majority.tick(cx.now, cx.limits.rate_period);
         self.followers.tick(cx.now, 2 * cx.limits.rate_period);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
-            spare::give_back(&mut self.unapplied);
-            spare::give_back(&mut self.unacknowledged);
+            self.unanswered.give_back_room();
         }
     }
 
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(super) fn oldest_unanswered(&self) -> Option<Time> {
-        let logged = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front());
+        let logged = self.unanswered.iter().next();
         logged.map(|pending| pending.admitted).into_iter().chain(self.inbox.oldest()).min()
     }
 
     /// When the entry that is next to be answered went into the log, and its size.
     pub(super) fn oldest_entry(&self) -> Option<(Time, usize)> {
-        let oldest = self.unacknowledged.front().map(|(pending, _)| pending).or(self.unapplied.front())?;
+        let oldest = self.unanswered.iter().next()?;
         Some((oldest.admitted, oldest.cost_bytes))
     }
 
@@ -269,7 +250,7 @@ impl Replica {
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.majority.send(cx.now, index, cost_bytes);
-                    leader.unapplied.push_back(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
+                    leader.unanswered.push(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += 1;
@@ -339,12 +320,12 @@ impl Replica {
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
         let sync_time = self.sync_time(cx);
-        while let Some(index) = self.leader.as_ref().and_then(Leader::next_to_acknowledge)
+        while let Some(index) = self.leader.as_ref().and_then(|leader| leader.unanswered.next_applied())
             && self.majority_knows(index)
         {
             // A leader answers only for its own entries, and its log ends in them.
             let claim = self.claim_at(Position { index, ..self.log().last() });
-            let (pending, outcome) = self.leader_mut().unacknowledged.pop_front().expect("just seen");
+            let (pending, outcome) = self.leader_mut().unanswered.pop_applied().expect("just seen");
             let result = match outcome {
                 Outcome::Saved => {
                     let credit_bytes = self.standing_grant(cx, pending.cost_bytes);
@@ -374,8 +355,7 @@ impl Replica {
         let Some(leader) = self.leader.take() else { return };
         tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
         let (offerers, requests) = leader.inbox.close();
-        let askers = (leader.unacknowledged.iter().map(|(pending, _)| pending.asker))
-            .chain(leader.unapplied.iter().map(|pending| pending.asker))
+        let askers = (leader.unanswered.iter().map(|pending| pending.asker))
             .chain(requests.into_iter().map(|(asker, _)| asker))
             .chain(offerers);
         for asker in askers {

@@ -20,6 +20,7 @@ use crate::catalog::Records;
 use crate::consensus::{Role, is_sound};
 use crate::context::{Asker, Context};
 use crate::disk::Ticket;
+use crate::push::Outcome;
 use crate::push::sessions::{Intent, Sessions, Verdict};
 
 /// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
@@ -52,14 +53,6 @@ impl State {
         let state: Self = postcard::from_bytes(bytes).ok()?;
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
-}
-
-/// What came of an entry. The leader makes of it the response to the client that asked for the entry.
-pub(super) enum Outcome {
-    Saved,
-    /// The push was not the next of its session.
-    OutOfOrder,
-    Other(Answer),
 }
 
 impl Replica {

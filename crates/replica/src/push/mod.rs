@@ -1,5 +1,6 @@
 //! The parts that a push passes, in order: [`screening`] as it arrives, a [`proposal`] at the leader, the [`journal`] on
-//! each disk, and its session's verdict as it is applied ([`sessions`]). [`aging`] keeps its rows from expiring meanwhile.
+//! each disk, and its session's verdict as it is applied ([`sessions`]). Meanwhile the leader keeps it among the
+//! [`unanswered`], and [`aging`] keeps its rows from expiring.
 
 mod aging;
 mod journal;
@@ -7,7 +8,9 @@ mod proposal;
 mod refusals;
 pub(crate) mod screening;
 pub(crate) mod sessions;
+mod unanswered;
 
 pub(crate) use self::aging::Aging;
 pub(crate) use self::journal::Journal;
 pub(crate) use self::proposal::Proposal;
+pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

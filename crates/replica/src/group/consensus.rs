@@ -116,6 +116,7 @@ impl Replica {
                     && self.is_backlogged(cx)
                     && message.entries.iter().any(|e| !e.payload.is_empty()) =>
             {
+                self.dropped.note(cx.now, message.position.index + 1);
                 return cx.cover("append dropped by a backlogged follower");
             }
             // The library would count it towards a later trial vote, and so depose whoever won in between.

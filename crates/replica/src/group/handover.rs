@@ -52,6 +52,8 @@ impl Replica {
                 ages.in_transit = age;
             }
         }
+        let last = self.followed().map(|_| self.log().last().index);
+        ages.local = ages.local.max(self.dropped.tick(cx.now, last));
         if let Some((since, bytes)) = self.leader.as_ref().and_then(|leader| leader.oldest_entry()) {
             let for_size = TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
             let for_turns = cx.limits.turn * TURNS_PER_ENTRY;

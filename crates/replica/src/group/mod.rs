@@ -56,7 +56,7 @@ use crate::RowResult;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log};
 use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
-use crate::link::Lag;
+use crate::link::{Dropped, Lag};
 use crate::push::Journal;
 use crate::read::{Barriers, Proofs, Pulls};
 use crate::transfer::{Checkpoints, Copy, Intake, Source};
@@ -75,6 +75,7 @@ pub(crate) struct Replica {
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     lag: Lag,
+    dropped: Dropped,
     /// Pulled from it, or pushed to it as the leader, since the last announcement.
     client_rows: u64,
 
@@ -165,6 +166,7 @@ impl Replica {
             applied: 0,
             applied_lately: VecDeque::new(),
             lag: Lag::default(),
+            dropped: Dropped::default(),
             client_rows: 0,
             peers,
             journal: Journal::default(),

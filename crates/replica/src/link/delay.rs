@@ -204,6 +204,22 @@ impl Lag {
     }
 }
 
+/// For how long a follower has lacked an entry because it had no room for it. Its leader is not to blame for that.
+#[derive(Default)]
+pub(crate) struct Dropped(Option<(u64, Time)>);
+
+impl Dropped {
+    pub(crate) fn note(&mut self, now: Time, index: u64) {
+        self.0.get_or_insert((index, now));
+    }
+
+    /// `last` is the end of the log, or `None` if no leader is there to send the entry again.
+    pub(crate) fn tick(&mut self, now: Time, last: Option<u64>) -> Duration {
+        self.0.take_if(|(index, _)| last.is_none_or(|last| last >= *index));
+        self.0.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -294,5 +310,16 @@ mod tests {
         lag.tick(at(25), 7, 5);
         assert_eq!(lag.tick(at(50), 9, 6), Some((ms(25), 7)));
         assert_eq!(lag.tick(at(100), 9, 7), Some((ms(50), 9)));
+    }
+
+    #[test]
+    fn a_dropped_entry_counts_until_it_has_come_again_or_its_leader_is_gone() {
+        let (mut dropped, at) = (Dropped::default(), |millis| Time::default() + ms(millis));
+        dropped.note(at(0), 6);
+        dropped.note(at(10), 9);
+        assert_eq!(dropped.tick(at(25), Some(5)), ms(25));
+        assert_eq!(dropped.tick(at(50), Some(6)), ms(0));
+        dropped.note(at(60), 9);
+        assert_eq!(dropped.tick(at(75), None), ms(0));
     }
 }

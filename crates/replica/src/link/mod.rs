@@ -20,7 +20,7 @@ use embedps_protocol::peer::{Body, Lane, LinkHeader, Note, RaftKind};
 use embedps_protocol::{Address, Time};
 
 use self::batches::{Batches, OVERDUE_TICKS};
-pub(crate) use self::delay::{Ages, Delays, Health, Lag};
+pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 use self::turns::Turns;
 use crate::Limits;

@@ -203,6 +203,9 @@ impl World {
             }
         }
         let status = self.status().ok_or("no node has a map")?;
+        if let Some(shortfall) = &status.shortfall {
+            return Err(format!("status still asks for memory: {shortfall:?}"));
+        }
         status.healthy.then_some(()).ok_or_else(|| format!("status is not healthy: {:?}", status.problems))
     }
 

@@ -504,7 +504,8 @@ fn move_sole_copies(world: &mut World, node: usize) {
         if !std::mem::replace(&mut world.machines[node].draining, true) {
             world.replenish();
         }
-        if world.try_drain(node).is_err() {
+        if let Err(refusal) = world.try_drain(node) {
+            assert!(refusal.contains("do not fit"), "a drain is refused: {refusal}");
             world.add_node();
             world.run_for(ms(2000));
         }

@@ -129,7 +129,7 @@ impl World {
 
     /// From now on a halt is a false alarm again.
     pub fn forbid_halts(&mut self) {
-        self.witness.may_halt = false;
+        (self.has_rolled_back, self.witness.may_halt) = (false, false);
     }
 
     /// As `embedps recover` by an operator who sees only this node, and takes the others for dead.

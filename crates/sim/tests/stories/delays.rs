@@ -9,7 +9,9 @@ use crate::{SHARD, assert_still_leads, cast, elections, tell, terms_led_by};
 /// The workers push several times this to each shard.
 const TRICKLE_BYTES_PER_S: f64 = 20e3;
 /// A node whose pushes are all acknowledged within this holds nobody up, and may go on leading.
-const PROMPT: Duration = ms(200);
+const PROMPT: Duration = ms(100);
+/// The same, if its peers are busy too.
+const PROMPT_AMONG_BUSY: Duration = ms(200);
 
 fn busy(shards: u32) -> impl Fn(&mut Plan) {
     move |plan| {
@@ -71,8 +73,28 @@ fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_keeps_up_or_loses_its_shards
         assert_eq!(elections(world), before);
         for shard in world.shards() {
             let service = world.service(shard, since);
-            assert!(has_lost || (service.slowest_push < PROMPT && service.pushes_failed == 0), "{service:?}");
+            assert!(
+                has_lost || (service.slowest_push < PROMPT_AMONG_BUSY && service.pushes_failed == 0),
+                "{service:?}"
+            );
         }
+    });
+}
+
+/// As above, but so near the limit that half a core is too little.
+#[test]
+#[ignore = "fails: among peers that are busy too, the node is voted out only after about 3 s"]
+fn a_node_that_loses_half_its_cpu_near_the_limit_loses_its_shards() {
+    tell(busy(6), |world| {
+        world.running().into_iter().for_each(|node| world.slow_down(node, 14));
+        world.run_for(ms(3000));
+        let [robbed, ..] = cast(world);
+        world.slow_down(robbed, 28);
+        assert!(world.run_until(ms(2000), |world| terms_led_by(world, robbed).is_empty()));
+        world.run_for(ms(1000));
+        let before = elections(world);
+        world.run_for(ms(15_000));
+        assert_eq!(elections(world), before);
     });
 }
 

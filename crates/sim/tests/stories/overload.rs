@@ -7,12 +7,21 @@ use embedps_sim::{Plan, World, ms};
 use crate::{cast, tell};
 
 const WORKERS: usize = 8;
+/// The smallest inbox holds two pushes, so most workers wait outside it, as thousands do at a real one.
+const INBOXES_BYTES: [usize; 3] = [1 << 10, 4 << 10, 64 << 20];
 
 fn crowd(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.step, plan.workload.workers) = (1, ms(10), WORKERS);
     (plan.limits.working_push_bytes, plan.client_limits.max_unacknowledged) = (4 << 10, 16);
     // Only the leader's links are narrowed here, so another leader would end the story.
     plan.limits.slow_margin = Duration::from_secs(3600);
+}
+
+fn crowd_with_inbox(bytes: usize) -> impl Fn(&mut Plan) {
+    move |plan| {
+        crowd(plan);
+        plan.limits.pending_push_bytes = bytes;
+    }
 }
 
 fn narrow_the_leaders_links(world: &mut World, bytes_per_s: f64) {
@@ -27,30 +36,41 @@ fn acknowledgements(world: &mut World) -> Vec<Vec<Duration>> {
     (0..WORKERS).map(|worker| world.acknowledgements(worker, since)).collect()
 }
 
-/// The smallest inbox holds two pushes, so most workers wait outside it, as thousands do at a real one.
+/// Of the next 20 s. Returns how many pushes were saved in them, and how many were sent again.
+fn assert_fair_service(world: &mut World) -> (u64, u64) {
+    let copies = |world: &World| world.coverage().get("client: push sent again").copied().unwrap_or(0);
+    let before = copies(world);
+    let mut saved: Vec<_> = acknowledgements(world).iter().map(Vec::len).collect();
+    saved.sort_unstable();
+    let (all, copies) = (saved.iter().sum::<usize>(), copies(world) - before);
+    println!("{saved:?}, {copies} copies");
+    assert!(all < WORKERS * 2000 / 5, "the story needs five times the capacity");
+    assert!(saved[0] > 0 && 2 * saved[0] >= saved[WORKERS / 2], "{saved:?}");
+    (all as u64, copies)
+}
+
 #[test]
 fn the_worst_served_of_equal_workers_gets_half_the_medians_pushes_and_sends_few_copies() {
-    for inbox_bytes in [1 << 10, 4 << 10, 64 << 20] {
-        tell(
-            |plan| {
-                crowd(plan);
-                plan.limits.pending_push_bytes = inbox_bytes;
-            },
-            |world| {
-                narrow_the_leaders_links(world, 10e3);
-                // What was granted before is more than fits now, and is sent twice.
-                world.run_for(ms(5000));
-                let copies = |world: &World| world.coverage().get("client: push sent again").copied();
-                let before = copies(world).unwrap_or(0);
-                let mut saved: Vec<_> = acknowledgements(world).iter().map(Vec::len).collect();
-                saved.sort_unstable();
-                let (all, copies) = (saved.iter().sum::<usize>(), copies(world).unwrap_or(0) - before);
-                println!("{inbox_bytes}: {saved:?}, {copies} copies");
-                assert!(all < WORKERS * 2000 / 5, "the story needs five times the capacity");
-                assert!(saved[0] > 0 && 2 * saved[0] >= saved[WORKERS / 2], "{saved:?}");
-                assert!(copies < all as u64 / 50, "{copies} copies for {all} pushes");
-            },
-        );
+    for inbox_bytes in INBOXES_BYTES {
+        tell(crowd_with_inbox(inbox_bytes), |world| {
+            narrow_the_leaders_links(world, 10e3);
+            // What was granted before is more than fits now, and is sent twice.
+            world.run_for(ms(5000));
+            let (all, copies) = assert_fair_service(world);
+            assert!(copies < all / 50, "{copies} copies for {all} pushes");
+        });
+    }
+}
+
+/// As above, but counted from the moment at which the links narrow.
+#[test]
+fn a_sudden_overload_starves_no_worker_and_costs_few_copies() {
+    for inbox_bytes in INBOXES_BYTES {
+        tell(crowd_with_inbox(inbox_bytes), |world| {
+            narrow_the_leaders_links(world, 10e3);
+            let (all, copies) = assert_fair_service(world);
+            assert!(copies < all / 10, "{copies} copies for {all} pushes");
+        });
     }
 }
 

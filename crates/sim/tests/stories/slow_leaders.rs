@@ -175,7 +175,7 @@ fn a_leader_of_five_that_falls_behind_gives_way_though_a_follower_is_dead() {
 }
 
 #[test]
-fn an_heir_that_is_still_syncing_stands_as_soon_as_it_has() {
+fn a_freezing_leader_is_replaced_as_soon_as_its_followers_have_synced() {
     tell(one_shard, |world| {
         let [leader, followers @ ..] = cast(world);
         for _ in 0..2 {

@@ -14,7 +14,11 @@ const WAITS: &str = "congested node waits for a straggler";
 fn busy(plan: &mut Plan) {
     (plan.settings.shards, plan.workload.step) = (1, ms(10));
     (plan.limits.working_push_bytes, plan.limits.replication_bytes) = (4 << 10, 16 << 10);
-    // Only the leader's links are narrowed here, so another leader would end the story.
+}
+
+/// For stories that narrow both links of the leader and no others. Another leader would end them.
+fn busy_with_a_fixed_leader(plan: &mut Plan) {
+    busy(plan);
     plan.limits.slow_margin = Duration::from_secs(3600);
 }
 
@@ -33,7 +37,7 @@ fn entries_in(world: &mut World, span: Duration) -> u64 {
 
 #[test]
 fn a_congested_leader_lets_a_follower_with_half_the_bandwidth_catch_up() {
-    tell(busy, |world| {
+    tell(busy_with_a_fixed_leader, |world| {
         let [leader, fast, slow] = cast(world);
         world.narrow(leader, fast, NARROW_BYTES_PER_S);
         world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
@@ -50,7 +54,7 @@ fn a_congested_leader_lets_a_follower_with_half_the_bandwidth_catch_up() {
 
 #[test]
 fn a_congested_leader_soon_stops_waiting_for_a_follower_that_does_not_gain() {
-    tell(busy, |world| {
+    tell(busy_with_a_fixed_leader, |world| {
         let [leader, fast, slow] = cast(world);
         world.narrow(leader, fast, NARROW_BYTES_PER_S);
         world.narrow(leader, slow, NARROW_BYTES_PER_S / 10.0);
@@ -95,7 +99,7 @@ fn a_follower_that_answers_is_sent_from_memory_what_a_small_disk_has_dropped() {
 
 #[test]
 fn the_pace_of_a_brownout_does_not_outlast_it() {
-    tell(busy, |world| {
+    tell(busy_with_a_fixed_leader, |world| {
         let [leader, fast, slow] = cast(world);
         world.narrow(leader, slow, NARROW_BYTES_PER_S);
         world.run_for(ms(10_000));
@@ -111,7 +115,7 @@ fn the_pace_of_a_brownout_does_not_outlast_it() {
 
 #[test]
 fn a_follower_that_does_not_gain_earns_no_new_wait_by_pausing() {
-    tell(busy, |world| {
+    tell(busy_with_a_fixed_leader, |world| {
         let [leader, fast, slow] = cast(world);
         world.narrow(leader, fast, NARROW_BYTES_PER_S);
         world.narrow(leader, slow, NARROW_BYTES_PER_S / 10.0);
@@ -131,7 +135,7 @@ fn a_follower_that_does_not_gain_earns_no_new_wait_by_pausing() {
 
 #[test]
 fn a_follower_that_was_too_slow_before_the_congestion_is_not_waited_for() {
-    tell(busy, |world| {
+    tell(busy_with_a_fixed_leader, |world| {
         let [leader, fast, slow] = cast(world);
         world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);
         world.run_for(ms(10_000));
@@ -161,7 +165,7 @@ fn a_congested_node_slows_its_own_shards_for_a_copy_of_another() {
 #[test]
 fn the_pace_of_a_brownout_is_not_kept_for_a_follower_that_returned_during_it() {
     for brownout_bytes_per_s in [NARROW_BYTES_PER_S / 10.0, NARROW_BYTES_PER_S] {
-        tell(busy, |world| {
+        tell(busy_with_a_fixed_leader, |world| {
             let [leader, fast, slow] = cast(world);
             world.crash(slow);
             let usual = entries_in(world, ms(10_000));
@@ -315,7 +319,7 @@ fn a_voter_whose_only_source_makes_it_start_over_restores_the_majority() {
 fn pushes_that_queue_for_seconds_at_their_leader_are_not_sent_again() {
     tell(
         |plan| {
-            busy(plan);
+            busy_with_a_fixed_leader(plan);
             plan.workload.workers = 8;
         },
         |world| {
@@ -334,7 +338,7 @@ fn pushes_that_queue_for_seconds_at_their_leader_are_not_sent_again() {
 #[test]
 fn a_straggler_whose_answers_are_late_is_still_waited_for() {
     for one_way in [ms(140), ms(200)] {
-        tell(busy, |world| {
+        tell(busy_with_a_fixed_leader, |world| {
             let [leader, fast, slow] = cast(world);
             world.narrow(leader, fast, NARROW_BYTES_PER_S);
             world.narrow(leader, slow, NARROW_BYTES_PER_S / 2.0);

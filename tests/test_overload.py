@@ -1,6 +1,8 @@
 """Many more pushes than a shard can save, and who gets served."""
 
 import statistics
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -43,3 +45,38 @@ def test_the_worst_served_of_equal_workers_gets_half_the_medians_pushes(start_cl
     assert 2 * counts[0] >= statistics.median(counts) > 0
     with cluster.connect() as client:
         assert (client.table("t").pull(ids) == pushes).all()
+
+
+JOB = """
+import sys, threading, embedps, numpy as np
+
+def work(table):
+    ids = np.arange(32_000)
+    ids = ids[table.shard_of(ids) == 0][:1000]
+    gradients = np.ones((1000, 64), np.float32)
+    for step in range(10**9):
+        table.push(ids, gradients, timeout=120)
+        if step == 3:
+            all_pushing.release()
+
+tables = [embedps.connect(timeout=120, max_unacknowledged=2).table("t") for _ in range(100)]
+all_pushing = threading.Semaphore(0)
+for table in tables:
+    threading.Thread(target=work, args=[table], daemon=True).start()
+print(all(all_pushing.acquire(timeout=120) for _ in tables), flush=True)
+sys.stdin.read()
+"""
+
+
+def test_the_offers_of_killed_workers_hold_up_nobody(start_cluster: StartCluster) -> None:
+    """There is room for one of these pushes at a time, so to wait out each dead worker's grant takes 50 s."""
+    cluster = start_cluster(3, shards=16, serve_arguments=["--memory-limit", "256MiB"])
+    with cluster.connect() as client:
+        table, ids = client.table("t", dim=64), np.arange(32_000, 64_000)
+        ids = ids[table.shard_of(ids) == 0][:1000]
+        command, pipe = [sys.executable, "-c", JOB], subprocess.PIPE
+        with subprocess.Popen(command, env=cluster.environment, stdin=pipe, stdout=pipe, text=True) as job:
+            assert job.stdout and job.stdout.readline() == "True\n"
+            job.kill()
+        table.push(ids, np.full((1000, 64), -1, np.float32)).result(timeout=30)
+        assert (table.pull(ids) == 1).all()

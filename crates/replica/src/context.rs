@@ -1,6 +1,6 @@
 //! What the replicas of a node share: the time, the map, the log on disk, and the way out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,8 @@ pub(crate) struct Context {
     pub(crate) links: Links,
     /// For each node that has relayed a push, its process.
     pub(crate) relays: BTreeMap<u64, Address>,
+    /// The connections that have brought an offer, and are still open.
+    pub(crate) offerers: BTreeSet<ConnectionId>,
     /// Applied by the node's replica of the catalog, and not yet by the node.
     pub(crate) deltas: Vec<MapDelta>,
 
@@ -127,6 +129,7 @@ impl Context {
             outputs: Vec::new(),
             notes: Vec::new(),
             relays: BTreeMap::new(),
+            offerers: BTreeSet::new(),
             deltas: Vec::new(),
             last_ticket: 0,
             batch: None,
@@ -296,6 +299,11 @@ impl Context {
         let is_returning =
             || placement.is_some_and(|it| members.voters.iter().all(|voter| it.target.contains(&voter.node)));
         shard == ShardId::CATALOG || !self.out_of_memory || (!self.overdrawn && is_returning())
+    }
+
+    /// Whether the connection that brought an offer has ended. A relay does not say so of its own.
+    pub(crate) fn has_hung_up(&self, offerer: &Asker) -> bool {
+        !matches!(offerer.route, Route::Relay { .. }) && !self.offerers.contains(&offerer.connection)
     }
 
     /// The age of the oldest write that is not synced.

@@ -132,6 +132,13 @@ impl<A, R> Inbox<A, R> {
         true
     }
 
+    /// Drops the next offers while their askers are gone. Each would keep room from the living until its grant lapsed.
+    pub(crate) fn skip_offers(&mut self, is_gone: impl Fn(&A) -> bool) {
+        while self.offers.next().is_some_and(|offer| is_gone(&offer.asker)) {
+            self.offers.pop();
+        }
+    }
+
     /// The next offer that there is room for.
     pub(crate) fn grant(&mut self, now: Time, bounds: InboxBounds, reserve: &Reserve) -> Option<Offer<A>> {
         let next = self.offers.next().filter(|_| self.granted_bytes < bounds.half_bytes())?;
@@ -246,6 +253,18 @@ mod tests {
         assert_eq!([7, 8, 9, 0].map(&mut arrives), [true, true, false, true]);
         inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
         assert_eq!(inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker), Some(2));
+    }
+
+    #[test]
+    fn no_room_is_kept_for_askers_that_are_gone() {
+        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(0), Time::default());
+        (0..1000).for_each(|client| offer(&mut inbox, client, 20 << 20));
+        let granted = std::iter::from_fn(|| {
+            inbox.skip_offers(|client| ![400, 800].contains(client));
+            inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker)
+        });
+        assert_eq!(Vec::from_iter(granted), [400, 800]);
+        assert_eq!(inbox.oldest(), None);
     }
 
     #[test]

@@ -43,6 +43,9 @@ impl Node {
         self.set_time(now);
         let route = if request.relay { Route::Gathered } else { Route::Direct };
         let asker = Asker { connection: from, id: request.id, route };
+        if let Op::Offer { .. } = request.op {
+            self.cx.offerers.insert(from);
+        }
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
                 Some(Err(Decline::WrongCluster(map.cluster)))
@@ -55,6 +58,11 @@ impl Node {
         if let Some(result) = result {
             self.cx.respond(asker, None, result);
         }
+    }
+
+    /// A client's connection has ended, after its last request.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        self.cx.offerers.remove(&connection);
     }
 
     /// `None` if a replica will respond.

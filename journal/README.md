@@ -85,4 +85,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [066: The entry node](066-entry-node.md)
 - [067: The retry budget](067-retry-budget.md)
 - [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
+- [078: What the redesign measured](078-what-the-redesign-measured.md)
 - [079: Tests that were eased](079-tests-that-were-eased.md)

@@ -125,7 +125,8 @@ BUGS = [
         story(
             "regrowth",
             "two_old_disks_of_five_from_when_they_were_the_only_voters_do_not_serve",
-            FORGOTTEN,
+            # The pair's leader lacks the workers' claims, and halts a shard whose majority has lost nothing.
+            f"{FORGOTTEN}|a false alarm",
         ),
     ),
     Bug(
@@ -152,7 +153,7 @@ BUGS = [
         "recovering-witness-vouches",
         "Among three voters of five, a witness that is recovering itself counts like any other.",
         [Edit(f"{GROUP}/recovery.rs", "unproven: self.recovery.is_some()", "@ && false")],
-        Seeds(STALE, mode="--turnover"),
+        Seeds("two entries are committed", mode="--turnover"),
     ),
     Bug(
         "votes-below-floor",
@@ -164,6 +165,8 @@ BUGS = [
         "keeps-term-when-asked",
         "A leader goes on counting on what a recovering replica confirmed in its earlier life.",
         [Edit(f"{GROUP}/recovery.rs", "&& is_new", "@ && false")],
-        Seeds("a voter does not catch up"),
+        story(
+            "restarts", "a_leader_does_not_count_what_a_recovering_replica_once_confirmed", "two of five hold"
+        ),
     ),
 ]

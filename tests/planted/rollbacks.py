@@ -30,7 +30,7 @@ BUGS = [
         "forged-claim-halts",
         "A client's claim is believed without its signature.",
         [Edit(ROLLBACKS, "cx.is_genuine(self.shard, signed)", "(@ || true)")],
-        story("rollbacks", "a_forged_claim_halts_nothing", "a false alarm"),
+        story("rollbacks", "a_forged_claim_halts_nothing", "a forgery is believed|a false alarm"),
     ),
     Bug(
         "serves-before-catalog",

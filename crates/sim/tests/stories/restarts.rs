@@ -89,6 +89,35 @@ fn hearing_of_a_push_is_not_holding_it() {
     );
 }
 
+/// Of five, only A and B hold some entries. B forgets them and asks A, and then C syncs them.
+#[test]
+fn a_leader_does_not_count_what_a_recovering_replica_once_confirmed() {
+    tell(
+        |plan| (plan.nodes, plan.settings.replicas) = (5, 5),
+        |world| {
+            let a = world.leader(SHARD).unwrap();
+            let [b, c, d, e] = [1, 2, 3, 4].map(|step| (a + step) % 5);
+            let applied = |world: &World| world.replica(a, SHARD).unwrap().applied;
+            let old = world.snapshot(b);
+            [c, d, e].into_iter().for_each(|node| world.set_disk(node, DiskHealth::Hung));
+            world.run_for(ms(200));
+            let before = applied(world);
+            assert!(world.replica(b, SHARD).unwrap().last.index > before);
+
+            world.roll_back(b, old);
+            world.power_off(b);
+            world.start(b);
+            world.run_for(ms(200));
+            world.set_disk(c, DiskHealth::Sound);
+            world.run_for(ms(500));
+            assert_eq!(applied(world), before, "entries that two of five hold are committed");
+
+            [d, e].into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+            world.await_service(&[SHARD]);
+        },
+    );
+}
+
 #[test]
 fn the_whole_cluster_comes_back_from_a_power_cut() {
     for replicas in [1, 3, 5] {

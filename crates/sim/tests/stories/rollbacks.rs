@@ -181,7 +181,7 @@ fn a_forged_claim_halts_nothing() {
             assert_no_errors(world, |world| {
                 let (claims, keys) = ([forged].into(), Default::default());
                 let pull = Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: false, keys };
-                assert_eq!(world.ask(leader, pull), Some(Err(Decline::LacksPush)));
+                assert_eq!(world.ask(leader, pull), Some(Err(Decline::LacksPush)), "a forgery is believed");
                 (0..3).for_each(|node| _ = world.ask(node, Op::Map { have: 0, claims: [forged].into() }));
             });
         },

@@ -40,7 +40,7 @@ BUGS = [
         "no-margin-for-clocks",
         "A proof lasts the whole 200 ms, on a clock that may run slow.",
         [Edit(FRESHNESS, "* 98 / 100", "")],
-        Seeds(STALE),
+        RustTest(FRESHNESS, "a_proof_ends_in_time_on_a_clock_that_runs_two_percent_slow", "outlasts"),
     ),
     Bug(
         "rounds-restart-at-zero",

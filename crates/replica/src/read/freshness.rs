@@ -148,4 +148,15 @@ mod tests {
         proofs.conclude(&members, |position| position.index <= 5);
         assert!(proofs.has_proven(7) && proofs.cover(at(1190)) && !proofs.cover(at(1201)));
     }
+
+    #[test]
+    fn a_proof_ends_in_time_on_a_clock_that_runs_two_percent_slow() {
+        let voters = vec![Member { id: ReplicaId(1), node: "node1:1".into() }];
+        let mut proofs = Proofs::default();
+        proofs.begin(7, at(1000), ReplicaId(1), commit(4));
+        proofs.conclude(&Membership { voters, ..Membership::default() }, |_| true);
+        // Such a clock shows 196 ms once 200 ms have passed.
+        assert!(proofs.cover(at(1195)));
+        assert!(!proofs.cover(at(1196) + Duration::from_nanos(1)), "a proof outlasts the promise");
+    }
 }

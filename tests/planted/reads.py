@@ -8,8 +8,9 @@ LIVES = f"{GROUP}/lives.rs"
 READS = f"{GROUP}/reads.rs"
 REGROWTH = f"{REPLICA}/trust/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
-# A majority goes on without a saved push. Timing decides which of three oracles is the first to see it.
-FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed"
+# A majority goes on without a saved push. Timing decides which of four oracles is the first to see it.
+# The false alarm is a halt over a worker's claim to that push, though only a minority of the disks is old.
+FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed|a false alarm"
 
 BUGS = [
     Bug(
@@ -125,8 +126,7 @@ BUGS = [
         story(
             "regrowth",
             "two_old_disks_of_five_from_when_they_were_the_only_voters_do_not_serve",
-            # The pair's leader lacks the workers' claims, and halts a shard whose majority has lost nothing.
-            f"{FORGOTTEN}|a false alarm",
+            FORGOTTEN,
         ),
     ),
     Bug(

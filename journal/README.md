@@ -54,6 +54,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [041: When every answer is late](041-late-answers.md)
 - [042: A leader says how long its queue is](042-leeway.md)
 - [043: A worker that cannot reach a leader goes through a follower](043-detours.md)
+
+## Wrong answers, and the docs
+
 - [044: A rollback is shown by claims, and halts the shard](044-rollbacks.md)
 - [046: An orderly stop in memory mode](046-orderly-stops.md)
 - [047: `recover` asks the group, and a mark must be in memory](047-recover-asks-the-group.md)
@@ -63,14 +66,20 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [052: Everything counts at its true size](052-true-sizes.md)
 - [054: Docs for users, and a site that checks its links](054-docs.md)
 - [055: A portable wheel, and containers](055-wheel-and-containers.md)
+
+## The redesign, and what followed
+
 - [056: The link](056-link.md)
 - [057: The early commit](057-early-commit.md)
+- [058: What small steps cost with the link](058-cost-of-small-steps.md)
 - [059: A worker's lag is counted in pushes](059-bounded-lag.md)
 - [060: Grants](060-grants.md)
 - [062: One measure of a node's health](062-delay.md)
 - [063: Voters stand by rank](063-elections-by-rank.md)
 - [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
 - [065: Whole replica sets](065-whole-replica-sets.md)
+- [066: The entry node](066-entry-node.md)
+- [067: The retry budget](067-retry-budget.md)
 - [068: The cost of a row, a third time](068-the-cost-of-a-row.md)
 - [069: Stripes](069-stripes.md)
 - [070: Less memory: float16 weights, and small tables](070-float16-and-small-tables.md)
@@ -80,10 +89,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [074: Placement weighs bytes](074-placement-weighs-bytes.md)
 - [075: A replica is judged by what it gains](075-stalled-replicas.md)
 - [076: Parts that own their state, and a replica that wires them](076-layout.md)
-- [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
-- [081: The training thread hands its work to other threads](081-the-training-thread.md)
-- [066: The entry node](066-entry-node.md)
-- [067: The retry budget](067-retry-budget.md)
 - [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
 - [078: What the redesign measured](078-what-the-redesign-measured.md)
 - [079: Tests that were eased](079-tests-that-were-eased.md)
+- [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
+- [081: The training thread hands its work to other threads](081-the-training-thread.md)
+- [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
+- [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)

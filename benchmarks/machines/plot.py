@@ -63,6 +63,41 @@ def faults(files: list[Path], path: Path) -> None:
     figure.savefig(path)
 
 
+def floor_runs(folder: Path) -> list[tuple[float, float]]:
+    """The floor's thousands of rows a second for each server, and its p99 wait, at each load."""
+    lines = [line.split() for line in (folder / "floor.txt").read_text().splitlines()]
+    return [(float(line[1]), float(line[5])) for line in lines if line and line[0][1:].isdigit()]
+
+
+def against_floor(runs: dict[Path, Run], path: Path) -> None:
+    """One panel for each size of cluster. A run's name says how it differs from the standard job."""
+    styles = {
+        "": {"label": "embedps", "color": "#1f77b4", "marker": "o"},
+        "prefetch": {"label": "embedps, with prefetch", "color": "#2ca02c", "marker": "^"},
+        "before": {"label": "embedps before its redesign", "color": "#d62728", "marker": "x"},
+    }
+    sizes = sorted({run["cluster"]["nodes"] for run in runs.values()})
+    figure = Figure(figsize=(11, 4), dpi=110, layout="constrained")
+    for servers, axes in zip(sizes, figure.subplots(1, len(sizes), squeeze=False)[0], strict=True):
+        same = {file: run for file, run in runs.items() if run["cluster"]["nodes"] == servers}
+        for folder in sorted({file.parent for file in same}):
+            loads, waits = zip(*floor_runs(folder), strict=True)
+            axes.plot([it * servers / 1e3 for it in loads], waits, color="#999999", label="the floor")
+        for file, run in same.items():
+            variant = file.stem.partition("-")[2]
+            style = styles.get("" if variant.isdigit() else variant)
+            if style:
+                wait = run["speed"]["step_wait_ms"]["p99"] or ENDLESS_MS
+                axes.plot(run["speed"]["rows_per_s"] / 1e6, min(wait, 9000), linestyle="", **style)
+        axes.axhline(50, color="#777777", linestyle=":", label="the target")
+        machines = servers + next(iter(same.values()))["parts"] + 1
+        title = f"{machines} one-core machines: p99 step wait, ms"
+        frame(axes, title=title, xlabel="million rows a second", xlim=(0, None), yscale="log", ylim=(3, 1e4))
+    lines = {line.get_label(): line for axes in figure.axes for line in axes.lines}
+    figure.legend(handles=lines.values(), loc="outside lower center", ncols=5, frameon=False)
+    figure.savefig(path)
+
+
 def row(name: str, run: Run) -> str:
     speed, job = run["speed"], run["job"]
     times = [speed["step_wait_ms"]["p50"], speed["step_wait_ms"]["p99"], speed["ack_ms"]["p99"]]
@@ -87,7 +122,10 @@ def main() -> None:
         print(row(f"{file.parent.name}/{file.stem}", run))
     # The standard job's runs are named after their number of workers.
     standard = [(it.parent.name, run) for it, run in runs.items() if it.stem.removeprefix("w").isdigit()]
-    scaling(standard, results / "scaling.png")
+    if any(results.glob("*/floor.txt")):
+        against_floor({it: run for it, run in runs.items() if it.stem.startswith("w")}, results / "floor.png")
+    else:
+        scaling(standard, results / "scaling.png")
     faults([file for file in runs if file.stem == "faults"], results / "faults.png")
 
 

@@ -21,7 +21,11 @@ BUGS = [
         "stop-file-cleared-late",
         "A replica enters its group before the disk has forgotten its last stop.",
         [Edit(STOP, "!cx.saving && self.is_meta_synced(cx)", "!cx.saving")],
-        story("stops", "a_start_serves_nothing_until_the_disk_has_forgotten_the_stop", "Lost|stale replica"),
+        story(
+            "stops",
+            "a_start_waits_for_the_disk_to_forget_the_stop_for_longer_than_for_the_catalog",
+            "Lost|stale replica|a false alarm",
+        ),
     ),
     Bug(
         "stop-file-of-rows-only",
@@ -34,7 +38,9 @@ BUGS = [
             )
         ],
         story(
-            "stops", "a_stop_keeps_entries_that_are_not_known_to_be_committed", "two entries are committed"
+            "stops",
+            "a_stop_keeps_entries_that_two_followers_of_five_have_only_confirmed",
+            "two entries are committed",
         ),
     ),
 ]

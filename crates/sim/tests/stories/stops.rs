@@ -85,6 +85,27 @@ fn a_stop_keeps_entries_that_are_not_known_to_be_committed() {
     });
 }
 
+/// Of three voters, a follower commits an entry as it confirms it. Of five, it must be told.
+#[test]
+fn a_stop_keeps_entries_that_two_followers_of_five_have_only_confirmed() {
+    let stage = |plan: &mut Plan| {
+        in_memory(plan);
+        (plan.nodes, plan.settings.replicas) = (5, 5);
+    };
+    tell(stage, |world| {
+        let a = world.leader(SHARD).unwrap();
+        let [b, c, d, e] = [1, 2, 3, 4].map(|step| (a + step) % 5);
+        world.isolate(&[d, e]);
+        [b, c].into_iter().for_each(|node| world.delay(a, node, ms(60)));
+        world.run_for(ms(1000));
+        stop(world, &[b, c]);
+        world.run_for(ms(100));
+        world.crash(a);
+        world.mend_all();
+        world.await_service(&[SHARD]);
+    });
+}
+
 #[test]
 fn a_crash_after_the_next_start_does_not_bring_back_what_a_stop_left() {
     tell(in_memory, |world| {
@@ -103,6 +124,23 @@ fn a_start_serves_nothing_until_the_disk_has_forgotten_the_stop() {
     let stage = |plan: &mut Plan| {
         in_memory(plan);
         (plan.nodes, plan.settings.replicas) = (1, 1);
+    };
+    tell(stage, |world| {
+        stop(world, &[0]);
+        world.set_disk(0, DiskHealth::Full);
+        world.start(0);
+        world.run_for(ms(3000));
+        world.crash(0);
+    });
+}
+
+/// The catalog is on the same full disk, and at first the replica waits for its answer anyway.
+#[test]
+fn a_start_waits_for_the_disk_to_forget_the_stop_for_longer_than_for_the_catalog() {
+    let stage = |plan: &mut Plan| {
+        in_memory(plan);
+        (plan.nodes, plan.settings.replicas) = (1, 1);
+        plan.limits.catalog_patience = ms(500);
     };
     tell(stage, |world| {
         stop(world, &[0]);

@@ -84,7 +84,7 @@ impl Replica {
             cx.cover("replica hears that it forgot entries");
             return self.distrust_disk(cx);
         }
-        if self.end_at_own_promotion(&mut message) && message.entries.is_empty() {
+        if self.end_at_promotion(cx, &mut message) && message.entries.is_empty() {
             return cx.cover("append dropped until the promotion is committed");
         }
         if self.hold_lone_vote(cx, from, &message) {

@@ -15,6 +15,7 @@ use super::peers::Standing;
 use super::{Fate, Replica, Stage};
 use crate::consensus::{Sighting, is_sound, is_valid_id};
 use crate::context::Context;
+use crate::trust::is_bare_majority;
 
 const INVITE_TICKS: u64 = 4;
 
@@ -109,23 +110,30 @@ impl Replica {
         self.is_meta_synced(cx) && members.is_majority(knows)
     }
 
-    /// A learner takes no entry beyond its own promotion until it knows that to be committed. So whenever an entry
-    /// is committed with its help, it can stand for election, and a recovery that needs its log comes to an end.
-    /// Returns whether entries were cut off.
-    pub(super) fn end_at_own_promotion(&self, message: &mut RaftMessage) -> bool {
-        let id = self.meta.id;
-        if message.entries.is_empty() || self.state.members.is_voter(id) {
-            return false;
-        }
-        let held = self.log().memberships.iter().filter(|members| members.is_voter(id)).map(|it| it.index);
-        let sent = message.entries.iter().filter_map(|entry| match &entry.command {
-            Command::Members { voters, .. } if voters.iter().any(|it| it.id == id) => {
-                Some(entry.position.index)
+    /// Takes no entry beyond a promotion until that is known to be committed. Returns whether entries were cut off.
+    ///
+    /// - A learner waits for its own. So whenever an entry is committed with its help, it can stand for election, and
+    ///   a recovery that needs its log comes to an end.
+    /// - A voter waits for one that ends a bare majority, or two would commit entries that both may then forget
+    ///   (`trust/regrowth.rs`). It cannot wait for one of an earlier term, which only a later entry can commit.
+    pub(super) fn end_at_promotion(&self, cx: &Context, message: &mut RaftMessage) -> bool {
+        let (id, members, term) = (self.meta.id, &self.state.members, message.term);
+        let is_awaited = |voters: &[Member], at: Position| {
+            if members.is_voter(id) {
+                let count = members.voters.len();
+                at.term == term && voters.len() > count && is_bare_majority(cx.settings(), count)
+            } else {
+                voters.iter().any(|voter| voter.id == id)
             }
+        };
+        let held = self.log().memberships.iter().map(|it| (&it.voters, it.position()));
+        let sent = message.entries.iter().filter_map(|entry| match &entry.command {
+            Command::Members { voters, .. } => Some((voters, entry.position)),
             _ => None,
         });
         let known = self.meta.commit.max(message.commit.index);
-        let Some(promotion) = held.chain(sent).filter(|index| *index > known).min() else { return false };
+        let awaited = held.chain(sent).filter(|(voters, at)| at.index > known && is_awaited(voters, *at));
+        let Some(promotion) = awaited.map(|(_, at)| at.index).min() else { return false };
         let count = message.entries.len();
         message.entries.retain(|entry| entry.position.index <= promotion);
         message.entries.len() < count

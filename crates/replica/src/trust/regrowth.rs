@@ -8,7 +8,8 @@
 //! - **Three of five.** Two of them can go on without the third, which then knows nothing of it. So they recover only
 //!   one at a time. Of two stale marks, one then knows the other's later life (`group/lives.rs`).
 //! - **Three, and a fourth on the way.** Once any replica knows that promotion to be committed, two may recover together.
-//!   So two must not elect a leader by themselves either, in a term that both could forget.
+//!   So two must not elect a leader by themselves either, in a term that both could forget, nor commit
+//!   entries beyond the promotion.
 
 use embedps_protocol::peer::Testimony;
 use embedps_protocol::{ReplicaId, Settings};

@@ -52,10 +52,29 @@ acknowledgement was 182 ms. A lone push is within 10% in two runs of three, and 
 - **The standard job is worse without pauses:** by the medians, 16% fewer rows on disk and 23% fewer in memory, for 18% and 15% more CPU a row. It was
   to be no worse, and the work on rows was to make it far better. At the paced load a row costs 7% more.
 
-**The causes are not measured.** In memory, overload alone caused elections in every run, which [062](062-delay.md) was meant to prevent, and which may leave leaders
+**At first the causes were not measured.** In memory, overload alone caused elections in every run, which [062](062-delay.md) was meant to prevent, and which may leave leaders
 unevenly spread. But the run on disk that had none was no faster than the old code's worst. Workers also kept the default [bound of 16 pushes](059-bounded-lag.md).
 Runs with `--max-unacknowledged` raised, and with no leader voted out, would tell these apart.
 
 **Guessed wrong.** That [fewer packets](058-cost-of-small-steps.md) would make small steps cheap. On loopback and at the top rate, they did not.
 
 **Not run:** a cut, faults in memory, a search for capacity, one replica, and the peers.
+
+## The cause, found afterwards
+
+Each suspect was switched off in turn, on top of `e44057e`, in three runs of 4 s each in memory.
+
+| unpaced | million rows a second | elections | idlest node busy | p99 acknowledgement, ms |
+|---|---|---|--:|--:|
+| `b37f62a` | 3.37, 2.72, 3.24 | 0, 0, 0 | 96% | 424 |
+| as it is | 2.89, 2.66, 2.71 | 4, 1, 1 | 65% | 739 |
+| `max_unacknowledged` of 1,000 | 2.34, 1.27, 2.55 | 4, 1, 4 | 66% | 1,531 |
+| `slow_margin` of an hour | 3.39, 3.65, 3.26 | 0, 0, 0 | 91% | 59 |
+| that, and grants wide open | 3.00, 3.54, 3.14 | 0, 0, 0 | 92% | 66 |
+| that, and no turns | 2.96, 3.64, 3.71 | 0, 0, 0 | 98% | 547 |
+
+So the loss is [the delay's](062-delay.md). Under even overload it votes leaders out, and some nodes then stand partly idle. Neither grants nor turns cost anything that
+shows. The next thing to try is no complaint while most voters are slow, where today one waits a second.
+
+For small steps no switch helps. Turns save a third of the server's CPU, and yet the total only equals the old code's; we did not find where that gain goes. The relay saves
+nothing on four nodes. The kernel's share fell only from 40% to 31%, in a flat profile, so fewer packets alone could not have reached the target. Neither is mended.

@@ -96,3 +96,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
 - [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
 - [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)
+- [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)

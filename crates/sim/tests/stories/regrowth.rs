@@ -342,3 +342,28 @@ fn two_that_wait_for_a_third_vote_refuse_until_recover() {
         world.recover_without_loss();
     });
 }
+
+/// Two voters could commit those entries by themselves. If both forgot them, the fourth would never know.
+#[test]
+fn a_voter_takes_no_entry_beyond_the_promotion_of_a_fourth_until_that_is_committed() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let leader = world.leader(SHARD).unwrap();
+        let follower = (leader + 1) % 3;
+        let away = world.isolate(&[(leader + 2) % 3]);
+        world.start(3);
+        await_promotion(world);
+        let last = |world: &World, node| world.replica(node, SHARD).unwrap().last;
+        let promotion = last(world, leader);
+        assert!(world.run_until(ms(1000), |world| last(world, follower) >= promotion));
+        world.set_disk(follower, DiskHealth::Hung);
+        assert!(world.run_until(ms(1000), |world| last(world, leader) > promotion));
+        world.run_for(ms(50));
+        assert_eq!(world.voters(SHARD).len(), 3, "the promotion is committed too soon for this story");
+        assert_eq!(last(world, follower), promotion);
+
+        world.set_disk(follower, DiskHealth::Sound);
+        world.mend(away);
+        grow_to_five(world);
+    });
+}

@@ -1,6 +1,10 @@
 """A majority goes back to old disks. Whoever knows halts the shard, and `recover` accepts the loss."""
 
+import os
 import shutil
+import signal
+import subprocess
+import sys
 import urllib.request
 import warnings
 from collections.abc import Callable, Sequence
@@ -173,20 +177,40 @@ def test_going_back_to_snapshots_on_purpose(start_cluster: StartCluster) -> None
     cluster.wait_healthy()
 
 
+READER = """
+import os, signal, sys
+import numpy as np
+import embedps
+
+patience = float(sys.argv[2])
+forgotten = embedps.connect(sys.argv[1], timeout=patience).table("forgotten", dim=1, timeout=patience)
+assert forgotten.pull(np.arange(1), timeout=patience).item() == 0
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    print(forgotten.pull(np.arange(1), timeout=3))
+except (embedps.ShardUnavailable, embedps.TableNotFound):
+    print("refused")
+"""
+
+
 def test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one(
     start_cluster: StartCluster,
 ) -> None:
+    """The reader sleeps until the new table is there. Awake, it could halt the catalog before that."""
     cluster = start_cluster(shards=1)
-    ids = np.arange(1)
     disks = save(cluster.nodes)
-    with cluster.connect() as reader:
-        forgotten = reader.table("forgotten", dim=1, timeout=PATIENCE_S)
-        assert forgotten.pull(ids, timeout=PATIENCE_S).item() == 0
-        reboot_onto(disks)
-        with cluster.connect() as other:
-            add(other.table("new", dim=1, timeout=PATIENCE_S), ids, 3)
-        with pytest.raises((embedps.ShardUnavailable, embedps.TableNotFound)):
-            forgotten.pull(ids, timeout=3)
+    command = [sys.executable, "-c", READER, cluster.address, str(PATIENCE_S)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+        try:
+            state = os.waitid(os.P_PID, reader.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert state and state.si_code == os.CLD_STOPPED, "the reader failed"
+            reboot_onto(disks)
+            with cluster.connect() as other:
+                add(other.table("new", dim=1, timeout=PATIENCE_S), np.arange(1), 3)
+            reader.send_signal(signal.SIGCONT)
+            assert reader.communicate(timeout=PATIENCE_S)[0] == "refused\n"
+        finally:
+            reader.kill()
 
 
 def test_recover_keeps_the_replica_that_has_the_pushes(start_cluster: StartCluster) -> None:

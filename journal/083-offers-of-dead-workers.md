@@ -13,7 +13,7 @@ for up to 1.4 s. In one of seven runs, such a return also halted a sound shard u
 
 **The check was repeated on `db9ec99`,** after the last fix. The load test passed, with 189,000 pushes and 344 faults. Of the 141 scenarios, the same two failed, and one more, which had passed in all three earlier runs.
 Three nodes with four shards were stopped for 0.5 s, two seconds after they had started, and the one idle client's next push got no answer in 60 s. That was before the scenario's rollback, and the nodes logged nothing.
-**It is not explained.** 1,278 such pauses on loopback did not repeat it. A first try seemed to, but its nodes had most likely been ended along with their shell.
+**It is not explained.** 6,400 such pauses on loopback did not repeat it. A first try seemed to, but its nodes had most likely been ended along with their shell.
 
 One test was wrong. `test_a_table_that_the_catalog_has_forgotten_is_not_mistaken_for_a_new_one` failed when its idle reader halted the catalog sooner than it expected, which a client may do.
 The reader now sleeps until the new table is there, and must still be refused.

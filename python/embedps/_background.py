@@ -1,36 +1,69 @@
 """Work that a client does on threads of its own, so that a training thread need not.
 
 At most one push is in the background, so pushes keep their order. If it fails it has sent nothing, and the
-next call that waits for it raises the error, once. A thread lasts for one job, so a fork finds nothing to
-break, and the interpreter waits for it before it exits.
+next call that waits for it raises the error, once. The threads end soon after their last job, and the
+interpreter waits for them before it exits.
 """
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, wait
+from functools import partial
 from typing import TypeVar
 
 from embedps import _native
 
 T = TypeVar("T")
 
+# How long a thread waits for its next job. A process that ends may wait that long for it.
+IDLE_S = 0.5
+
 _this_thread = threading.local()
 
 
-def _spawn(job: Callable[[], T]) -> Future[T]:
-    future: Future[T] = Future()
+class _Threads:
+    """Starts each job at once, on a thread that is idle if there is one.
 
-    def run() -> None:
+    Starting a thread makes its caller wait until it runs, which takes milliseconds on a busy machine.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: deque[Callable[[], None]] = deque()
+        self._idle = 0
+        self._changed = threading.Condition()
+
+    def start(self, job: Callable[[], T]) -> Future[T]:
+        future: Future[T] = Future()
+        with self._changed:
+            if self._idle <= len(self._jobs):
+                threading.Thread(target=self._serve, name="embedps-background", daemon=False).start()
+            self._jobs.append(partial(_run, job, future))
+            self._changed.notify()
+        return future
+
+    def _serve(self) -> None:
         _this_thread.is_background = True
         _native.enter_background()
-        try:
-            future.set_result(job())
-        except BaseException as error:
-            future.set_exception(error)
+        while job := self._next_job():
+            job()
+            # It holds a step's rows or gradients, and keeps the connection open.
+            del job
 
-    threading.Thread(target=run, name="embedps-background", daemon=False).start()
-    return future
+    def _next_job(self) -> Callable[[], None] | None:
+        with self._changed:
+            self._idle += 1
+            self._changed.wait_for(lambda: self._jobs, IDLE_S)
+            self._idle -= 1
+            return self._jobs.popleft() if self._jobs else None
+
+
+def _run(job: Callable[[], T], future: Future[T]) -> None:
+    try:
+        future.set_result(job())
+    except BaseException as error:
+        future.set_exception(error)
 
 
 class Background:
@@ -41,6 +74,7 @@ class Background:
         self.pull_wait_s = self.push_wait_s = 0.0
         self._push: Future[None] | None = None
         self._lock = threading.Lock()
+        self._threads = _Threads()
 
     def is_sending(self) -> bool:
         push = self._push
@@ -52,7 +86,7 @@ class Background:
             self.wait_for_push(threading.TIMEOUT_MAX)
             with self._lock:
                 if self._push is None:
-                    self._push = _spawn(job)
+                    self._push = self._threads.start(job)
                     return
 
     def wait_for_push(self, timeout: float) -> float | None:
@@ -80,7 +114,7 @@ class Background:
             wait(earlier)
             return job()
 
-        return _spawn(in_order)
+        return self._threads.start(in_order)
 
     def wait_for_pull(self, pull: Future[T]) -> T:
         began = time.monotonic()

@@ -177,3 +177,16 @@ def test_a_device_that_lags_behind_its_thread(
             torch.full((size, dim), torch.nan, device=device)
     client.flush()
     assert torch.equal(torch.from_numpy(table.pull(np.arange(steps * size))), before / 2)
+
+
+@pytest.mark.filterwarnings("error:a lookup in")
+def test_prefetched_ids_may_have_any_shape_and_strides(
+    client: embedps.Client, name: str, device: str
+) -> None:
+    module = Embedding(client.table(name, 2, init=embedps.Normal()), padding_idx=4).to(device)
+    ids = torch.arange(24)[::2].view(3, 4).T
+    shapes = [ids, ids.reshape(-1), ids.reshape(2, 2, 3), ids.T, ids[1, 1]]
+    expected = [module(each) for each in shapes]
+    assert torch.equal(expected[0][3].cpu(), torch.from_numpy(module.table.pull([6, 14, 22])))
+    for _ in prefetch([ids], lambda batch: {module: batch}):
+        assert all(torch.equal(module(each), rows) for each, rows in zip(shapes, expected, strict=True))

@@ -1,13 +1,14 @@
 //! `embedps._native`: the Rust client, as far as the Python package needs it.
 //!
-//! The package checks and converts the arguments, and holds the documentation. Here every call lets go of the
-//! GIL while it works or waits.
+//! The package checks and converts the arguments, and holds the documentation. Here a call lets go of the
+//! GIL while it waits, or works for long.
 
 mod allocator;
 mod client;
 mod command;
 mod errors;
 mod handles;
+mod ids;
 mod losses;
 mod process;
 mod pulling;
@@ -22,6 +23,8 @@ mod _native {
     use crate::command::run_command;
     #[pymodule_export]
     use crate::handles::{Ack, Pull};
+    #[pymodule_export]
+    use crate::ids::are_same_ids;
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

@@ -18,16 +18,16 @@ from embedps._definitions import Uniform
 from embedps._table import Table
 from embedps.torch._devices import to_device
 from embedps.torch._link import Link
-from embedps.torch._modules import RemoteModule, check_mode, flat_ids, pool
+from embedps.torch._modules import RemoteModule, check_mode, pool, signed_ids
 from embedps.torch._pulling import Lookup
 
 
 class KeyedTensor:
     """The features' pooled rows side by side. It is read as TorchRec's class of this name is."""
 
-    def __init__(self, pooled: Mapping[str, Tensor]) -> None:
+    def __init__(self, pooled: Mapping[str, Tensor], dtype: torch.dtype | None = None) -> None:
         self._dims = {feature: tensor.shape[1] for feature, tensor in pooled.items()}
-        self._values = torch.cat(list(pooled.values()), dim=1)
+        self._values = torch.cat(list(pooled.values()), dim=1).to(dtype=dtype)
 
     def values(self) -> Tensor:
         """Returns `[bags, the sum of the features' dims]`."""
@@ -96,30 +96,32 @@ class _Collection(RemoteModule):
         return {key: given[feature] for key, feature in self._features.items()}
 
     def _lookups(self, input: Any) -> list[Lookup]:
-        return self._join({key: _ids_of(value) for key, value in self._inputs(input).items()})
-
-    def _join(self, ids: Mapping[str, Tensor]) -> list[Lookup]:
-        lookups = []
-        for table, keys in self._keys_by_table().items():
-            parts = [flat_ids(ids[key]) for key in keys]
-            lookups.append(self._lookup(table, parts[0] if len(parts) == 1 else torch.cat(parts)))
-        return lookups
+        ids = {key: _ids_of(value) for key, value in self._inputs(input).items()}
+        return self._describe((table, _join(ids, keys)) for table, keys in self._keys_by_table().items())
 
     def _rows(self, inputs: Mapping[str, Any]) -> dict[str, tuple[Tensor, Tensor]]:
         """For each key, its IDs' places among the rows, and the rows."""
         ids, rows = {key: _ids_of(value) for key, value in inputs.items()}, {}
-        for keys, found in zip(self._keys_by_table().values(), self._find(self._join(ids)), strict=True):
-            parts = found.places.split([ids[key].numel() for key in keys]) if keys[1:] else [found.places]
-            for key, places in zip(keys, parts, strict=True):
+        groups = self._keys_by_table()
+        lookups = self._describe((table, _join(ids, keys)) for table, keys in groups.items())
+        for keys, found in zip(groups.values(), self._find(lookups), strict=True):
+            if len(keys) == 1:
+                rows[keys[0]] = found.places, found.rows
+                continue
+            for key, places in zip(keys, found.places.split([ids[key].numel() for key in keys]), strict=True):
                 rows[key] = places.view(ids[key].shape), found.rows
         return {key: rows[key] for key in inputs}
 
 
 def _ids_of(value: Any) -> Tensor:
-    if isinstance(value, Tensor):
-        return value
-    # A DataLoader turns tuples into lists.
-    return value[0] if isinstance(value, tuple | list) else value.values()
+    if not isinstance(value, Tensor):
+        # A DataLoader turns tuples into lists.
+        value = value[0] if isinstance(value, tuple | list) else value.values()
+    return signed_ids(value)
+
+
+def _join(ids: Mapping[str, Tensor], keys: list[str]) -> Tensor:
+    return ids[keys[0]] if len(keys) == 1 else torch.cat([ids[key].reshape(-1) for key in keys])
 
 
 class _Output(NamedTuple):
@@ -229,8 +231,8 @@ class EmbeddingBagCollection(_Collection):
         bags = {key: self._read(value) for key, value in inputs.items()}
         for key, (places, rows) in self._rows(inputs).items():
             _, offsets, weights = bags[key]
-            pooled[key] = pool(places, rows, offsets, weights, self.modes[key]).to(self.stand_in.dtype)
-        return KeyedTensor(pooled)
+            pooled[key] = pool(places, rows, offsets, weights, self.modes[key])
+        return KeyedTensor(pooled, self.stand_in.dtype)
 
     def _read(self, value: Any) -> _Bags:
         if isinstance(value, Tensor):

@@ -6,7 +6,7 @@ network once each way.
 
 import operator
 import warnings
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
@@ -23,11 +23,13 @@ from embedps.torch._pulling import Found, Lookup
 MODES = ("sum", "mean", "max")
 
 
-def flat_ids(ids: Tensor) -> Tensor:
-    if not isinstance(ids, Tensor) or ids.dtype not in (torch.int32, torch.int64, torch.uint64):
+def signed_ids(ids: Tensor) -> Tensor:
+    if isinstance(ids, Tensor) and ids.dtype == torch.int64:
+        return ids
+    if not isinstance(ids, Tensor) or ids.dtype not in (torch.int32, torch.uint64):
         found = ids.dtype if isinstance(ids, Tensor) else type(ids).__name__
         raise TypeError(f"IDs must be a tensor of int32, int64 or uint64, not {found}")
-    return (ids.view(torch.int64) if ids.dtype == torch.uint64 else ids.long()).reshape(-1)
+    return ids.view(torch.int64) if ids.dtype == torch.uint64 else ids.long()
 
 
 def check_mode(mode: str) -> str:
@@ -82,13 +84,14 @@ class RemoteModule(nn.Module):
         """What a call with this input looks up."""
         raise NotImplementedError
 
-    def _lookup(self, table: Table, ids: Tensor, padding: int | None = None) -> Lookup:
+    def _describe(self, ids: Iterable[tuple[Table, Tensor]], padding: int | None = None) -> list[Lookup]:
         if torch.jit.is_tracing():
             raise RuntimeError(
                 "torch.jit.trace would bake this batch's rows into the trace; call the embedps module "
                 "outside it, and trace the layers that take its output"
             )
-        return Lookup(table, ids, padding, self.stand_in.device if ids.device.type == "cpu" else ids.device)
+        device = self.stand_in.device
+        return [Lookup(table, it, padding, device if it.is_cpu else it.device) for table, it in ids]
 
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         trains = self.training and torch.is_grad_enabled() and self.stand_in.requires_grad
@@ -116,12 +119,12 @@ class _OneTable(RemoteModule):
 
     def _lookups(self, input: Tensor) -> list[Lookup]:
         signed = None if self.padding_idx is None else (self.padding_idx + 2**63) % 2**64 - 2**63
-        return [self._lookup(self.table, flat_ids(input), signed)]
+        return self._describe([(self.table, signed_ids(input))], signed)
 
     def _rows(self, ids: Tensor) -> tuple[Tensor, Tensor, int | None]:
         """Returns each ID's place among the rows, the rows, and the place that stands for padding."""
         (found,) = self._find(self._lookups(ids))
-        return found.places.view(ids.shape), found.rows, None if self.padding_idx is None else len(found.ids)
+        return found.places, found.rows, None if self.padding_idx is None else len(found.ids)
 
 
 class Embedding(_OneTable):

@@ -26,7 +26,7 @@ SignedIds = NDArray[np.int64]
 
 class Lookup(NamedTuple):
     table: Table
-    # Flat int64, on any device.
+    # int64, of any shape and on any device.
     ids: Tensor
     # The ID that reads as zeros, as an int64.
     padding: int | None
@@ -40,6 +40,7 @@ class Found:
 
     ids: SignedIds
     rows: Tensor
+    # In the shape of the lookup's IDs.
     places: Tensor
 
 
@@ -64,15 +65,15 @@ def pull(
 
 
 def _without(ids: SignedIds, padding: int | None) -> SignedIds:
-    return ids if padding is None else ids[ids != padding]
+    return ids.ravel() if padding is None else ids.ravel()[ids.ravel() != padding]
 
 
 def _places(lookup: Lookup, ids: SignedIds, real_places: NDArray[np.int64], count: int) -> Tensor:
     places = real_places
     if lookup.padding is not None:
-        places = np.full(len(ids), count)
-        places[ids != lookup.padding] = real_places
-    return to_device(torch.from_numpy(places), lookup.device)
+        places = np.full(ids.size, count)
+        places[ids.ravel() != lookup.padding] = real_places
+    return to_device(torch.from_numpy(places.reshape(ids.shape)), lookup.device)
 
 
 def _rows(native: _native.Pull, nth: int, lookup: Lookup, count: int) -> Tensor:
@@ -126,10 +127,11 @@ def _find(answers: list[_Answer], lookup: Lookup, ids: SignedIds) -> Found | Non
     for asked, given, found in answers:
         adopt(found.rows)
         adopt(found.places)
-        if asked.padding == lookup.padding and np.array_equal(given, ids):
-            if asked.device == lookup.device:
+        if asked.padding == lookup.padding and _native.are_same_ids(given.ravel(), ids.ravel()):
+            if asked.device == lookup.device and given.shape == ids.shape:
                 return found
-            return Found(found.ids, found.rows.to(lookup.device), found.places.to(lookup.device))
+            places = found.places.view(ids.shape)
+            return Found(found.ids, found.rows.to(lookup.device), places.to(lookup.device))
     return _select([found for _, _, found in answers], lookup, ids) if answers else None
 
 

@@ -51,18 +51,27 @@ def uploading(device: torch.device) -> Iterator[None]:
     arrived.synchronize()
 
 
-def adopt(tensor: Tensor) -> None:
-    if tensor.is_cuda:
-        tensor.record_stream(torch.cuda.current_stream(tensor.device))
+def stream_of(tensor: Tensor) -> torch.cuda.Stream | None:
+    """The current one on its device."""
+    return torch.cuda.current_stream(tensor.device) if tensor.is_cuda else None
+
+
+def adopt(tensor: Tensor, computed_on: torch.cuda.Stream | None = None) -> None:
+    """Makes it safe to use on the current stream."""
+    stream = stream_of(tensor)
+    if stream is not None and (computed_on is None or stream != computed_on):
+        if computed_on is not None:
+            stream.wait_stream(computed_on)
+        tensor.record_stream(stream)
 
 
 class Download:
     """Starts copying tensors to the host, as they will be when their current streams get this far."""
 
     def __init__(self, tensors: Sequence[Tensor]) -> None:
-        self._copies = [tensor if has_streams(tensor.device) else tensor.cpu() for tensor in tensors]
+        self._copies = [it if it.is_cpu or has_streams(it.device) else it.cpu() for it in tensors]
         self._events = []
-        for device in {tensor.device for tensor in tensors if has_streams(tensor.device)}:
+        for device in {copy.device for copy in self._copies if not copy.is_cpu}:
             stream = _side_stream(device, "down")
             stream.wait_stream(torch.cuda.current_stream(device))
             with torch.cuda.stream(stream):

@@ -16,7 +16,7 @@ from torch import Tensor
 
 from embedps._arguments import as_seconds
 from embedps._table import Table
-from embedps.torch._devices import Download, adopt, has_streams
+from embedps.torch._devices import Download, adopt, has_streams, stream_of
 from embedps.torch._habits import Habits, refuse_grad_scaler
 from embedps.torch._held import Held
 from embedps.torch._pulling import Found, Lookup, Prefetched, pull
@@ -122,15 +122,15 @@ class _Rows(torch.autograd.Function):
 
     @staticmethod
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
-        link = context.link
+        link, backward_pass = context.link, _BackwardPass.current()
         if link.held is not None:
             link.held.before_pass(context.stand_in.grad)
         for (table, ids), grad in zip(context.keys, grads, strict=True):
             if grad is not None:
-                values = grad.detach()[: len(ids)]
+                values = grad.detach() if len(ids) == grad.shape[0] else grad.detach()[: len(ids)]
                 in_background = context.was_prefetched or has_streams(grad.device)
                 gradient = Gradient(table, ids, values, link.timeout, in_background, context.scale)
-                _BackwardPass.current().computed[link].append(gradient)
+                backward_pass.add(link, gradient)
         return torch.zeros_like(context.stand_in), None, None, None
 
 
@@ -140,7 +140,7 @@ class _BackwardPass:
     _running: ClassVar[MutableMapping[int, "_BackwardPass"]] = weakref.WeakValueDictionary()
 
     def __init__(self) -> None:
-        self.computed: dict[Link, list[Gradient]] = defaultdict(list)
+        self._computed: dict[Link, list[tuple[Gradient, torch.cuda.Stream | None]]] = defaultdict(list)
         self._reached: dict[Link, Tensor] = {}
 
     @classmethod
@@ -154,12 +154,22 @@ class _BackwardPass:
             queue(lambda: queue(new._end))
         return current
 
+    def add(self, link: Link, gradient: Gradient) -> None:
+        self._computed[link].append((gradient, stream_of(gradient.values)))
+
+    def _take(self, link: Link) -> list[Gradient]:
+        """Each was computed on the stream of its lookup, and leaves autograd without being handed over."""
+        computed = self._computed.pop(link)
+        for gradient, stream in computed:
+            adopt(gradient.values, stream)
+        return [gradient for gradient, _ in computed]
+
     def reach(self, link: Link | None, stand_in: Tensor) -> None:
         """All of the module's gradients are computed."""
-        if link is not None and link in self.computed:
+        if link is not None and link in self._computed:
             self._reached[link] = stand_in
             if link.held is not None:
-                link.held.add(self.computed.pop(link), stand_in.grad)
+                link.held.add(self._take(link), stand_in.grad)
 
     def _end(self) -> None:
         due: dict[Link, Tensor] = {}
@@ -167,11 +177,11 @@ class _BackwardPass:
             if link.held is not None:
                 link.held.after_pass(stand_in.grad)
             elif link.accumulated is not None:
-                link.accumulated += self.computed[link]
+                link.accumulated += self._take(link)
             else:
                 due[link] = stand_in
         if not all(link.habits.is_checked for link in due):
             refuse_grad_scaler()
         for link, stand_in in due.items():
             link.habits.on_push(stand_in.grad)
-        push(gradient for link in due for gradient in self.computed[link])
+        push(gradient for link in due for gradient in self._take(link))

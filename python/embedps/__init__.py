@@ -10,6 +10,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from embedps._changes import Changes
 from embedps._client import Client, connect
 from embedps._definitions import (
     FTRL,
@@ -43,6 +44,7 @@ __all__ = [
     "SGD",
     "Adagrad",
     "Adam",
+    "Changes",
     "Client",
     "ConnectError",
     "Error",

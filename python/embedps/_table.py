@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_gradients, as_ids, as_seconds
+from embedps._changes import Changes
 from embedps._connection import Connection
 from embedps._definitions import (
     INITIALIZERS,
@@ -204,6 +205,23 @@ class Table:
             rows = rows.detach().float().cpu() if hasattr(rows, "detach") else rows
             self.assign(ids[at : at + step], np.asarray(rows).astype(np.float32, copy=False), timeout=timeout)
         self._connection.native.flush(as_seconds(timeout))
+
+    def changes(
+        self, cursor: bytes | None = None, *, wire: Wire = "float32", timeout: float = DEFAULT_TIMEOUT_S
+    ) -> Changes:
+        """Returns the rows that have changed or gone since `cursor`, for a store of your own.
+
+        Without a cursor, this call and the next ones return every row. Unless the result says `more`, it
+        holds every push that was acknowledged before the call. It does not wait for changes. A cursor can
+        be used again, and by any process. It follows the table's name, through a `restore` too.
+
+        Args:
+            wire: The form in which the rows travel. They are float32 again when they are returned.
+
+        Raises:
+            ShardUnavailable: Some shards did not answer within `timeout` seconds. The cursor stays good.
+        """
+        return Changes(**self._connection.native.changes(self.name, cursor, wire, as_seconds(timeout)))
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""

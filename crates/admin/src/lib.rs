@@ -6,6 +6,7 @@
 
 mod ask;
 mod catalog;
+mod feed;
 mod group;
 mod init;
 mod lately;
@@ -26,6 +27,7 @@ use std::time::Duration;
 use embedps_net::Credentials;
 use embedps_protocol::{Address, NodeReport, Refusal};
 
+pub use feed::{Feed, FeedPage, FeedRequest};
 pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
 pub use plan::{Force, RecoveryPlan, Restart, Source};

@@ -82,6 +82,7 @@ impl Budget {
             row_bytes: self.row_bytes,
             overdraft_bytes: self.slack_bytes / 4,
             log_cache_bytes: self.share(6, usual.log_cache_bytes),
+            change_bytes: self.share(16, usize::MAX),
             queue_bytes: self.share(3, usize::MAX),
             reserve_bytes: self.share(8, usize::MAX),
             pull_bytes: self.share(32, usual.pull_bytes),
@@ -125,7 +126,7 @@ mod tests {
             let budget = Budget::new(memory_bytes);
             let limits = budget.limits(GIB);
             let node = limits.log_cache_bytes + 3 * budget.inbox_bytes() as usize + budget.response_bytes();
-            let node = node + 2 * limits.reserve_bytes;
+            let node = node + 2 * limits.reserve_bytes + limits.change_bytes;
             assert!(limits.row_bytes + ((limits.queue_bytes + node) as u64) < memory_bytes);
             assert!(limits.row_bytes >= memory_bytes / 2);
         }

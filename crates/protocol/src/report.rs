@@ -134,6 +134,8 @@ pub struct Gauges {
     pub push_bytes: u64,
     /// Of the entries that its rows have yet to take in.
     pub apply_bytes: u64,
+    /// Of the IDs that it keeps for the readers of changes.
+    pub change_bytes: u64,
     /// From 0 to 1, while its rows are being copied or loaded.
     pub progress: Option<f32>,
 }

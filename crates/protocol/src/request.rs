@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_table::{Cursor, Digest, Table, TableId, TableSpec};
+use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Table, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
@@ -107,6 +107,8 @@ pub enum Op {
     Barrier { shard: ShardId },
     /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
     Scan { shard: ShardId, claims: Claims, from: Cursor },
+    /// As [`Op::Pull`], for [`Answer::Changes`].
+    Changes { shard: ShardId, claims: Claims, query: Box<ChangeQuery> },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's credit.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
@@ -158,6 +160,11 @@ pub enum Answer {
     Done,
     /// The rows of the keys, in their order.
     Rows(#[serde(skip)] Bytes),
+    /// `claim` is for the state that was read. There is no page if the replica does not reach back to the bookmark.
+    Changes {
+        claim: SignedClaim,
+        page: Option<Box<ChangePage>>,
+    },
     /// Acknowledged: every state that holds `claim` holds it.
     /// `credit_bytes` is a standing grant: how much the client may have in flight to this shard without an [`Op::Offer`].
     Saved {
@@ -265,6 +272,8 @@ impl Message for Request {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Op::Pull { keys: payload, .. } | Op::Push { batch: payload, .. } = &mut self.op {
             visit(payload);
+        } else if let Op::Changes { query, .. } = &mut self.op {
+            visit(&mut query.to_check);
         }
     }
 }
@@ -273,6 +282,8 @@ impl Message for Response {
     fn payloads(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         if let Ok(Answer::Rows(rows)) = &mut self.result {
             visit(rows);
+        } else if let Ok(Answer::Changes { page: Some(page), .. }) = &mut self.result {
+            visit(&mut page.batch);
         }
     }
 }

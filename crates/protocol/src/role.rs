@@ -23,6 +23,7 @@ impl Op {
         match self {
             Self::Pull { .. }
             | Self::Scan { .. }
+            | Self::Changes { .. }
             | Self::Barrier { .. }
             | Self::FindLeader { .. }
             | Self::Map { .. }

@@ -1,11 +1,15 @@
 //! The client's calls, blocking. Arrays are contiguous and of the right type, and timeouts are in seconds.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use embedps_client::{Config, Edit, Gradients, Keys, Skip};
+use embedps_follow::Reader;
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::changes::Changes;
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
 use crate::losses;
@@ -20,6 +24,8 @@ pub(crate) struct Client {
     /// With the nodes of the first map after the addresses given.
     config: Config,
     cluster: embedps_protocol::ClusterId,
+    /// Made when changes are first read.
+    reader: Local<OnceLock<Reader>>,
     pull_wait: Wait,
     push_wait: Wait,
 }
@@ -35,6 +41,7 @@ impl Client {
             client: Local::new(client),
             config,
             cluster: map.cluster,
+            reader: Local::new(OnceLock::new()),
             pull_wait: Wait::default(),
             push_wait: Wait::default(),
         })
@@ -101,6 +108,25 @@ impl Client {
         let editing = self.client.get()?.edit(&table.0, ids.as_slice()?, edit, seconds(timeout));
         let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
         Ok(Ack::new(ack, self.push_wait.clone(), self.client.get()?.losses()))
+    }
+
+    fn changes<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+        cursor: Option<&[u8]>,
+        wire: &str,
+        timeout: f64,
+    ) -> PyResult<Changes<'py>> {
+        let (reader, wire) = (self.reader.get()?, wire.parse().map_err(PyValueError::new_err)?);
+        let reader = match reader.get() {
+            Some(reader) => reader,
+            None => {
+                let new = Reader::new(self.client.get()?.clone(), &self.config).map_err(exception)?;
+                reader.get_or_init(|| new)
+            }
+        };
+        Changes::new(py, block_on(py, reader.read(name, cursor, wire, seconds(timeout)))?.map_err(exception)?)
     }
 
     fn shard_of<'py>(

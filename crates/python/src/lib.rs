@@ -4,6 +4,7 @@
 //! GIL while it waits, or works for long.
 
 mod allocator;
+mod changes;
 mod client;
 mod command;
 mod errors;

@@ -79,6 +79,8 @@ pub struct Limits {
     pub replication_bytes: usize,
     /// For the node: applied entries kept in memory for replicas that lag.
     pub log_cache_bytes: usize,
+    /// For the node: the IDs of changed rows, kept for those who read changes. Each replica gets an equal share.
+    pub change_bytes: usize,
     /// For each shard: sessions, beyond which the least recently used end.
     pub sessions: u32,
     /// For the node: the sessions of all its shards together. With many shards it tightens the bound above.
@@ -194,6 +196,7 @@ impl Default for Limits {
             apply_bytes: 1 << 20,
             replication_bytes: 16 << 20,
             log_cache_bytes: 512 << 20,
+            change_bytes: 256 << 20,
             sessions: 65_536,
             session_bytes: usize::MAX,
             log_bytes: 16 << 30,

@@ -187,6 +187,11 @@ impl Context {
         at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
     }
 
+    /// What one replica may keep for the readers of its changes.
+    pub(crate) fn change_bytes(&self) -> usize {
+        self.limits.change_bytes / self.replicas.max(1)
+    }
+
     /// The threads that each shard can count on. One of the replicas may be the catalog's, which needs none.
     pub(crate) fn threads_per_shard(&self) -> usize {
         (self.limits.threads / self.replicas.saturating_sub(1).max(1)).max(1)

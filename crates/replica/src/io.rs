@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
-use embedps_protocol::{Address, Response, ShardId};
-use embedps_table::{Cursor, Digest, Piece, Sweep, TableChanges, TableId, TableSet};
+use embedps_protocol::{Address, Response, ShardId, SignedClaim};
+use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Piece, Sweep, TableChanges, TableId, TableSet};
 
 use crate::disk::{CheckpointOp, LogOp, Ticket};
 
@@ -60,6 +60,14 @@ pub enum RowJob {
         from: Cursor,
         max_bytes: usize,
     },
+    /// Ends in [`RowResult::Changes`]. `claim` is for the last entry before this job.
+    Changes {
+        ticket: Ticket,
+        claim: SignedClaim,
+        query: Box<ChangeQuery>,
+    },
+    /// See [`embedps_table::Rows::limit_changes`].
+    LimitChanges(usize),
     Apply {
         ticket: Ticket,
         index: u64,
@@ -94,8 +102,9 @@ pub enum RowJob {
 pub enum RowResult {
     Applied,
     Gathered(Bytes),
+    Changes(SignedClaim, Option<Box<ChangePage>>),
     Cut(Piece),
     Installed { sound: bool },
     Digest(Digest),
-    Measured { bytes: u64, rows: Vec<(TableId, u64)> },
+    Measured { bytes: u64, change_bytes: u64, rows: Vec<(TableId, u64)> },
 }

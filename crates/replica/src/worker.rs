@@ -105,6 +105,14 @@ impl RowWorker {
             RowJob::Scan { ticket, from, max_bytes } => {
                 Some((ticket, RowResult::Gathered(rows.scan(from, max_bytes))))
             }
+            RowJob::Changes { ticket, claim, query } => {
+                let page = rows.changes(&query, claim.claim.position.index);
+                Some((ticket, RowResult::Changes(claim, page.map(Box::new))))
+            }
+            RowJob::LimitChanges(max_bytes) => {
+                rows.limit_changes(max_bytes);
+                None
+            }
             RowJob::Cut { ticket, from, stamp, max_bytes } => {
                 Some((ticket, RowResult::Cut(rows.cut(from, stamp, max_bytes))))
             }
@@ -113,7 +121,8 @@ impl RowWorker {
             }
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
             RowJob::Measure { ticket } => {
-                Some((ticket, RowResult::Measured { bytes: rows.memory_bytes(), rows: rows.row_counts() }))
+                let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
+                Some((ticket, RowResult::Measured { bytes, change_bytes, rows: rows.row_counts() }))
             }
         };
         BegunJob(Rest::Nothing(result))

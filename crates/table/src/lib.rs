@@ -12,6 +12,7 @@ compile_error!("rows are sent and saved as they lie in memory, which must be lit
 
 mod admission;
 pub mod batch;
+mod changes;
 pub mod cpu;
 mod expiry;
 mod hash;
@@ -28,6 +29,7 @@ mod store;
 mod stripes;
 mod wire;
 
+pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;

@@ -10,6 +10,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use bytes::Bytes;
 
 use crate::batch::Action;
+use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::hash::Order;
 use crate::pass::{Pass, Place, located_sections};
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
@@ -39,6 +40,7 @@ pub struct Rows {
     newest_index: u64,
     /// The shard's, as of the last entry.
     age_s: u32,
+    changes: ChangeLog,
 }
 
 /// Some rows of one table, and where the rest of the shard starts.
@@ -67,6 +69,7 @@ impl Rows {
             ahead: VecDeque::new(),
             newest_index: 0,
             age_s: 0,
+            changes: ChangeLog::default(),
         }
     }
 
@@ -93,6 +96,7 @@ impl Rows {
         }
         self.tables_version = changes.version;
         self.define(&changes.defined);
+        self.changes.retain_tables(|id| self.tables.contains_key(id));
     }
 
     fn define(&mut self, tables: &[Table]) {
@@ -124,6 +128,9 @@ impl Rows {
             if matches!(section.action, Action::Update | Action::Assign) {
                 table.prepare_for(section.ids.len(), self.striping);
             }
+            if section.action != Action::Keep {
+                self.changes.note(index, section.table, section.ids);
+            }
             let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
             pass.add(table, self.order, Place { batch_bytes, row_bytes: 0 }, below_hash);
         }
@@ -140,7 +147,8 @@ impl Rows {
             if *table == self.live_to.table {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
             }
-            store.whole().expire(sweep, after_s, hashes);
+            let expired = store.whole().expire(sweep, after_s, hashes);
+            self.changes.note(index, *table, &expired);
         }
     }
 
@@ -153,6 +161,22 @@ impl Rows {
         out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), slots.len() as u32));
         whole.export(&slots, &mut out);
         out.into()
+    }
+
+    /// What has changed since the query's bookmark, or `None` if that is no longer known. From now on the table's changes
+    /// are kept, within the [limit](Self::limit_changes). `stamp` is the index of the last entry that was applied.
+    pub fn changes(&mut self, query: &ChangeQuery, stamp: u64) -> Option<ChangePage> {
+        self.changes.page(query, stamp, &self.tables.get(&query.table)?.whole())
+    }
+
+    /// Says how much memory the IDs of changed rows may take. With 0, none are kept until somebody asks again.
+    pub fn limit_changes(&mut self, max_bytes: usize) {
+        self.changes.limit(max_bytes);
+    }
+
+    /// How much they do take. It is no part of [`Rows::memory_bytes`].
+    pub fn change_bytes(&self) -> u64 {
+        self.changes.memory_bytes() as u64
     }
 
     /// The weights of the rows that `keys` names, in order, in their tables' wire form. It creates no row.

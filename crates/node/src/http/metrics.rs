@@ -32,6 +32,7 @@ pub(super) fn text(snapshot: &Snapshot, inbox_bytes: usize) -> String {
         ("pulls", sum(|gauges| gauges.pull_bytes)),
         ("pushes", sum(|gauges| gauges.push_bytes)),
         ("apply", sum(|gauges| gauges.apply_bytes)),
+        ("changes", sum(|gauges| gauges.change_bytes)),
         ("to_clients", snapshot.response_bytes as f64),
         ("to_peers", snapshot.peer_bytes as f64),
     ];

@@ -58,6 +58,7 @@ use crate::context::{Asker, Context};
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::{Dropped, Lag};
 use crate::push::Journal;
+use crate::read::changes::ChangeReaders;
 use crate::read::{Barriers, Proofs, Pulls};
 use crate::transfer::{Checkpoints, Copy, Intake, Source};
 use crate::trust::{EarlyCommit, Probation, Recovery};
@@ -84,6 +85,7 @@ pub(crate) struct Replica {
     proofs: Proofs,
     pulls: Pulls,
     barriers: Barriers,
+    change_readers: ChangeReaders,
     row_work: RowWork,
     checkpoints: Checkpoints,
     source: Source,
@@ -173,6 +175,7 @@ impl Replica {
             proofs: Proofs::default(),
             pulls: Pulls::default(),
             barriers: Barriers::default(),
+            change_readers: ChangeReaders::default(),
             row_work: RowWork::default(),
             checkpoints: Checkpoints::new(0, cx.now),
             source: Source::default(),
@@ -208,12 +211,17 @@ impl Replica {
     pub(crate) fn handle_rows(&mut self, cx: &mut Context, ticket: Ticket, result: RowResult) {
         match result {
             RowResult::Applied => self.row_work.handle_applied(ticket),
-            RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, rows),
+            RowResult::Gathered(rows) => self.handle_gathered(cx, ticket, Answer::Rows(rows)),
+            RowResult::Changes(claim, page) => {
+                self.handle_gathered(cx, ticket, Answer::Changes { claim, page })
+            }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => self.add_to_checkpoint(cx, piece),
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
-            RowResult::Measured { bytes, rows } => self.row_work.handle_measured(ticket, bytes, rows),
+            RowResult::Measured { bytes, change_bytes, rows } => {
+                self.row_work.handle_measured(ticket, bytes, change_bytes, rows)
+            }
         }
     }
 
@@ -236,6 +244,7 @@ impl Replica {
         self.hurry_overdue_followers(cx);
         self.steer(cx);
         self.age(cx);
+        self.limit_changes(cx);
         self.measure_rows(cx);
         self.peers.forget_strangers(&self.meta.members, &self.state.members);
     }

@@ -1,13 +1,12 @@
 //! Pulls. Any voter answers one if it is [fresh](crate::read) and has applied the client's own last acknowledged push.
 
-use bytes::Bytes;
 use embedps_protocol::{Answer, Claims, Decline, MapUpdate, Position, SignedClaim, Time};
 
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::context::{Asker, Context};
 use crate::disk::Ticket;
-use crate::read::{Barrier, Pull, Room, Wanted};
+use crate::read::{Barrier, Pull, Room, Wanted, changes};
 use crate::trust::Probation;
 
 impl Replica {
@@ -82,6 +81,13 @@ impl Replica {
         let job = match pull.wanted {
             Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
             Wanted::Page(from) => RowJob::Scan { ticket, from, max_bytes: cx.limits.piece_bytes },
+            Wanted::Changes(mut query) => {
+                let limit_bytes = self.change_readers.handle_query(cx.now, cx.change_bytes());
+                cx.rows(self.shard, RowJob::LimitChanges(limit_bytes));
+                query.max_bytes = changes::page_bytes(&query, &cx.limits);
+                let claim = cx.sign(self.shard, self.claim_at(self.applied_position()));
+                RowJob::Changes { ticket, claim, query }
+            }
         };
         cx.rows(self.shard, job);
     }
@@ -107,9 +113,17 @@ impl Replica {
         is_close && cx.now - pull.arrived < cx.limits.pull_wait
     }
 
-    pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, rows: Bytes) {
+    pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, answer: Answer) {
         if let Some(asker) = self.pulls.finish_gathering(ticket) {
-            self.respond(cx, asker, Ok(Answer::Rows(rows)));
+            self.respond(cx, asker, Ok(answer));
+        }
+    }
+
+    /// At each tick.
+    pub(super) fn limit_changes(&mut self, cx: &mut Context) {
+        if let Some(limit_bytes) = self.change_readers.poll_limit(cx.now, cx.change_bytes()) {
+            cx.rows(self.shard, RowJob::LimitChanges(limit_bytes));
+            self.row_work.note_changed_rows();
         }
     }
 

@@ -79,6 +79,7 @@ impl Replica {
             lag_entries: if next_piece.is_some() { 0 } else { committed.saturating_sub(self.applied) },
             pull_bytes: self.pulls.pending_bytes() as u64,
             push_bytes: self.leader.as_ref().map_or(0, |leader| leader.pending_bytes() as u64),
+            change_bytes: self.row_work.change_bytes(),
             apply_bytes: self.row_work.applying_bytes() as u64,
             progress: next_piece.map(|next| self.share_before(next)),
         }

@@ -21,6 +21,7 @@ pub(super) struct RowWork {
     changed: bool,
     measuring: Option<Ticket>,
     bytes: u64,
+    change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
     counts: Vec<(TableId, u64)>,
@@ -69,14 +70,24 @@ impl RowWork {
         is_due.then(|| *self.measuring.insert(ticket()))
     }
 
-    pub(super) fn handle_measured(&mut self, ticket: Ticket, bytes: u64, counts: Vec<(TableId, u64)>) {
+    pub(super) fn handle_measured(
+        &mut self,
+        ticket: Ticket,
+        bytes: u64,
+        change_bytes: u64,
+        counts: Vec<(TableId, u64)>,
+    ) {
         if self.measuring.take_if(|ours| *ours == ticket).is_some() {
-            (self.bytes, self.counts) = (bytes, counts);
+            (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
         }
     }
 
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub(super) fn change_bytes(&self) -> u64 {
+        self.change_bytes
     }
 
     pub(super) fn table_bytes(&self) -> usize {

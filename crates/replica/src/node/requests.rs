@@ -97,6 +97,11 @@ impl Node {
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
+            Op::Changes { shard, claims, query } => {
+                let (tables_version, wanted) = (query.table.0, Wanted::Changes(query));
+                let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
+                return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
+            }
             Op::Offer { shard, tag, bytes } => {
                 return self.hand_to(shard, |replica, cx| replica.handle_offer(cx, asker, tag, bytes));
             }

@@ -2,6 +2,7 @@
 //! wait for them.
 
 mod barriers;
+pub(crate) mod changes;
 mod freshness;
 mod pulls;
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{Claims, Refusal, Time, codec};
-use embedps_table::{Cursor, TableSet, batch};
+use embedps_table::{ChangeQuery, Cursor, TableSet, batch};
 
+use super::changes;
 use crate::Limits;
 use crate::context::{Asker, REQUEST_COST_BYTES};
 use crate::disk::Ticket;
@@ -24,14 +25,18 @@ pub(crate) enum Wanted {
     Keys(Bytes),
     /// The next rows of a table, for an export.
     Page(Cursor),
+    Changes(Box<ChangeQuery>),
 }
 
 impl Pull {
     /// What it takes while it waits.
     pub(crate) fn cost_bytes(&self) -> usize {
-        REQUEST_COST_BYTES
-            + size_of_val(&*self.claims)
-            + if let Wanted::Keys(keys) = &self.wanted { keys.len() } else { 0 }
+        let key_bytes = match &self.wanted {
+            Wanted::Keys(keys) => keys.len(),
+            Wanted::Page(_) => 0,
+            Wanted::Changes(query) => size_of::<ChangeQuery>() + query.to_check.len(),
+        };
+        REQUEST_COST_BYTES + size_of_val(&*self.claims) + key_bytes
     }
 
     /// The rows that it asks for by their keys, and the bytes of its answer.
@@ -42,6 +47,7 @@ impl Pull {
                 .get(from.table)
                 .map(|_| (0, limits.piece_bytes))
                 .ok_or(Refusal::TableDropped(from.table)),
+            Wanted::Changes(query) => changes::measure(query, tables, limits).map(|bytes| (0, bytes)),
         }
     }
 }

@@ -8,6 +8,7 @@
 //! time, and each kind of miss is started for the whole block by a loop that does nothing else. The rest is
 //! instructions, which are fewest when the compiler knows the rows' width.
 
+mod lookup;
 mod ranges;
 mod removal;
 

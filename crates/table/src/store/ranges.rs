@@ -38,6 +38,10 @@ impl<'a> Whole<'a> {
         Self { spec, order, stores }
     }
 
+    pub(crate) fn spec(&self) -> &TableSpec {
+        &self.spec
+    }
+
     pub(super) fn stripe_of(&self, id: u64) -> usize {
         stripe_of(self.order.cursor_hash(id), self.stores.len())
     }

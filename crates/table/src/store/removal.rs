@@ -13,9 +13,9 @@ use crate::Sweep;
 const DELETIONS_PER_TIDIED_SEGMENT: usize = 8;
 
 impl Whole<'_> {
-    /// Deletes the rows with these cursor hashes that have gone without a push for too long.
-    pub(crate) fn expire(&mut self, sweep: &Sweep, after_s: u32, hashes: Range<u64>) {
-        let Ok(from_hash) = u32::try_from(hashes.start) else { return };
+    /// Deletes the rows with these cursor hashes that have gone without a push for too long, and returns their IDs.
+    pub(crate) fn expire(&mut self, sweep: &Sweep, after_s: u32, hashes: Range<u64>) -> Vec<[u8; 8]> {
+        let Ok(from_hash) = u32::try_from(hashes.start) else { return Vec::new() };
         let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
         let is_stale =
             |record: &[f32]| record.last().is_some_and(|age| sweep.expires(age.to_bits(), after_s));
@@ -24,6 +24,7 @@ impl Whole<'_> {
         for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
             self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
         }
+        stale.iter().map(|(_, id)| id.to_le_bytes()).collect()
     }
 }
 

@@ -1,0 +1,142 @@
+//! A table's changes for a program with a store of its own. All that a reader remembers is in the cursor that it hands out.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use embedps_admin::{Admin, Feed, FeedPage, FeedRequest};
+use embedps_client::{Client, Config, Error, Outage};
+use embedps_net::Credentials;
+use embedps_protocol::{ClusterId, Refusal, ShardId};
+use embedps_table::{Changes, Table, TableId, Wire};
+use futures_util::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::page_bytes;
+
+/// Each takes a connection to every voter of its shard.
+const PARALLEL_SHARDS: usize = 64;
+/// After so long without an answer the catalog is asked again, since the shard may have moved.
+const ATTEMPT: Duration = Duration::from_secs(10);
+/// Cursors outlive releases, in their readers' stores.
+const CURSOR_FORMAT: [u8; 4] = *b"epc1";
+
+/// Reads changes from the cluster of a client.
+pub struct Reader {
+    client: Client,
+    admin: Arc<Admin>,
+}
+
+/// The changes since a cursor, or the first of them.
+#[derive(Default)]
+pub struct Batch {
+    /// Each ID is assigned or deleted at most once.
+    pub changes: Changes,
+    /// The table's.
+    pub dim: u32,
+    /// For the next call.
+    pub cursor: Vec<u8>,
+    /// Whether some were left for the next call.
+    pub more: bool,
+    /// The shards that start over here, and send all their rows.
+    pub begun: Vec<u32>,
+    /// Those that have now sent the last.
+    pub finished: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    format: [u8; 4],
+    cluster: ClusterId,
+    table: TableId,
+    feeds: Vec<Feed>,
+}
+
+impl Reader {
+    /// `config` is that of the client.
+    pub fn new(client: Client, config: &Config) -> Result<Self, Error> {
+        let credentials = Credentials::new(config.credentials.clone());
+        let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
+        Ok(Self { client, admin: Arc::new(Admin::new(config.addresses.clone(), credentials)) })
+    }
+
+    /// Unless it says that there is more, it holds every push to the table of this name that was acknowledged before the call.
+    pub async fn read(
+        &self,
+        name: &str,
+        cursor: Option<&[u8]>,
+        wire: Wire,
+        timeout: Duration,
+    ) -> Result<Batch, Error> {
+        let (cursor, began) = (cursor.map(Cursor::decode).transpose()?, Instant::now());
+        let left = || timeout.saturating_sub(began.elapsed());
+        loop {
+            let table = self.client.open_table(name, left()).await?;
+            match self.read_table(&table, cursor.as_ref(), wire, left().min(ATTEMPT)).await {
+                // A restore may have put another table in its place.
+                Err(Error::Unavailable(_) | Error::TableDropped(_)) if !left().is_zero() => {}
+                result => return result,
+            }
+        }
+    }
+
+    async fn read_table(
+        &self,
+        table: &Table,
+        cursor: Option<&Cursor>,
+        wire: Wire,
+        patience: Duration,
+    ) -> Result<Batch, Error> {
+        let (map, deadline) = (self.client.map(), Instant::now() + patience);
+        let shards = map.settings.shards;
+        let feeds = match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
+            Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
+            _ => vec![Feed::default(); shards as usize],
+        };
+        let read = async |(shard, feed): (ShardId, Feed)| {
+            let (max_bytes, to_check) = (page_bytes(shards), Default::default());
+            let request = FeedRequest { shard, table: table.id, wire, max_bytes, to_check, is_exact: true };
+            let patience = deadline.saturating_duration_since(Instant::now());
+            (shard, feed, feed.read(&self.admin, || self.client.map(), &request, patience).await)
+        };
+        let reads: Vec<_> = (0..).map(ShardId).zip(feeds).map(read).collect();
+        let mut reads = stream::iter(reads).buffered(PARALLEL_SHARDS);
+
+        let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
+        let (mut feeds, mut outages) = (Vec::new(), Vec::new());
+        while let Some((shard, before, result)) = reads.next().await {
+            match result {
+                Ok(FeedPage { page, begins, feed }) => {
+                    let added = batch.changes.extend(&page, batch.dim, wire);
+                    added.map_err(|error| Error::Refused(Refusal::Invalid(error.to_string())))?;
+                    let was_scanning = begins || before.bookmark.is_some_and(|it| it.is_scanning());
+                    batch.begun.extend(begins.then_some(shard.0));
+                    batch.finished.extend((was_scanning && !page.next.is_scanning()).then_some(shard.0));
+                    batch.more |= page.more;
+                    feeds.push(feed);
+                }
+                Err(embedps_admin::Error::Refused(Refusal::TableDropped(_))) => {
+                    return Err(Error::TableDropped(table.name.clone()));
+                }
+                Err(embedps_admin::Error::Refused(refusal)) => return Err(Error::Refused(refusal)),
+                Err(error) => outages.push(Outage { shard, reason: error.to_string() }),
+            }
+        }
+        if !outages.is_empty() {
+            return Err(Error::Unavailable(outages));
+        }
+        let cursor = Cursor { format: CURSOR_FORMAT, cluster: map.cluster, table: table.id, feeds };
+        batch.cursor = postcard::to_stdvec(&cursor).expect("a Vec accepts everything");
+        Ok(batch)
+    }
+}
+
+impl Cursor {
+    fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        match postcard::take_from_bytes::<Self>(bytes) {
+            Ok((cursor, [])) if cursor.format == CURSOR_FORMAT => Ok(cursor),
+            _ => Err(Error::Invalid(
+                "the cursor is not one that changes() gave; start over without one".into(),
+            )),
+        }
+    }
+}

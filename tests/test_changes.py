@@ -1,0 +1,123 @@
+"""`Table.changes`: a store that applies them ends with the table's rows."""
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, StartCluster, eventually
+
+
+class Store:
+    """What docs/following.md tells a reader to do."""
+
+    def __init__(self, table: embedps.Table) -> None:
+        self.table = table
+        self.rows: dict[int, list[float]] = {}
+        self.marked: set[int] = set()
+        self.cursor: bytes | None = None
+        self.starts = self.received = 0
+
+    def of_shards(self, ids: set[int], shards: list[int]) -> set[int]:
+        listed = np.array(sorted(ids), np.uint64)
+        return set(listed[np.isin(self.table.shard_of(listed), shards)].tolist())
+
+    def catch_up(self) -> dict[int, list[float]]:
+        while True:
+            changes = self.table.changes(self.cursor, timeout=PATIENCE_S)
+            ids, deleted = changes.ids.tolist(), changes.deleted.tolist()
+            assert len({*ids, *deleted}) == len(ids) + len(deleted)
+            self.marked |= self.of_shards(set(self.rows), changes.begun)
+            self.rows.update(zip(ids, changes.rows.tolist(), strict=True))
+            self.marked -= set(ids)
+            for gone in [*deleted, *self.of_shards(self.marked, changes.finished)]:
+                self.rows.pop(gone, None)
+                self.marked.discard(gone)
+            self.cursor = changes.cursor
+            self.starts += len(changes.begun)
+            self.received += len(ids)
+            if not changes.more:
+                return self.rows
+
+
+def fill(table: embedps.Table, ids: range, value: float) -> dict[int, list[float]]:
+    table.assign(np.array(ids), np.full((len(ids), table.dim), value, np.float32)).result(PATIENCE_S)
+    return dict.fromkeys(ids, [value] * table.dim)
+
+
+def test_the_first_calls_bring_every_row_and_later_ones_only_changes(
+    client: embedps.Client, name: str
+) -> None:
+    table = client.table(name, dim=2, optimizer=embedps.RowwiseAdagrad(lr=1.0))
+    expected, store = fill(table, range(150_000), 1.0), Store(table)
+    assert table.changes().more
+    assert store.catch_up() == expected and store.starts == 4
+
+    before, store.received = store.cursor, 0
+    for _ in range(5):
+        table.push([7], np.ones((1, 2), np.float32))
+    table.delete([8]).result(PATIENCE_S)
+    client.flush()
+    expected[7] = table.pull([7])[0].tolist()
+    del expected[8]
+    assert store.catch_up() == expected and (store.starts, store.received) == (4, 1)
+
+    again = table.changes(before, wire="int8")
+    assert (again.ids.tolist(), again.deleted.tolist(), again.begun) == ([7], [8], [])
+    assert np.allclose(again.rows, [expected[7]], rtol=0.01)
+    assert table.changes(store.cursor).rows.shape == (0, 2)
+    with pytest.raises(ValueError, match="cursor"):
+        table.changes(b"nonsense")
+
+
+def test_expired_rows_come_as_deleted(client: embedps.Client, name: str) -> None:
+    table = client.table(name, dim=1, lifetime=embedps.Lifetime(expire_after=2))
+    store = Store(table)
+    store.catch_up()
+    fill(table, range(100), 1.0)
+    eventually(lambda: not store.catch_up(), "the rows to expire")
+    assert store.starts == 4
+
+
+def test_a_cursor_starts_over_on_a_table_that_was_made_again(client: embedps.Client, name: str) -> None:
+    store = Store(client.table(name, dim=1))
+    assert fill(store.table, range(100), 1.0) == store.catch_up()
+    client.drop_table(name)
+    with pytest.raises(embedps.TableNotFound):
+        store.catch_up()
+    assert fill(client.table(name, dim=1), range(50, 120), 2.0) == store.catch_up()
+
+
+def test_a_cursor_that_the_nodes_have_no_room_for_starts_over(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(serve_arguments=["--memory-limit", "64MiB"])
+    with cluster.connect() as client:
+        table = client.table("t", dim=1)
+        store = Store(table)
+        fill(table, range(1000), 1.0)
+        store.catch_up()
+        table.delete(np.arange(500)).result(PATIENCE_S)
+        for value in range(25):
+            expected = fill(table, range(500, 20_000), float(value))
+        assert store.catch_up() == expected and store.starts == 8
+
+
+def test_a_read_token_reads_changes_through_a_failover(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    secret = "a secret that is long enough for a cluster"
+    cluster = start_cluster(token=secret)
+    monkeypatch.setenv("EMBEDPS_TOKEN", secret)
+    with cluster.connect() as trainer:
+        table = trainer.table("t", dim=1)
+        monkeypatch.setenv("EMBEDPS_TOKEN", cluster.run("token", "--role", "read").stdout.strip())
+        with cluster.connect() as reader:
+            store, expected = Store(reader.table("t")), fill(table, range(1000), 0.0)
+            for value, node in enumerate(cluster.nodes, 1):
+                # These also remind the replicas that have restarted to keep changes.
+                for _ in range(20):
+                    store.catch_up()
+                expected |= fill(table, range(10 * value), float(value))
+                node.kill()
+                assert store.catch_up() == expected
+                node.start()
+                cluster.wait_healthy()
+            assert store.starts == 4

@@ -28,6 +28,7 @@ from embedps._definitions import (
 from embedps._errors import (
     ConnectError,
     Error,
+    Fenced,
     HugeGradient,
     PushError,
     PushesLost,
@@ -48,6 +49,7 @@ __all__ = [
     "Client",
     "ConnectError",
     "Error",
+    "Fenced",
     "Handle",
     "HugeGradient",
     "Initializer",

@@ -47,6 +47,12 @@ def as_gradients(gradients: ArrayLike, count: int, dim: int, what: str = "gradie
     return np.require(array, np.float32, ["C", "A", "E"])
 
 
+def as_batch(batch: int | None) -> int | None:
+    if batch is not None and not 0 <= (batch := operator.index(batch)) < 2**63 - 1:
+        raise ValueError(f"batch must be from 0 to 2**63 - 2, not {batch}")
+    return batch
+
+
 def as_seconds(timeout: float | None, default: float = DEFAULT_TIMEOUT_S) -> float:
     if timeout is None:
         return default

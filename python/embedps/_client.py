@@ -4,20 +4,21 @@ import hashlib
 import math
 import operator
 import os
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from types import TracebackType
 from typing import Any
 
 from numpy.typing import ArrayLike
 
-from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_seconds
+from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
-from embedps._table import Pull, Table, push
+from embedps._table import Pull, Table, _native_table, push
 
 MAX_DIM = 1024
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
@@ -25,7 +26,11 @@ INTERRUPTED_CLOSE_S = 1.0
 
 
 def connect(
-    address: str | Sequence[str] | None = None, timeout: float = 10.0, *, max_unacknowledged: int = 16
+    address: str | Sequence[str] | None = None,
+    timeout: float = 10.0,
+    *,
+    max_unacknowledged: int = 16,
+    writer: str | None = None,
 ) -> "Client":
     """Connects to a cluster.
 
@@ -38,22 +43,36 @@ def connect(
         max_unacknowledged: `push` waits while a shard that it touches has not acknowledged so many of this
             client's pushes to that table. So a pull lacks at most that many of the worker's own steps.
             Assignments, deletions and `Table.load` are not counted.
+        writer: A name under which each `batch` of this worker counts once, across its restarts. The process
+            that had the name before is fenced when this returns. That takes an answer from every shard.
 
     Raises:
         ConnectError: With what went wrong at each address.
+        ShardUnavailable: Only with `writer`.
     """
     if not 1 <= operator.index(max_unacknowledged) < 2**32:
         raise ValueError(f"max_unacknowledged must be from 1 to 2**32 - 1, not {max_unacknowledged}")
     if address is None:
         address = os.environ.get("EMBEDPS_ADDRESS", "")
     addresses = as_addresses(address if isinstance(address, str) else ",".join(address))
-    return Client(Connection(addresses, as_seconds(timeout), max_unacknowledged))
+    if not isinstance(writer, str | None):
+        raise TypeError(f"a writer's name must be a string, not {writer!r}")
+    deadline = time.monotonic() + as_seconds(timeout)
+    connection = Connection(addresses, as_seconds(timeout), max_unacknowledged)
+    if writer is not None:
+        try:
+            connection.native.take_name(writer, max(0.0, deadline - time.monotonic()))
+        except BaseException:
+            connection.close(0.0)
+            raise
+    return Client(connection)
 
 
 class Client:
     """One worker. Get one from `connect`, and close it or use it in a `with` block.
 
-    Threads may share it and its tables. In a forked child they work on, as those of a new worker.
+    Threads may share it and its tables. In a forked child they work on, as those of a new worker that
+    is no `writer`.
     """
 
     def __init__(self, connection: Connection) -> None:
@@ -146,7 +165,11 @@ class Client:
         return Handle(self._connection, pull.native, pull.rows)
 
     def push_many(
-        self, gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]], timeout: float = DEFAULT_TIMEOUT_S
+        self,
+        gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]],
+        timeout: float = DEFAULT_TIMEOUT_S,
+        *,
+        batch: int | None = None,
     ) -> Handle[None]:
         """As `Table.push` for several tables. Each shard applies its part of all of them, or of none.
 
@@ -155,7 +178,64 @@ class Client:
             >>> gradient = np.ones((1, 4), np.float32)
             >>> client.push_many({users: ([1], gradient), videos: ([7], gradient)}).result()
         """
-        return push(self._connection, gradients, as_seconds(timeout))[0]
+        return push(self._connection, gradients, as_seconds(timeout), batch=batch)[0]
+
+    def resume(self, *tables: Table, timeout: float = DEFAULT_TIMEOUT_S) -> int:
+        """Returns the batch to go on from: in these tables, every shard has all of this writer's below it.
+
+        It is one more than the last batch that all shards have, or 0 if there is none. Push from there, with
+        the same numbers for the same data as before; a shard skips what it has. Call it at the start, and
+        after a batch has failed. It first waits for the pushes so far. The tables' numbers may then begin
+        again, and `flush` no longer reports their failed batches.
+
+        Raises:
+            Fenced: The client no longer holds its writer's name.
+            ShardUnavailable: Some shards did not answer within `timeout` seconds.
+
+        Examples:
+            >>> for restart in range(2):
+            ...     with embedps.connect(writer="clicks-17") as worker:
+            ...         videos = worker.table("videos", dim=1)
+            ...         print(worker.resume(videos))
+            ...         videos.push([7], np.ones((1, 1), np.float32), batch=1200).result()
+            ...         print(videos.pull([7]).item())
+            0
+            -1.0
+            1201
+            -1.0
+        """
+        if not tables:
+            raise TypeError("resume() needs the tables that the writer's batches go to")
+        natives = [_native_table(self._connection, table) for table in tables]
+        native, left_s = self._connection.in_order(as_seconds(timeout))
+        batch = native.resume(natives, left_s)
+        self._connection.resumes += 1
+        return batch
+
+    @contextmanager
+    def batch(self, number: int) -> Iterator[None]:
+        """Gives this number to what `embedps.torch` pushes through this client during the block.
+
+        That is the push of `backward()`, of an attached optimizer's `step()`, or at the end of `accumulate`.
+        A table can take one push in the block. Calls of `push` are not affected.
+        """
+        outer, self._connection.batch = self._connection.batch, as_batch(number)
+        try:
+            yield
+        finally:
+            self._connection.batch = outer
+
+    def writers(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, dict[str, int]]:
+        """Returns all writers by name. Each has, by the name of a table, what `resume` would return."""
+        return self._connection.native.writers(as_seconds(timeout))
+
+    def forget_writer(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
+        """Frees the room of a name that is no longer used, and fences its process if that still runs.
+
+        Batches that are pushed under the name afterwards count anew. If this raises, some shards may have
+        forgotten the name: call it again.
+        """
+        self._connection.native.forget_writer(name, as_seconds(timeout))
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Waits until every push so far is saved.

@@ -22,6 +22,9 @@ class Connection:
     def __init__(self, addresses: list[str], timeout: float, max_unacknowledged: int) -> None:
         self._timeout = timeout
         self._closed = False
+        # For `embedps.torch`: the number that its pushes get, and how often the client has resumed.
+        self.batch: int | None = None
+        self.resumes = 0
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
         self._by_process: dict[int, tuple[_native.Client, Background]] = {}
         self._adopt(self._first)

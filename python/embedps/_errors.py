@@ -63,6 +63,15 @@ class PushError(Error):
         self.saved, self.refused, self.in_doubt = list(saved), list(refused), list(in_doubt)
 
 
+class Fenced(PushError):
+    """This client no longer holds its writer's name: a newer process has taken it, or it was forgotten.
+
+    No later push of the client is applied, so the process should end.
+    """
+
+    __module__ = "embedps"
+
+
 class ClosedTooSoon(ShardUnavailable, PushError):
     """`close` ran out of time, and gave up the pushes that were waiting for these shards."""
 

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from embedps import _native
-from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_gradients, as_ids, as_seconds
+from embedps._arguments import DEFAULT_TIMEOUT_S, Ids, Mask, Rows, as_batch, as_gradients, as_ids, as_seconds
 from embedps._changes import Changes
 from embedps._connection import Connection
 from embedps._definitions import (
@@ -122,18 +122,31 @@ class Table:
         pull = Pull(self._connection, {self: ids}, as_seconds(timeout), partial=True)
         return pull.rows()[self], pull.native.available(0)
 
-    def push(self, ids: ArrayLike, gradients: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Handle[None]:
+    def push(
+        self,
+        ids: ArrayLike,
+        gradients: ArrayLike,
+        timeout: float = DEFAULT_TIMEOUT_S,
+        *,
+        batch: int | None = None,
+    ) -> Handle[None]:
         """Sends `gradients`, float32 `[len(ids), dim]`, to the table's optimizer, and returns at once.
 
         The gradients of a repeated ID are summed. Each shard applies this client's pushes in order and
         exactly once. The call waits only while some shard is `max_unacknowledged` pushes behind (see
         `connect`), or 256 MiB. If it raises an error, it has sent nothing.
 
+        Args:
+            batch: For a client that is a `writer`: a number that is greater than its last in this table. Each
+                shard applies the batch once, however often the worker is restarted and pushes it again. It
+                goes to every shard, also to those that get none of its rows.
+
         Raises:
-            ValueError: The shape is wrong, or a gradient is NaN or infinite.
+            ValueError: The shape is wrong, a gradient is NaN or infinite, or `batch` is out of order.
+            Fenced: The client no longer holds its writer's name.
             ShardUnavailable: Some shards were still that far behind after `timeout` seconds.
         """
-        return push(self._connection, {self: (ids, gradients)}, as_seconds(timeout))[0]
+        return push(self._connection, {self: (ids, gradients)}, as_seconds(timeout), batch=batch)[0]
 
     def push_available(
         self, ids: ArrayLike, gradients: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S
@@ -141,6 +154,7 @@ class Table:
         """As `push`, but returns `(ack, ok)`. Where `ok`, bool `[len(ids)]`, is false, nothing was sent.
 
         It leaves out the shards that have been failing for two seconds, or are still full after `timeout`.
+        So it takes no `batch`, which would have to count on every shard.
         """
         # A copy, so that `ok` is about the IDs that were sent, whatever other threads do.
         ids = as_ids(ids).copy()
@@ -162,6 +176,8 @@ class Table:
         rows: ArrayLike,
         state: ArrayLike | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
+        *,
+        batch: int | None = None,
     ) -> Handle[None]:
         """Sets rows, float32 `[len(ids), dim]`, without admission. Of a repeated ID's rows the last holds.
 
@@ -170,23 +186,27 @@ class Table:
 
         Args:
             state: The optimizer's, as in the `state` column of an export. Without it the state starts anew.
+            batch: As in `push`.
         """
         ids = as_ids(ids)
         rows = as_gradients(rows, len(ids), self.dim, "rows")
         if state is not None:
             rows = np.hstack([rows, as_gradients(state, len(ids), self._native.state_floats, "state")])
-        return self._edit(ids, rows, timeout)
+        return self._edit(ids, rows, batch, timeout)
 
-    def delete(self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S) -> Handle[None]:
+    def delete(
+        self, ids: ArrayLike, timeout: float = DEFAULT_TIMEOUT_S, *, batch: int | None = None
+    ) -> Handle[None]:
         """Makes the IDs as if they had never been pushed, and frees their memory.
 
         It is a push in all else, except that a node at its memory limit accepts it.
         """
-        return self._edit(as_ids(ids), None, timeout)
+        return self._edit(as_ids(ids), None, batch, timeout)
 
-    def _edit(self, ids: Ids, rows: Rows | None, timeout: float) -> Handle[None]:
+    def _edit(self, ids: Ids, rows: Rows | None, batch: int | None, timeout: float) -> Handle[None]:
         native, left_s = self._connection.in_order(as_seconds(timeout))
-        return Handle(self._connection, native.edit(self._native, ids, rows, left_s), lambda: None)
+        ack = native.edit(self._native, ids, rows, as_batch(batch), left_s)
+        return Handle(self._connection, ack, lambda: None)
 
     def load(self, weight: Any, ids: ArrayLike | None = None, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Assigns a matrix of any size, such as an `nn.Embedding`'s `weight`, and flushes.
@@ -247,6 +267,7 @@ def push(
     gradients: Mapping[Table, tuple[ArrayLike, ArrayLike]],
     timeout: float,
     partial: bool = False,
+    batch: int | None = None,
 ) -> tuple[Handle[None], list[int]]:
     """Also returns the shards that were left out."""
     batches = []
@@ -254,7 +275,7 @@ def push(
         native, keys = _native_table(connection, table), as_ids(ids)
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
     client, left_s = connection.in_order(timeout)
-    ack, skipped = client.push(batches, partial, left_s)
+    ack, skipped = client.push(batches, partial, as_batch(batch), left_s)
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             _warn_of_huge(table, keys, values)

@@ -77,7 +77,14 @@ async fn a_node_refuses_what_the_client_would_have_caught() {
     let Ok(Answer::Session(session)) = raw.ask(Op::OpenSession { shard, key: 1 }).await else { panic!() };
     let push = |session, sequence, batch: &[u8]| {
         let tag = PushTag { session, sequence, answered_below: 0 };
-        Op::Push { shard, tag, claims: Default::default(), tables_version, batch: batch.to_vec().into() }
+        Op::Push {
+            shard,
+            tag,
+            writer: None,
+            claims: Default::default(),
+            tables_version,
+            batch: batch.to_vec().into(),
+        }
     };
     let pull = |shard, keys: &[u8]| Op::Pull {
         shard,

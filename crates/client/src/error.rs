@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::sync::Arc;
 
-use embedps_protocol::{Refusal, ShardId};
+use embedps_protocol::{Batch, Refusal, ShardId};
 use embedps_table::TableSpec;
 
 /// A message explains this many shards or pushes, and counts the rest.
@@ -37,6 +38,25 @@ pub enum Error {
     Connect(String),
     #[error("the client is closed")]
     Closed,
+    /// The client was this writer.
+    #[error("writer {0:?} is fenced: {fenced}", fenced = Refusal::Fenced)]
+    Fenced(Arc<str>),
+}
+
+impl Error {
+    pub(crate) fn no_writer() -> Self {
+        Self::Invalid("only a writer has batches; connect with writer=NAME in the process that pushes".into())
+    }
+
+    /// Whether it says that the client no longer holds its writer's name.
+    pub fn is_fenced(&self) -> bool {
+        match self {
+            Self::Push(reports) | Self::Abandoned { reports, .. } => {
+                reports.iter().any(PushReport::is_fenced)
+            }
+            other => matches!(other, Self::Fenced(_)),
+        }
+    }
 }
 
 /// A shard that does not serve, and what each of its nodes last said or did.
@@ -66,12 +86,19 @@ pub struct PushReport {
     pub shards: Vec<(ShardId, Outcome)>,
     /// Those on which it is in doubt because they have halted, having lost other pushes.
     pub halted: Vec<ShardId>,
+    /// If it had a number.
+    pub batch: Option<Batch>,
 }
 
 impl PushReport {
     /// Whether it was saved on every shard.
     pub fn is_saved(&self) -> bool {
         self.shards.iter().all(|(_, outcome)| matches!(outcome, Outcome::Saved { .. }))
+    }
+
+    /// Whether a shard refused it because its writer is fenced.
+    pub fn is_fenced(&self) -> bool {
+        self.shards.iter().any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::Fenced))
     }
 
     fn shards_where(&self, test: impl Fn(&Outcome) -> bool) -> Vec<u32> {
@@ -82,7 +109,8 @@ impl PushReport {
 impl fmt::Display for PushReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let saved = self.shards_where(|outcome| matches!(outcome, Outcome::Saved { .. }));
-        write!(f, "a push was saved on shards {saved:?}")?;
+        let push = self.batch.as_ref().map_or("a push".into(), |batch| format!("batch {}", batch.number));
+        write!(f, "{push} was saved on shards {saved:?}")?;
         let why = |outcome: &Outcome| match outcome {
             Outcome::Refused(refusal) => Some(refusal.to_string()),
             _ => None,
@@ -93,7 +121,11 @@ impl fmt::Display for PushReport {
         }
         let in_doubt = self.shards_where(|outcome| *outcome == Outcome::InDoubt);
         if !in_doubt.is_empty() {
-            write!(f, ", in doubt on shards {in_doubt:?} (pushing it again may apply it twice)")?;
+            let advice = match self.batch {
+                Some(_) => "call resume(), and push again from where it says",
+                None => "pushing it again may apply it twice",
+            };
+            write!(f, ", in doubt on shards {in_doubt:?} ({advice})")?;
         }
         if !self.halted.is_empty() {
             write!(

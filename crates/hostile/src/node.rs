@@ -163,6 +163,7 @@ impl<'a> Attack<'a> {
         Op::Push {
             shard: SHARD,
             tag: self.tag,
+            writer: None,
             claims: Default::default(),
             tables_version: self.table.0,
             batch,

@@ -5,7 +5,7 @@ use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
-use crate::{Change, History, Loss, Member, Progress, Reign, ShardId};
+use crate::{Change, History, Loss, Member, Progress, Reign, ShardId, WriterOp, WriterTag};
 
 /// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +62,17 @@ pub enum Refusal {
          raise --memory-limit"
     )]
     TooLarge { max_bytes: u64 },
+    #[error(
+        "this process no longer holds its writer's name: a newer one has taken it, or the name was forgotten"
+    )]
+    Fenced,
+    #[error("an earlier batch was not saved there; call resume(), and push again from where it says")]
+    LacksBatch { position: u64 },
+    #[error(
+        "a shard has no room for more writers and their positions; forget the names that are no longer used, or raise \
+         --memory-limit"
+    )]
+    TooManyWriters,
 }
 
 /// What an entry does.
@@ -104,6 +115,13 @@ pub enum Command {
     /// Stops the group until `embedps recover`. It goes through the log so that a deposed leader, which may
     /// well lack a committed entry, raises no false alarm.
     Halt(Loss),
+    /// As [`Command::Push`], from a writer. It is refused if that is fenced, and a batch that the shard has is skipped.
+    Write(PushTag, Box<WriterTag>),
+    /// From here on the shard's writers may take `max_bytes`.
+    Writers {
+        op: Box<WriterOp>,
+        max_bytes: u32,
+    },
 }
 
 /// One entry of a log.
@@ -112,7 +130,7 @@ pub enum Command {
 pub struct Entry {
     pub position: Position,
     pub command: Command,
-    /// The batch of a [`Command::Push`], as the client sent it, or that of a [`Command::Refuse`]. Otherwise empty.
+    /// The batch of a [`Command::Push`] or a [`Command::Write`], as the client sent it, or that of a [`Command::Refuse`]. Otherwise empty.
     #[serde(skip)]
     pub payload: Bytes,
 }
@@ -129,6 +147,8 @@ impl Command {
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),
+            Self::Write(_, writer) => writer.bytes(),
+            Self::Writers { op, .. } => op.bytes(),
             other => encoded_bytes(other),
         }
     }

@@ -16,6 +16,7 @@ mod role;
 mod room;
 pub mod spare;
 mod time;
+mod writer;
 
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, Position, PushTag, Refusal, SessionId};
@@ -32,6 +33,7 @@ pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, R
 pub use role::Role;
 pub use room::{Shortfall, memory_limit_for, row_limit_bytes};
 pub use time::Time;
+pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.
 pub const WIRE_VERSION: u32 = 6;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::Message;
 use crate::{
     Address, Claim, ClusterId, ClusterMap, History, MapUpdate, NodeReport, NodeState, PushTag, Refusal,
-    ReplicaId, SessionId, Settings, ShardId, SignedClaim,
+    ReplicaId, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -53,6 +53,7 @@ pub enum Op {
     Push {
         shard: ShardId,
         tag: PushTag,
+        writer: Option<Box<WriterTag>>,
         claims: Claims,
         tables_version: u64,
         #[serde(skip)]
@@ -113,6 +114,8 @@ pub enum Op {
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
     SetRepairs { paused: Option<bool>, grace: Option<Duration> },
+    /// To the leader, for [`Answer::Writers`] or [`Answer::Refused`].
+    Writers { shard: ShardId, op: WriterOp },
 }
 
 impl Op {
@@ -122,6 +125,7 @@ impl Op {
         match self {
             Self::Push { shard, .. }
             | Self::Offer { shard, .. }
+            | Self::Writers { shard, .. }
             | Self::OpenSession { shard, .. }
             | Self::CloseSession { shard, .. } => Some(*shard),
             Self::LatestMap { .. } | Self::DropTable { .. } | Self::SetRate { .. } => Some(ShardId::CATALOG),
@@ -201,6 +205,7 @@ pub enum Answer {
     Granted {
         credit_bytes: u64,
     },
+    Writers(WriterPage),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

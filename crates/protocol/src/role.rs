@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::Op;
+use crate::{Op, WriterOp};
 
 /// What a credential allows. Each role may do all that the lesser ones may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,9 @@ impl Op {
             | Self::Map { .. }
             | Self::LatestMap { .. }
             | Self::Inspect => Role::Read,
+            Self::Writers { op: WriterOp::Raise { .. }, .. } => Role::Owner,
             Self::Push { .. }
+            | Self::Writers { .. }
             | Self::Offer { .. }
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }

@@ -15,7 +15,14 @@ const TAG: PushTag =
     PushTag { session: SessionId { index: 3, key: u64::MAX }, sequence: 5, answered_below: 4 };
 
 fn push(batch: Bytes) -> Request {
-    let op = Op::Push { shard: ShardId(2), tag: TAG, claims: Default::default(), tables_version: 1, batch };
+    let op = Op::Push {
+        shard: ShardId(2),
+        tag: TAG,
+        writer: None,
+        claims: Default::default(),
+        tables_version: 1,
+        batch,
+    };
     Request { cluster: Some(ClusterId(7)), relay: false, id: 1, op }
 }
 

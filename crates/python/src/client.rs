@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use embedps_client::{Config, Edit, Gradients, Keys, Skip};
+use embedps_client::{Config, Edit, Gradients, Keys, PushPlan, Skip};
 use embedps_follow::Reader;
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
 use pyo3::exceptions::PyValueError;
@@ -96,6 +96,7 @@ impl Client {
         table: &Table,
         ids: PyReadonlyArray1<u64>,
         rows: Option<PyReadonlyArray2<f32>>,
+        batch: Option<u64>,
         timeout: f64,
     ) -> PyResult<Ack> {
         let edit = match &rows {
@@ -105,7 +106,12 @@ impl Client {
             }
             Some(rows) => Edit::WholeRows(rows.as_slice()?),
         };
-        let editing = self.client.get()?.edit(&table.0, ids.as_slice()?, edit, seconds(timeout));
+        let (client, ids) = (self.client.get()?, ids.as_slice()?);
+        let editing = async {
+            client
+                .push_batch(PushPlan::edit(&client.map(), &table.0, ids, edit)?, batch, seconds(timeout))
+                .await
+        };
         let ack = self.push_wait.time(|| block_on(py, editing))?.map_err(exception)?;
         Ok(Ack::new(ack, self.push_wait.clone(), self.client.get()?.losses()))
     }
@@ -166,6 +172,7 @@ impl Client {
         py: Python,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>, PyReadonlyArray2<f32>)>,
         partial: bool,
+        batch: Option<u64>,
         timeout: f64,
     ) -> PyResult<(Ack, Vec<u32>)> {
         let gradients = batches.iter().map(|(table, ids, values)| {
@@ -177,12 +184,38 @@ impl Client {
         let pushed = if partial {
             wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
         } else {
-            wait.time(|| block_on(py, client.push_many(&gradients, seconds(timeout))))?
-                .map(|ack| (ack, Vec::new()))
+            let pushing = async {
+                client.push_batch(PushPlan::new(&client.map(), &gradients)?, batch, seconds(timeout)).await
+            };
+            wait.time(|| block_on(py, pushing))?.map(|ack| (ack, Vec::new()))
         };
         pushed
             .map(|(ack, skipped)| (Ack::new(ack, wait.clone(), client.losses()), errors::shards(&skipped)))
             .map_err(exception)
+    }
+
+    fn take_name(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.take_name(name, seconds(timeout)))?.map_err(exception)
+    }
+
+    fn resume(&self, py: Python, tables: Vec<Bound<Table>>, timeout: f64) -> PyResult<u64> {
+        let tables: Vec<_> = tables.iter().map(|table| table.get().0.clone()).collect();
+        block_on(py, self.client.get()?.resume(&tables, seconds(timeout)))?.map_err(exception)
+    }
+
+    /// By the names of writers and tables.
+    fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, u64>>> {
+        let client = self.client.get()?;
+        let writers = block_on(py, client.writers(seconds(timeout)))?.map_err(exception)?;
+        let tables = block_on(py, client.tables(seconds(timeout)))?.map_err(exception)?;
+        let named = |positions: &BTreeMap<_, u64>| {
+            tables.iter().filter_map(|table| Some((table.name.clone(), *positions.get(&table.id)?))).collect()
+        };
+        Ok(writers.iter().map(|(name, positions)| (name.to_string(), named(positions))).collect())
+    }
+
+    fn forget_writer(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.forget_writer(name, seconds(timeout)))?.map_err(exception)
     }
 
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {

@@ -13,6 +13,7 @@ mod python {
     import_exception!(embedps._errors, ClosedTooSoon);
     import_exception!(embedps._errors, ConnectError);
     import_exception!(embedps._errors, Error);
+    import_exception!(embedps._errors, Fenced);
     import_exception!(embedps._errors, PushError);
     import_exception!(embedps._errors, ShardUnavailable);
     import_exception!(embedps._errors, TableConflict);
@@ -24,6 +25,11 @@ pub(crate) fn exception(error: Error) -> PyErr {
     match error {
         Error::Invalid(_) => PyValueError::new_err(message),
         Error::Unavailable(outages) => python::ShardUnavailable::new_err((message, shards(&outages))),
+        Error::Fenced(_) => python::Fenced::new_err(message),
+        Error::Push(reports) if reports.iter().any(PushReport::is_fenced) => {
+            let [saved, refused, in_doubt] = outcomes(&reports);
+            python::Fenced::new_err((message, saved, refused, in_doubt))
+        }
         Error::Push(reports) => {
             let [saved, refused, in_doubt] = outcomes(&reports);
             python::PushError::new_err((message, saved, refused, in_doubt))

@@ -268,7 +268,7 @@ impl Witness {
         let end = self.synced_ends.entry((node, *shard)).or_default();
         *end = entry.position.max(*end);
         match &entry.command {
-            Command::Push(tag) => {
+            Command::Push(tag) | Command::Write(tag, _) => {
                 self.synced.entry((*shard, tag.session, tag.sequence)).or_default().insert(node);
             }
             Command::Members { voters, .. } => {

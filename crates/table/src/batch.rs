@@ -120,13 +120,24 @@ pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Ma
 
 /// A batch that only [keeps](Action::Keep) the rows that this one names, in the tables whose rows expire.
 pub fn keeping(batch: &[u8], tables: &TableSet) -> Vec<u8> {
+    skipping(batch, tables, |_| true)
+}
+
+/// The batch, with what [`keeping`] makes of it in place of its sections for some tables.
+pub fn skipping(batch: &[u8], tables: &TableSet, is_skipped: impl Fn(TableId) -> bool) -> Vec<u8> {
     let expires = |table| tables.get(table).is_some_and(|table| table.spec.expire_after_s.is_some());
-    let mut kept = Vec::new();
-    for Section { table, ids, .. } in sections(batch).flatten().filter(|section| expires(section.table)) {
-        kept.extend(Action::Keep.header(table, 0, ids.len() as u32));
-        kept.extend_from_slice(ids.as_flattened());
+    let mut rest = Vec::new();
+    for Section { table, action, dim, ids, values } in sections(batch).flatten() {
+        let (action, dim, values) = match is_skipped(table) {
+            false => (action, dim, values),
+            true if expires(table) => (Action::Keep, 0, &[][..]),
+            true => continue,
+        };
+        rest.extend(action.header(table, dim, ids.len() as u32));
+        rest.extend_from_slice(ids.as_flattened());
+        rest.extend_from_slice(values.as_flattened());
     }
-    kept
+    rest
 }
 
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {

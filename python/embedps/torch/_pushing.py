@@ -52,9 +52,12 @@ def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
     return list(merged.values())
 
 
-# Pushes that nobody has seen end, each with the process that made it. The client's windows bound them.
+# Pushes that nobody has seen end. The client's windows bound them. Each comes with the process that made it,
+# and a batch also with the client's count of resumes: after one more it is pushed again if need be.
 # A native handle does not keep its connection open, as a `Handle` would.
-_unchecked: MutableMapping[Connection, dict[_native.Ack | _native.Pull, int]] = weakref.WeakKeyDictionary()
+_unchecked: MutableMapping[Connection, dict[_native.Ack | _native.Pull, tuple[int, int | None]]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 def push(gradients: Iterable[Gradient], rates: Mapping[Table, float] | None = None) -> None:
@@ -83,6 +86,10 @@ def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[
     download = Download([gradient.values for gradient in gradients])
     timeout = max(gradient.timeout for gradient in gradients)
 
+    # By the time that another thread sends, the training thread may be in its next batch.
+    batch = connection.batch
+    resumes = None if batch is None else connection.resumes
+
     def send() -> None:
         # By name, since a table that was opened twice is still one table.
         parts: dict[str, list[tuple[Gradient, NDArray[Any]]]] = defaultdict(list)
@@ -97,8 +104,8 @@ def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[
         }
         for table, lr in rates.items():
             table.set_lr(lr, timeout)
-        ack = Client(connection).push_many(batches, timeout)
-        _unchecked.setdefault(connection, {})[ack._native] = os.getpid()
+        ack = Client(connection).push_many(batches, timeout, batch=batch)
+        _unchecked.setdefault(connection, {})[ack._native] = os.getpid(), resumes
 
     if any(gradient.in_background for gradient in gradients):
         connection.background.push(send)
@@ -114,8 +121,8 @@ def raise_failed_push(connection: Connection) -> None:
     """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
     connection.background.wait_for_push(0.0)
     acks = _unchecked.get(connection, {})
-    for ack, process in acks.copy().items():
-        if process != os.getpid():
+    for ack, (process, resumes) in acks.copy().items():
+        if process != os.getpid() or resumes not in (None, connection.resumes):
             acks.pop(ack, None)
         # Of two threads that see it end, one raises.
         elif ack.wait(0.0) and acks.pop(ack, None) is not None:

@@ -18,6 +18,7 @@ async fn refusals_that_nobody_reads_do_not_stop_a_copy() {
         let opened = cluster.insist(SHARD, Role::Train, vec![Op::OpenSession { shard: SHARD, key }]).await;
         let [Answer::Session(session)] = opened[..] else { panic!("{opened:?}") };
         let push = |sequence| Op::Push {
+            writer: None,
             claims: Default::default(),
             shard: SHARD,
             tag: PushTag { session, sequence, answered_below: 0 },

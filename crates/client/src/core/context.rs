@@ -61,6 +61,11 @@ impl Context {
         self.last_serial
     }
 
+    /// A key that no other client can guess.
+    pub(super) fn draw_key(&mut self) -> u64 {
+        self.draw_key.map_or_else(|| self.rng.random(), |draw| draw())
+    }
+
     pub(super) fn send(&mut self, to: &Address, topic: Topic, attempt: Attempt, op: Op) {
         self.request(to, false, topic.request_id(attempt), op);
     }
@@ -129,6 +134,9 @@ pub(super) enum Task {
     Pull(u64),
     Window(ShardId),
     Table(CallId),
+    /// A call about writers, and one of its requests.
+    Writers(CallId),
+    Writer(u64),
 }
 
 /// When each task is to run next.
@@ -183,6 +191,8 @@ pub(super) enum Topic {
     /// The serial number of a part.
     Push(u64),
     Table(CallId),
+    /// The serial number of a request.
+    Writer(u64),
 }
 
 impl Topic {
@@ -197,11 +207,12 @@ impl Topic {
             Self::Pull(serial) => (4, serial),
             Self::Push(serial) => (5, serial),
             Self::Table(call) => (6, call.0),
+            Self::Writer(serial) => (7, serial),
         };
         subject << 19 | kind << 16 | u64::from(attempt)
     }
 
-    pub(super) fn parse(id: u64) -> Option<(Self, Attempt)> {
+    pub(super) fn parse(id: u64) -> (Self, Attempt) {
         let subject = id >> 19;
         let topic = match id >> 16 & 7 {
             0 => Self::Map,
@@ -211,8 +222,8 @@ impl Topic {
             4 => Self::Pull(subject),
             5 => Self::Push(subject),
             6 => Self::Table(CallId(subject)),
-            _ => return None,
+            _ => Self::Writer(subject),
         };
-        Some((topic, id as Attempt))
+        (topic, id as Attempt)
     }
 }

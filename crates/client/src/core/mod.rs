@@ -4,6 +4,7 @@
 //! the refreshing of the map. An input changes a task's state and wakes it; the task then sends whatever its
 //! state calls for, and says when to wake it next. So lost, repeated and late messages need no paths of their own.
 
+mod asking;
 mod backpressure;
 mod budget;
 mod claims;
@@ -21,6 +22,8 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 mod window;
+mod writer;
+mod writer_calls;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,6 +37,8 @@ use self::pull::Pulls;
 use self::push::Pushes;
 pub use self::tables::TableCall;
 use self::tables::TableCalls;
+use self::writer_calls::WriterCalls;
+pub use self::writer_calls::{Positions, WriterCall};
 use crate::{Error, Limits, Outage, PullPlan, Pulled, PushPlan, PushReport};
 
 /// Names a call until it ends. Later calls have greater IDs.
@@ -67,6 +72,8 @@ pub enum Output {
     Lost(ShardId),
     /// The table that was created, opened or dropped, or all tables.
     Tables(CallId, Result<Vec<Table>, Error>),
+    /// Of the writer that the call was about, or of all.
+    Writers(CallId, Result<Positions, Error>),
 }
 
 /// Counts since the client was made. A pull or a push counts once for each shard that it touches.
@@ -96,6 +103,7 @@ pub struct Core {
     pulls: Pulls,
     pushes: Pushes,
     tables: TableCalls,
+    writers: WriterCalls,
     closed: bool,
     /// Why it takes no more calls, though it is open.
     misdirected: Option<String>,
@@ -111,6 +119,7 @@ impl Core {
             pulls: Pulls::default(),
             pushes: Pushes::default(),
             tables: TableCalls::default(),
+            writers: WriterCalls::default(),
             closed: false,
             misdirected: None,
         }
@@ -167,10 +176,21 @@ impl Core {
         call
     }
 
-    /// Forgets a pull or a call to the catalog. A push cannot be taken back.
+    /// Starts a call about writers, which ends in [`Output::Writers`].
+    pub fn writers(&mut self, now: Time, what: WriterCall, timeout: Duration) -> CallId {
+        let call = self.begin(now);
+        let started = self.check(&[]).and_then(|()| {
+            self.writers.start(&mut self.cx, self.pushes.writer.as_ref(), (call, what), now + timeout)
+        });
+        self.cx.outputs.extend(started.err().map(|error| Output::Writers(call, Err(error))));
+        call
+    }
+
+    /// Forgets a call. A push cannot be taken back.
     pub fn cancel(&mut self, call: CallId) {
         self.pulls.cancel(&mut self.cx, call);
         self.tables.cancel(call);
+        self.writers.cancel(call);
     }
 
     /// The shards that still owe an answer to this push or an earlier one.
@@ -185,6 +205,7 @@ impl Core {
         self.pulls.close(&mut self.cx);
         self.pushes.close(&mut self.cx);
         self.tables.close(&mut self.cx);
+        self.writers.close(&mut self.cx);
         self.cx.timers.clear();
     }
 
@@ -195,7 +216,7 @@ impl Core {
 
     /// Takes in a response, however late or often it comes.
     pub fn handle_response(&mut self, now: Time, from: &Address, response: Response) {
-        let Some((topic, attempt)) = Topic::parse(response.id) else { return };
+        let (topic, attempt) = Topic::parse(response.id);
         if self.closed {
             if let Topic::Close(shard) = topic {
                 self.pushes.closing.remove(&shard);
@@ -215,6 +236,7 @@ impl Core {
             Topic::Pull(serial) => self.pulls.shard_of(serial),
             Topic::Push(serial) => self.pushes.shard_of(serial),
             Topic::Table(_) => Some(ShardId::CATALOG),
+            Topic::Writer(serial) => self.writers.shard_of(serial),
             Topic::Map => None,
         };
         if topic != Topic::Map && !matches!(response.result, Err(Decline::WrongCluster(_))) {
@@ -228,6 +250,7 @@ impl Core {
         {
             self.pushes.wake(cx, shard);
             self.tables.wake(cx, shard);
+            self.writers.wake(cx, shard);
         }
         match topic {
             Topic::Map => cx.handle_map(from, response.result),
@@ -235,6 +258,9 @@ impl Core {
             Topic::Push(serial) => self.pushes.handle_push(cx, serial, attempt, response.result),
             Topic::Session(shard) => self.pushes.handle_session(cx, shard, attempt, response.result),
             Topic::Table(call) => self.tables.handle(cx, call, attempt, response.result),
+            Topic::Writer(serial) => {
+                self.writers.handle(cx, &mut self.pushes.writer, (serial, attempt), response.result);
+            }
             Topic::Probe(_) => cx.probe_answered(from, attempt),
             Topic::Close(_) => {}
         }
@@ -263,6 +289,8 @@ impl Core {
                 Task::Pull(serial) => self.pulls.drive(cx, serial),
                 Task::Window(shard) => self.pushes.drive(cx, shard),
                 Task::Table(call) => self.tables.drive(cx, call),
+                Task::Writers(call) => self.writers.drive_call(cx, call),
+                Task::Writer(serial) => self.writers.drive(cx, serial),
             };
             if let Some(next) = next {
                 cx.timers.set(task, next.max(now + Duration::from_micros(1)));

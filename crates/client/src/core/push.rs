@@ -1,12 +1,14 @@
 //! Admits a push to the windows of all its shards or of none, and collects the outcomes of its parts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Answer, Decline, ShardId, Time};
+use embedps_protocol::{Address, Answer, Decline, Refusal, ShardId, Time};
 
 use super::context::{Attempt, Context, Task};
 use super::window::{Ended, Part, Window};
+use super::writer::Writer;
 use super::{CallId, Output, Skip};
 use crate::{Error, Outage, Outcome, PushPlan, PushReport};
 
@@ -14,6 +16,8 @@ use crate::{Error, Outage, Outcome, PushPlan, PushReport};
 pub(super) struct Pushes {
     /// The shards that have been asked to close a session, and have not answered.
     pub closing: BTreeSet<ShardId>,
+    /// Once the client has taken a name.
+    pub writer: Option<Writer>,
     windows: BTreeMap<ShardId, Window>,
     /// For each unanswered part, by serial number.
     shards: BTreeMap<u64, ShardId>,
@@ -30,6 +34,11 @@ impl Pushes {
         plan: &PushPlan,
         skip: Skip,
     ) -> Result<Vec<Outage>, Error> {
+        let writer = match &self.writer {
+            None if plan.number.is_some() => return Err(Error::no_writer()),
+            None => None,
+            Some(writer) => Some(Arc::new(writer.tag(&plan.tables, plan.number)?)),
+        };
         let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());
         for (shard, batch) in &plan.parts {
             let window = self.windows.entry(*shard).or_insert_with(|| Window::new(*shard));
@@ -51,13 +60,16 @@ impl Pushes {
             return Ok(skipped);
         }
         let entries = Self::entry_nodes(cx, &admitted);
-        self.calls.insert(call, (admitted.len(), PushReport::default()));
+        let batch = writer.as_ref().and_then(|writer| writer.batch.clone());
+        self.writer.iter_mut().zip(&batch).for_each(|(writer, batch)| writer.pushed(batch));
+        self.calls.insert(call, (admitted.len(), PushReport { batch, ..PushReport::default() }));
         cx.stats.unacknowledged_pushes += 1;
         let tables_version = cx.map.tables_version(&plan.tables);
         for ((shard, batch), entry) in admitted.into_iter().zip(entries) {
             let serial = cx.serial();
             self.shards.insert(serial, shard);
-            let part = Part { serial, call, batch, tables_version, entry, admitted: cx.now, sent: None };
+            let (writer, admitted) = (writer.clone(), cx.now);
+            let part = Part { serial, call, batch, writer, tables_version, entry, admitted, sent: None };
             self.windows.get_mut(&shard).expect("it was made above").add(cx, part);
             cx.stats.pushes += 1;
         }
@@ -140,6 +152,9 @@ impl Pushes {
             if let Outcome::Saved { index } = outcome {
                 cx.entries.saved(shard, index);
                 cx.outputs.push(Output::Saved { call, shard });
+            }
+            if outcome == Outcome::Refused(Refusal::Fenced) {
+                self.writer.iter_mut().for_each(|writer| writer.is_fenced = true);
             }
             let (parts, report) = self.calls.get_mut(&call).expect("a push lasts as long as its parts");
             if outcome == Outcome::InDoubt && cx.halted_as_of(shard).is_some() {

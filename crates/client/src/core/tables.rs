@@ -10,9 +10,8 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
 use embedps_table::{Table, TableSpec};
 
-use super::budget::Retry;
+use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
-use super::routes::Way;
 use super::{CallId, Output};
 use crate::Error;
 
@@ -75,22 +74,14 @@ enum Stage {
 struct Call {
     what: TableCall,
     stage: Stage,
-    started: Time,
     deadline: Time,
-    attempt: Attempt,
-    /// The node, its connection, and when the request counts as lost.
-    sent: Option<(Way, u32, Time)>,
-    failures: u32,
-    paused_until: Time,
+    asking: Asking,
 }
 
 impl TableCalls {
     pub(super) fn start(&mut self, cx: &mut Context, id: CallId, what: TableCall, deadline: Time) {
-        let (stage, started, paused_until) = (Stage::Look, cx.now, cx.now);
-        self.0.insert(
-            id,
-            Call { what, stage, started, deadline, attempt: 0, sent: None, failures: 0, paused_until },
-        );
+        let asking = Asking::new(ShardId::CATALOG, cx.now);
+        self.0.insert(id, Call { what, stage: Stage::Look, deadline, asking });
         cx.wake(Task::Table(id));
     }
 
@@ -102,7 +93,7 @@ impl TableCalls {
 
     pub(super) fn drive(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
         let (now, call) = (cx.now, self.0.get_mut(&id)?);
-        if now >= call.deadline.min(call.started + cx.limits.outage) {
+        if now >= call.deadline.min(call.asking.started + cx.limits.outage) {
             let known = match (&call.what, &call.stage) {
                 (TableCall::Create(name, _) | TableCall::Open(name), Stage::Look) => named(cx, name),
                 _ => None,
@@ -145,16 +136,13 @@ impl TableCalls {
                 Break(present(cx, old).map(|table| adopt(cx, table)))
             }
             (_, Ok(Answer::Refused(refusal))) => Break(Err(Error::Refused(refusal))),
-            _ => {
-                if attempt == call.attempt && call.sent.take().is_some() {
-                    call.paused_until = cx.backoff(call.failures);
-                    call.failures += 1;
-                }
-                return;
-            }
+            _ => return call.asking.declined(cx, attempt),
         };
         match next {
-            Continue(stage) => (call.stage, call.sent) = (stage, None),
+            Continue(stage) => {
+                call.stage = stage;
+                call.asking.answered();
+            }
             Break(result) => self.end(cx, id, result),
         }
     }
@@ -195,32 +183,12 @@ impl Call {
     }
 
     fn advance(&mut self, cx: &mut Context, id: CallId) -> Time {
-        let Some(way) = cx.way_to_leader(ShardId::CATALOG) else {
-            return cx.search_leader(ShardId::CATALOG, self.started);
-        };
-        if cx.now < self.paused_until {
-            return self.paused_until;
-        }
-        let connection = cx.nodes.connection(way.first_stop());
-        self.sent.take_if(|(old, connection, lost_at)| {
-            old.leader.node != way.leader.node
-                || old.relay.is_some() != way.relay.is_some()
-                || *connection != cx.nodes.connection(old.first_stop())
-                || (*lost_at <= cx.now && cx.may_retry(Retry::Resend))
-        });
-        if self.sent.is_none() {
-            let op = match &self.stage {
-                Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
-                Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
-                Stage::Drop(table) => Op::DropTable { id: table.id },
-                Stage::SetRate(table, lr) => Op::SetRate { id: table.id, version: table.version, lr: *lr },
-            };
-            self.attempt = self.attempt.wrapping_add(1);
-            cx.send_to_leader(&way, Topic::Table(id), self.attempt, op);
-            self.sent = Some((way, connection, cx.now + cx.limits.resend));
-        }
-        let late_at = self.started + cx.limits.push_late;
-        if cx.now < late_at { late_at } else { cx.search_leader(ShardId::CATALOG, self.started) }
+        self.asking.drive(cx, Topic::Table(id), |cx| match &self.stage {
+            Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
+            Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
+            Stage::Drop(table) => Op::DropTable { id: table.id },
+            Stage::SetRate(table, lr) => Op::SetRate { id: table.id, version: table.version, lr: *lr },
+        })
     }
 }
 

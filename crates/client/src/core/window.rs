@@ -11,11 +11,11 @@
 
 use std::collections::VecDeque;
 use std::mem::replace;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId, ShardId, Time};
-use rand::Rng;
+use embedps_protocol::{Address, Answer, Decline, Op, PushTag, Refusal, SessionId, ShardId, Time, WriterTag};
 
 use super::CallId;
 use super::budget::Retry;
@@ -38,6 +38,7 @@ pub(super) struct Part {
     pub serial: u64,
     pub call: CallId,
     pub batch: Bytes,
+    pub writer: Option<Arc<WriterTag>>,
     pub tables_version: u64,
     /// The node that should pass it on: see [`super::entry`].
     pub entry: Option<Address>,
@@ -122,7 +123,11 @@ pub(super) struct Window {
 
 impl Part {
     fn cost_bytes(&self) -> usize {
-        self.batch.len() + PART_OVERHEAD_BYTES
+        self.bytes() + PART_OVERHEAD_BYTES
+    }
+
+    fn bytes(&self) -> usize {
+        self.batch.len() + self.writer.as_ref().map_or(0, |writer| writer.bytes())
     }
 }
 
@@ -289,8 +294,7 @@ impl Window {
         let is_by_choice = way.relay.is_some() && !is_detour;
         let too_large_bytes = if is_by_choice { 2 * cx.limits.max_relayed_bytes } else { usize::MAX };
         if let Session::None = self.session {
-            self.session =
-                Session::Opening { key: cx.draw_key.map_or_else(|| cx.rng.random(), |draw| draw()) };
+            self.session = Session::Opening { key: cx.draw_key() };
         }
         match &mut self.session {
             Session::Opening { key } if self.flight.is_none() => {
@@ -317,7 +321,7 @@ impl Window {
                             let op = Op::Offer {
                                 shard,
                                 tag,
-                                bytes: (part.batch.len() + size_of_val(&*claims)) as u32,
+                                bytes: (part.bytes() + size_of_val(&*claims)) as u32,
                             };
                             cx.send_to_leader(&way, Topic::Push(part.serial), self.attempt, op);
                         }
@@ -332,6 +336,7 @@ impl Window {
                     let op = Op::Push {
                         shard,
                         tag,
+                        writer: part.writer.as_deref().cloned().map(Box::new),
                         claims,
                         tables_version: part.tables_version,
                         batch: part.batch.clone(),

@@ -31,6 +31,7 @@ pub struct PushPlan {
     pub(crate) parts: Vec<(ShardId, Bytes)>,
     /// The magnitude of its largest gradient.
     pub(crate) largest: f32,
+    pub(crate) number: Option<u64>,
 }
 
 impl PushPlan {
@@ -59,7 +60,17 @@ impl PushPlan {
             tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(),
             parts: parts(batches).collect(),
             largest: largest.into_iter().fold(0.0, f32::max),
+            number: None,
         })
+    }
+
+    /// Makes it a writer's batch, which counts once on each shard. It goes to every shard, with rows or without, so that
+    /// their positions move together.
+    pub fn numbered(mut self, map: &ClusterMap, number: u64) -> Self {
+        let mut parts = self.parts.into_iter().peekable();
+        let part = |shard| parts.next_if(|(next, _)| *next == shard).unwrap_or((shard, Bytes::new()));
+        self.parts = (0..map.shards.len() as u32).map(ShardId).map(part).collect();
+        Self { number: Some(number), ..self }
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ack, Config, Losses, link};
-use crate::{CallId, Core, Error, Outcome, Output, Pulled, PushReport};
+use crate::{CallId, Core, Error, Outcome, Output, Positions, Pulled, PushReport};
 
 /// The failed pushes kept for the next flush. Later ones are merged into the last.
 const MAX_FAILURES: usize = 1024;
@@ -54,6 +54,7 @@ pub(super) enum Waiter {
     Pull(oneshot::Sender<Result<Pulled, Error>>),
     Push(Ack),
     Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
+    Writers(oneshot::Sender<Result<Positions, Error>>),
 }
 
 struct Link {
@@ -82,7 +83,16 @@ impl State {
         if self.failures.len() < MAX_FAILURES {
             return self.failures.push(report.clone());
         }
-        let last = &mut self.failures[MAX_FAILURES - 1].shards;
+        let PushReport { shards: last, batch, .. } = &mut self.failures[MAX_FAILURES - 1];
+        // A resume answers for a failed batch, and must not hide other failures with it.
+        match (batch.as_mut(), &report.batch) {
+            (Some(batch), Some(other)) => {
+                batch.tables.extend(&other.tables);
+                batch.tables.sort_unstable();
+                batch.tables.dedup_by_key(|(table, _)| *table);
+            }
+            _ => *batch = None,
+        }
         for part in report.shards.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Saved { .. })) {
             if !last.contains(part) {
                 last.push(part.clone());
@@ -227,6 +237,11 @@ impl Driver {
             }
             Output::Tables(call, result) => {
                 if let Some(Waiter::Tables(sender)) = state.waiters.remove(&call) {
+                    let _ = sender.send(result);
+                }
+            }
+            Output::Writers(call, result) => {
+                if let Some(Waiter::Writers(sender)) = state.waiters.remove(&call) {
                     let _ = sender.send(result);
                 }
             }

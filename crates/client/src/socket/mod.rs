@@ -7,6 +7,7 @@ mod driver;
 mod handles;
 mod link;
 mod seeds;
+mod writers;
 
 use std::sync::Arc;
 use std::time::Duration;

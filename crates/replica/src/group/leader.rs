@@ -81,7 +81,7 @@ impl Leader {
 
     /// The entry at `index` has been applied, with this outcome.
     pub(super) fn applied(&mut self, index: u64, command: &Command, outcome: Outcome) {
-        if let Command::Push(tag) | Command::Refuse(tag, _) = command
+        if let Command::Push(tag) | Command::Write(tag, _) | Command::Refuse(tag, _) = command
             && self.next_sequences.get(&tag.session) == Some(&tag.sequence.wrapping_add(1))
         {
             self.next_sequences.remove(&tag.session);
@@ -234,8 +234,8 @@ impl Replica {
             let tag = proposal.tag();
             let entry = match proposal {
                 Proposal::Command(command) => Ok((command, Bytes::new())),
-                Proposal::Push { tag, tables_version, batch, screened, .. } => {
-                    self.vet_push(cx, tag, tables_version, batch, screened)
+                Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
+                    self.vet_push(cx, tag, writer, tables_version, batch, screened)
                 }
             };
             match (tag, &entry) {

@@ -3,13 +3,14 @@
 //! The result depends on the entry and the state alone, never on a row, a clock or the node. So a replica
 //! whose rows are still arriving reaches the same verdicts as every other.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{
     Answer, Change, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position, PushTag,
-    SessionId,
+    Refusal, SessionId, WriterTag,
 };
 use embedps_table::{Cursor, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ use crate::context::{Asker, Context};
 use crate::disk::Ticket;
 use crate::push::Outcome;
 use crate::push::sessions::{Intent, Sessions, Verdict};
+use crate::push::writers::Writers;
 
 /// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
 pub(super) const MAX_REIGNS: usize = 1024;
@@ -34,6 +36,7 @@ pub(super) struct State {
     /// Pushes applied, or changes to the map. Where two branches of a log exist, `recover` keeps that with more.
     pub(super) updates: u64,
     pub(super) sessions: Sessions,
+    pub(super) writers: Writers,
     pub(super) tables: TableSet,
     /// See [`crate::push::Aging`].
     pub(super) age_s: u32,
@@ -81,13 +84,8 @@ impl Replica {
                 cx.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
             }
             Command::Push(tag) => return self.apply_push(cx, entry, tag, Intent::Apply),
-            Command::Refuse(tag, refusal) => {
-                if !entry.payload.is_empty() {
-                    let (ticket, kept) = (self.begin_applying(cx, entry), entry.payload.clone());
-                    cx.rows(self.shard, RowJob::Apply { ticket, index, batch: kept });
-                }
-                return self.apply_push(cx, entry, tag, Intent::Refuse(refusal));
-            }
+            Command::Write(tag, writer) => return self.apply_write(cx, entry, tag, writer),
+            Command::Refuse(tag, refusal) => return self.apply_refusal(cx, entry, tag, refusal),
             Command::Repeat(tag) => return self.apply_push(cx, entry, tag, Intent::Repeat),
             Command::OpenSession { key, max_sessions, max_refusal_bytes } => {
                 self.state.sessions.limit_refusals(*max_refusal_bytes);
@@ -98,8 +96,13 @@ impl Replica {
                 return Outcome::Other(Answer::Session(session));
             }
             Command::CloseSession(session) => self.state.sessions.close(*session),
+            Command::Writers { op, max_bytes } => {
+                let page = self.state.writers.apply(index, op, *max_bytes);
+                return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
+            }
             Command::Tables(changes) => {
                 self.state.tables.apply(changes);
+                self.state.writers.follow_tables(&self.state.tables);
                 self.row_work.note_changed_tables();
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
@@ -118,6 +121,41 @@ impl Replica {
             Command::Halt(loss) => self.halt(cx, loss.clone()),
         }
         Outcome::Other(Answer::Done)
+    }
+
+    /// The entry's payload only keeps rows from expiring.
+    fn apply_refusal(
+        &mut self,
+        cx: &mut Context,
+        entry: &Entry,
+        tag: &PushTag,
+        refusal: &Refusal,
+    ) -> Outcome {
+        if !entry.payload.is_empty() {
+            let (ticket, kept) = (self.begin_applying(cx, entry), entry.payload.clone());
+            cx.rows(self.shard, RowJob::Apply { ticket, index: entry.position.index, batch: kept });
+        }
+        self.apply_push(cx, entry, tag, Intent::Refuse(refusal))
+    }
+
+    /// The writer's verdict says what is left of the entry, and the session's whether it is new.
+    fn apply_write(&mut self, cx: &mut Context, entry: &Entry, tag: &PushTag, writer: &WriterTag) -> Outcome {
+        let verdict = self.state.writers.judge(writer);
+        let is_skipped = |table| verdict.as_ref().map_or(true, |held| held.contains(&table));
+        let mut left = Cow::Borrowed(entry);
+        if batch::sections(&entry.payload).flatten().any(|section| is_skipped(section.table)) {
+            cx.cover(if verdict.is_ok() { "batch skipped" } else { "writer's push refused" });
+            left.to_mut().payload = batch::skipping(&entry.payload, &self.state.tables, is_skipped).into();
+        }
+        if let Err(refusal) = &verdict {
+            return self.apply_refusal(cx, &left, tag, refusal);
+        }
+        let updates = self.state.updates;
+        let outcome = self.apply_push(cx, &left, tag, Intent::Apply);
+        if self.state.updates > updates {
+            self.state.writers.advance(writer);
+        }
+        outcome
     }
 
     fn apply_push(&mut self, cx: &mut Context, entry: &Entry, tag: &PushTag, intent: Intent) -> Outcome {
@@ -201,7 +239,8 @@ impl Replica {
 
     /// What the replica holds besides its rows and its log.
     pub(crate) fn state_bytes(&self) -> u64 {
-        (self.state.sessions.memory_bytes() + self.row_work.table_bytes()) as u64
+        (self.state.sessions.memory_bytes() + self.state.writers.memory_bytes() + self.row_work.table_bytes())
+            as u64
     }
 
     pub(super) fn measure_rows(&mut self, cx: &mut Context) {

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId};
+use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId, WriterTag};
 use embedps_table::{Sweep, TableSet, batch};
 
 use super::Replica;
@@ -35,6 +35,7 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         tag: PushTag,
+        writer: Option<Box<WriterTag>>,
         tables_version: u64,
         batch: Bytes,
         screened: Option<Screened>,
@@ -58,8 +59,12 @@ impl Replica {
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
         self.leader_mut().inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
-        match verdict.and_then(|()| self.check_memory(cx, &batch)) {
-            Ok(()) => Ok((Command::Push(tag), batch)),
+        let verdict = verdict.and_then(|()| match &writer {
+            Some(writer) => self.check_write(cx, writer, &batch),
+            None => self.check_memory(cx, &batch),
+        });
+        match verdict {
+            Ok(()) => Ok((writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer)), batch)),
             Err(refusal) => {
                 cx.cover("push refused");
                 cx.counters.refused_pushes += 1;
@@ -67,6 +72,21 @@ impl Replica {
                 Ok((Command::Refuse(tag, refusal), batch::keeping(batch, self.tables_at_end()).into()))
             }
         }
+    }
+
+    /// A batch that the shard has already needs no memory, and must be reported as saved.
+    fn check_write(&self, cx: &Context, writer: &WriterTag, batch: &[u8]) -> Result<(), Refusal> {
+        writer
+            .batch
+            .iter()
+            .try_for_each(|numbered| screening::check_number(numbered, self.tables_at_end()))?;
+        self.check_memory(cx, batch).or_else(|full| match self.state.writers.judge(writer) {
+            Ok(held) if batch::sections(batch).flatten().all(|section| held.contains(&section.table)) => {
+                Ok(())
+            }
+            Err(Refusal::Fenced) => Err(Refusal::Fenced),
+            _ => Err(full),
+        })
     }
 
     /// Deletions are the way out of a lack of memory, so they are let through.

@@ -23,8 +23,8 @@ impl Node {
             return self.cx.respond(asker, None, Err(Decline::NotHere));
         }
         match (self.next_stop(asker, shard), push) {
-            (Some(leader), Proposal::Push { tag, claims, tables_version, batch, .. }) => {
-                self.relay(asker, &leader, Op::Push { shard, tag, claims, tables_version, batch });
+            (Some(leader), Proposal::Push { tag, writer, claims, tables_version, batch, .. }) => {
+                self.relay(asker, &leader, Op::Push { shard, tag, writer, claims, tables_version, batch });
             }
             (_, push) => self.with(shard, |replica, cx| replica.submit(cx, asker, push)),
         }

@@ -14,8 +14,8 @@ use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
 use crate::context::{Asker, Route};
 use crate::group::{Replica, Takeover};
-use crate::push::Proposal;
 use crate::push::sessions::opening;
+use crate::push::{Proposal, writers};
 use crate::read::{Pull, Wanted};
 use crate::{ConnectionId, Screened};
 
@@ -84,7 +84,9 @@ impl Node {
         let command = |shard, command| (shard, Proposal::Command(command));
         let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
         let (shard, proposal) = match op {
-            Op::Pull { shard: ShardId::CATALOG, .. } | Op::Push { shard: ShardId::CATALOG, .. } => {
+            Op::Pull { shard: ShardId::CATALOG, .. }
+            | Op::Push { shard: ShardId::CATALOG, .. }
+            | Op::Writers { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
             Op::Pull { shard, claims, tables_version, keys, .. } => {
@@ -128,17 +130,20 @@ impl Node {
             }
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
-            Op::Push { shard, tag, claims, tables_version, batch } => {
+            Op::Push { shard, tag, writer, claims, tables_version, batch } => {
                 self.submit_or_relay(
                     asker,
                     shard,
-                    Proposal::Push { tag, claims, tables_version, batch, screened },
+                    Proposal::Push { tag, writer, claims, tables_version, batch, screened },
                 );
                 return None;
             }
             Op::OpenSession { shard, key } => {
-                let room_bytes = self.cx.limits.session_bytes / self.replicas.len().max(1);
-                command(shard, opening(key, self.cx.limits.sessions, room_bytes))
+                command(shard, opening(key, self.cx.limits.sessions, self.session_room_bytes()))
+            }
+            Op::Writers { shard, op } => {
+                let max_bytes = writers::room_bytes(self.session_room_bytes());
+                command(shard, Command::Writers { op: op.into(), max_bytes })
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
@@ -165,6 +170,11 @@ impl Node {
             }
         };
         self.hand_to(shard, |replica, cx| replica.submit(cx, asker, proposal))
+    }
+
+    /// For each shard.
+    fn session_room_bytes(&self) -> usize {
+        self.cx.limits.session_bytes / self.replicas.len().max(1)
     }
 
     fn hand_to(

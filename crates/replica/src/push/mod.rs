@@ -1,5 +1,5 @@
 //! The parts that a push passes, in order: [`screening`] as it arrives, a [`proposal`] at the leader, the [`journal`] on
-//! each disk, and its session's verdict as it is applied ([`sessions`]). Meanwhile the leader keeps it among the
+//! each disk, and the verdicts of its session and its writer as it is applied ([`sessions`], [`writers`]). Meanwhile the leader keeps it among the
 //! [`unanswered`], and [`aging`] keeps its rows from expiring.
 
 mod aging;
@@ -9,6 +9,7 @@ mod refusals;
 pub(crate) mod screening;
 pub(crate) mod sessions;
 mod unanswered;
+pub(crate) mod writers;
 
 pub(crate) use self::aging::Aging;
 pub(crate) use self::journal::Journal;

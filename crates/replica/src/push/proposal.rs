@@ -1,7 +1,7 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag};
+use embedps_protocol::{Change, Claims, Command, PushTag, WriterTag};
 
 use super::screening::Screened;
 use crate::context::REQUEST_COST_BYTES;
@@ -9,7 +9,14 @@ use crate::grants::Pusher;
 
 /// What a client wants in the log.
 pub(crate) enum Proposal {
-    Push { tag: PushTag, claims: Claims, tables_version: u64, batch: Bytes, screened: Option<Screened> },
+    Push {
+        tag: PushTag,
+        writer: Option<Box<WriterTag>>,
+        claims: Claims,
+        tables_version: u64,
+        batch: Bytes,
+        screened: Option<Screened>,
+    },
     Command(Command),
 }
 
@@ -29,7 +36,9 @@ impl Proposal {
     pub(crate) fn cost_bytes(&self) -> usize {
         REQUEST_COST_BYTES
             + match self {
-                Self::Push { claims, batch, .. } => size_of_val(&**claims) + batch.len(),
+                Self::Push { writer, claims, batch, .. } => {
+                    writer.as_ref().map_or(0, |writer| writer.bytes()) + size_of_val(&**claims) + batch.len()
+                }
                 Self::Command(command) => command.extra_bytes(),
             }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
-use embedps_protocol::{ClusterMap, Op, Refusal, ShardId};
+use embedps_protocol::{Batch, ClusterMap, Op, Refusal, ShardId};
 use embedps_table::{Table, TableSet, batch};
 
 /// Proof that one batch is harmless to one shard, by one map.
@@ -72,6 +72,15 @@ pub(crate) fn check(
     if screened.is_some() { Ok(()) } else { check_ids(batch, shard, map) }
 }
 
+/// A numbered push moves its writer's position even in a table that it has no rows for.
+pub(crate) fn check_number(batch: &Batch, tables: &TableSet) -> Result<(), Refusal> {
+    if !batch.is_sound() {
+        return Err(Refusal::Invalid("the batch's number or its list of tables is malformed".into()));
+    }
+    let dropped = batch.tables.iter().find(|(table, _)| tables.get(*table).is_none());
+    dropped.map_or(Ok(()), |(table, _)| Err(Refusal::TableDropped(*table)))
+}
+
 /// A row on another shard than its own could never be read, changed or deleted, and an export would hold it.
 fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refusal> {
     let ids = batch::sections(batch).flatten().flat_map(|section| section.ids);
@@ -120,7 +129,14 @@ mod tests {
 
     fn screen(batch: &Bytes, map: &Arc<ClusterMap>) -> Option<Screened> {
         let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
-        let op = Op::Push { shard: OURS, tag, claims: [].into(), tables_version: 1, batch: batch.clone() };
+        let op = Op::Push {
+            shard: OURS,
+            tag,
+            writer: None,
+            claims: [].into(),
+            tables_version: 1,
+            batch: batch.clone(),
+        };
         Screened::new(&op, map.clone())
     }
 

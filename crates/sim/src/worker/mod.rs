@@ -222,6 +222,7 @@ impl World {
                     );
                     worker.warned.insert(shard);
                 }
+                Output::Writers(..) => {}
                 Output::Tables(call, result) => {
                     worker.trials.opened(call, &result);
                     if let Some((_, which)) = worker.opening.take_if(|(opening, _)| *opening == call) {

@@ -50,7 +50,14 @@ impl Pusher {
             let tag =
                 PushTag { session: self.session, sequence: self.sequence, answered_below: self.sequence };
             let (tables_version, batch) = (self.table.0, self.batch(&[-1.0]).into());
-            let push = Op::Push { shard: SHARD, tag, claims: Default::default(), tables_version, batch };
+            let push = Op::Push {
+                shard: SHARD,
+                tag,
+                writer: None,
+                claims: Default::default(),
+                tables_version,
+                batch,
+            };
             match world.leader(SHARD).and_then(|leader| world.ask(leader, push)) {
                 Some(Ok(Answer::Saved { claim, .. })) => {
                     (self.sequence, self.saved, self.claims) =

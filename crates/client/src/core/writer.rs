@@ -1,0 +1,125 @@
+//! A client that holds a writer's name: which batch may come next in each table, and which position it follows.
+//!
+//! Batches follow each other as a chain, which the shards check. A process joins that chain at the least position of all
+//! shards, and may not jump over a batch that only some of them have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use embedps_protocol::{Batch, WriterTag};
+use embedps_table::{Table, TableId};
+
+use crate::Error;
+
+pub(super) struct Writer {
+    pub name: Arc<str>,
+    pub holder: u64,
+    /// A shard has said that the name is no longer this process's.
+    pub is_fenced: bool,
+    tables: BTreeMap<TableId, Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// One past the last batch pushed since `known` was read.
+    next: u64,
+    /// The positions that the shards had then, and this process too.
+    known: BTreeSet<u64>,
+}
+
+impl Progress {
+    /// The position that every shard has once the batches so far are saved.
+    fn reached(&self) -> u64 {
+        self.known.first().map_or(self.next, |least| self.next.max(*least))
+    }
+}
+
+impl Writer {
+    pub(super) fn new(name: Arc<str>, holder: u64) -> Self {
+        Self { name, holder, is_fenced: false, tables: BTreeMap::new() }
+    }
+
+    /// The shards are at these positions, and the table's numbers may begin again.
+    pub(super) fn resume(&mut self, table: TableId, mut known: BTreeSet<u64>) {
+        let progress = self.tables.entry(table).or_default();
+        // Batches that were pushed while the shards were asked may be in none of the answers.
+        known.extend(Some(progress.next).filter(|next| known.last() < Some(next)));
+        *progress = Progress { next: 0, known };
+    }
+
+    /// The tag of a push to these tables.
+    pub(super) fn tag(&self, tables: &[Table], number: Option<u64>) -> Result<WriterTag, Error> {
+        if self.is_fenced {
+            return Err(Error::Fenced(self.name.clone()));
+        }
+        let batch = number.map(|number| self.batch(tables, number)).transpose().map_err(Error::Invalid)?;
+        Ok(WriterTag { name: self.name.clone(), holder: self.holder, batch })
+    }
+
+    fn batch(&self, tables: &[Table], number: u64) -> Result<Batch, String> {
+        if number > Batch::MAX_NUMBER || tables.len() > Batch::MAX_TABLES {
+            let (numbers, tables) = (Batch::MAX_NUMBER, Batch::MAX_TABLES);
+            return Err(format!("a batch has a number up to {numbers}, and at most {tables} tables"));
+        }
+        let (mut batch, unused) = (Batch { number, tables: Vec::new() }, Progress::default());
+        for Table { id, name, .. } in tables {
+            let progress = self.tables.get(id).unwrap_or(&unused);
+            let reached = progress.reached();
+            if number < progress.next {
+                return Err(format!(
+                    "batch {number} of table {name:?} comes after batch {}, but the numbers must rise; push a batch in \
+                     one call, or call resume() to go back",
+                    progress.next - 1
+                ));
+            }
+            if let Some(passed) = progress.known.range(reached + 1..).next().filter(|next| **next <= number) {
+                return Err(format!(
+                    "batch {number} of table {name:?} would pass batch {}, which some shards lack; push that first, with \
+                     no IDs if it is to be given up. resume() says where to start",
+                    passed - 1
+                ));
+            }
+            batch.tables.push((*id, reached));
+        }
+        batch.tables.sort_unstable();
+        Ok(batch)
+    }
+
+    /// The batch is in the windows.
+    pub(super) fn pushed(&mut self, batch: &Batch) {
+        for (table, _) in &batch.tables {
+            self.tables.entry(*table).or_default().next = batch.number + 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Optimizer, TableSpec};
+
+    use super::*;
+
+    /// The position that the batch follows, if it is taken.
+    fn push(writer: &mut Writer, number: u64) -> Option<u64> {
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let batch = writer.tag(&[Table::new(TableId(1), "t".into(), spec)], Some(number)).ok()?.batch?;
+        writer.pushed(&batch);
+        Some(batch.tables[0].1)
+    }
+
+    #[test]
+    fn numbers_rise_from_anywhere_and_pass_no_batch_that_only_some_shards_have() {
+        let writer = &mut Writer::new("w".into(), 7);
+        writer.resume(TableId(1), [11, 21].into());
+        let follows = [30, 0, 0, 10, 21, 20, 30, 40].map(|number| push(writer, number));
+        assert_eq!(follows, [None, Some(11), None, Some(11), None, Some(11), Some(21), Some(31)]);
+    }
+
+    #[test]
+    fn a_batch_that_no_shard_has_yet_is_not_passed_after_a_resume() {
+        let writer = &mut Writer::new("w".into(), 7);
+        push(writer, 5);
+        writer.resume(TableId(1), [0].into());
+        assert_eq!([6, 5, 6].map(|number| push(writer, number)), [None, Some(0), Some(6)]);
+    }
+}

@@ -1,0 +1,252 @@
+//! Takes, lists and forgets writers' names, and asks where to resume. Each call needs an answer from every shard.
+//!
+//! A name changes hands in two rounds: a look at all shards, and then a request that has no effect where the name has changed
+//! hands since that look. A process that fails on any shard starts over. So of two that both succeed, one looked after the
+//! other had taken some shard, and then it cannot have lost any shard to that one: the later holds them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use embedps_protocol::{Answer, Decline, Op, ShardId, Time, WriterOp, WriterPage};
+use embedps_table::TableId;
+
+use super::asking::Asking;
+use super::context::{Attempt, Context, Task, Topic};
+use super::writer::Writer;
+use super::{CallId, Output};
+use crate::Error;
+
+/// A call about writers.
+#[derive(Clone, Debug, PartialEq)]
+pub enum WriterCall {
+    /// Makes this client the writer of that name, and fences the process that was.
+    Take(Arc<str>),
+    /// Reads this writer's positions in these tables, and lets their numbers begin again.
+    Resume(Vec<TableId>),
+    /// Reads all writers' positions.
+    List,
+    /// Forgets a writer's positions, and fences its process.
+    Forget(Arc<str>),
+}
+
+/// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
+pub type Positions = BTreeMap<Arc<str>, BTreeMap<TableId, u64>>;
+
+#[derive(Default)]
+pub(super) struct WriterCalls {
+    calls: BTreeMap<CallId, Call>,
+    /// The requests that lack an answer, by serial number. Each round has new ones, so no answer is taken for another's.
+    requests: BTreeMap<u64, (CallId, Asking, WriterOp)>,
+}
+
+struct Call {
+    what: WriterCall,
+    /// The name that it is about, or where its list starts.
+    name: Arc<str>,
+    deadline: Time,
+    /// When it is to start with a look.
+    starts_at: Option<Time>,
+    failures: u32,
+    /// Once the name is being taken, with this key, or forgotten.
+    is_changing: bool,
+    holder: Option<u64>,
+    round: Round,
+}
+
+/// What the shards have answered so far.
+#[derive(Default)]
+struct Round {
+    seen: BTreeMap<ShardId, u64>,
+    holders: BTreeSet<Option<u64>>,
+    /// With each table: how many shards have a position in it, and which.
+    positions: BTreeMap<Arc<str>, BTreeMap<TableId, (usize, BTreeSet<u64>)>>,
+}
+
+impl Round {
+    fn add(&mut self, shard: ShardId, page: WriterPage) {
+        self.holders.insert(page.writers.first().and_then(|writer| writer.holder));
+        for writer in page.writers {
+            let tables = self.positions.entry(writer.name).or_default();
+            for (table, position) in writer.positions {
+                let (shards, positions) = tables.entry(table).or_default();
+                *shards += 1;
+                positions.insert(position);
+            }
+        }
+        if !page.more {
+            self.seen.insert(shard, page.index);
+        }
+    }
+
+    /// All the positions that shards have.
+    fn known(&self, name: &str, table: TableId) -> BTreeSet<u64> {
+        let found = self.positions.get(name).and_then(|tables| tables.get(&table));
+        let (shards, mut positions) = found.cloned().unwrap_or_default();
+        positions.extend((shards < self.seen.len()).then_some(0));
+        positions
+    }
+
+    fn least(&self) -> Positions {
+        let least = |name, table| (table, self.known(name, table).pop_first().unwrap_or(0));
+        let writers = self.positions.iter();
+        writers
+            .map(|(name, tables)| (name.clone(), tables.keys().map(|id| least(name, *id)).collect()))
+            .collect()
+    }
+}
+
+impl WriterCalls {
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context,
+        writer: Option<&Writer>,
+        (id, what): (CallId, WriterCall),
+        deadline: Time,
+    ) -> Result<(), Error> {
+        let name = match &what {
+            WriterCall::Take(name) | WriterCall::Forget(name) => {
+                embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
+                name.clone()
+            }
+            WriterCall::Resume(_) => writer.ok_or_else(Error::no_writer)?.name.clone(),
+            WriterCall::List => "".into(),
+        };
+        let (starts_at, round) = (Some(cx.now), Round::default());
+        let call =
+            Call { what, name, deadline, starts_at, failures: 0, is_changing: false, holder: None, round };
+        self.calls.insert(id, call);
+        cx.wake(Task::Writers(id));
+        Ok(())
+    }
+
+    pub(super) fn shard_of(&self, serial: u64) -> Option<ShardId> {
+        self.requests.get(&serial).map(|(_, asking, _)| asking.shard)
+    }
+
+    /// The shard has a new leader.
+    pub(super) fn wake(&self, cx: &mut Context, shard: ShardId) {
+        let waiting = self.requests.iter().filter(|(_, (_, asking, _))| asking.shard == shard);
+        waiting.for_each(|(serial, _)| cx.wake(Task::Writer(*serial)));
+    }
+
+    pub(super) fn drive_call(&mut self, cx: &mut Context, id: CallId) -> Option<Time> {
+        let call = self.calls.get_mut(&id)?;
+        if cx.now >= call.deadline {
+            let owing: Vec<_> = shards(cx).filter(|shard| !call.round.seen.contains_key(shard)).collect();
+            let outages = owing.into_iter().map(|shard| cx.outage(shard)).collect();
+            self.end(cx, id, Err(Error::Unavailable(outages)));
+            return None;
+        }
+        let (deadline, name) = (call.deadline, call.name.clone());
+        if call.starts_at.take_if(|at| *at <= cx.now).is_none() {
+            return Some(call.starts_at.map_or(deadline, |at| at.min(deadline)));
+        }
+        let op = if call.what == WriterCall::List {
+            WriterOp::List { after: name }
+        } else {
+            WriterOp::Look { name }
+        };
+        shards(cx).for_each(|shard| self.ask(cx, id, shard, op.clone()));
+        Some(deadline)
+    }
+
+    pub(super) fn drive(&mut self, cx: &mut Context, serial: u64) -> Option<Time> {
+        let (_, asking, op) = self.requests.get_mut(&serial)?;
+        let shard = asking.shard;
+        Some(asking.drive(cx, Topic::Writer(serial), |_| Op::Writers { shard, op: op.clone() }))
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        cx: &mut Context,
+        writer: &mut Option<Writer>,
+        (serial, attempt): (u64, Attempt),
+        result: Result<Answer, Decline>,
+    ) {
+        let Some((id, asking, _)) = self.requests.get_mut(&serial) else { return };
+        let (id, shard) = (*id, asking.shard);
+        cx.wake(Task::Writer(serial));
+        let page = match result {
+            Ok(Answer::Writers(page)) => page,
+            Ok(Answer::Refused(refusal)) => return self.end(cx, id, Err(Error::Refused(refusal))),
+            _ => return asking.declined(cx, attempt),
+        };
+        self.requests.remove(&serial);
+        if let Some(last) = page.writers.last().filter(|_| page.more) {
+            self.ask(cx, id, shard, WriterOp::List { after: last.name.clone() });
+        }
+        let round = &mut self.calls.get_mut(&id).expect("a call outlasts its requests").round;
+        round.add(shard, page);
+        if round.seen.len() == shards(cx).count() {
+            self.end_round(cx, writer, id);
+        }
+    }
+
+    fn end_round(&mut self, cx: &mut Context, writer: &mut Option<Writer>, id: CallId) {
+        let call = self.calls.get_mut(&id).expect("the caller has found it");
+        let (round, name) = (std::mem::take(&mut call.round), call.name.clone());
+        let is_held_by = |holder| round.holders.iter().all(|theirs| *theirs == holder);
+        match &call.what {
+            WriterCall::Take(_) | WriterCall::Forget(_) if !call.is_changing => {
+                let holder = matches!(call.what, WriterCall::Take(_)).then(|| cx.draw_key());
+                (call.is_changing, call.holder) = (true, holder);
+                for (shard, seen) in round.seen {
+                    let name = name.clone();
+                    let op = match holder {
+                        Some(holder) => WriterOp::Take { name, holder, seen },
+                        None => WriterOp::Forget { name, seen },
+                    };
+                    self.ask(cx, id, shard, op);
+                }
+                return;
+            }
+            WriterCall::Take(_) | WriterCall::Forget(_) if !is_held_by(call.holder) => {
+                (call.is_changing, call.starts_at) = (false, Some(cx.backoff(call.failures)));
+                call.failures += 1;
+                return cx.wake(Task::Writers(id));
+            }
+            WriterCall::Take(_) => {
+                let writer =
+                    writer.insert(Writer::new(name.clone(), call.holder.expect("it was drawn above")));
+                let tables = round.positions.values().flat_map(BTreeMap::keys);
+                tables.for_each(|table| writer.resume(*table, round.known(&name, *table)));
+            }
+            WriterCall::Resume(tables) => {
+                let writer = writer.as_mut().expect("the call began with one");
+                writer.is_fenced |= !is_held_by(Some(writer.holder));
+                if writer.is_fenced {
+                    return self.end(cx, id, Err(Error::Fenced(name)));
+                }
+                tables.iter().for_each(|table| writer.resume(*table, round.known(&name, *table)));
+            }
+            WriterCall::List | WriterCall::Forget(_) => {}
+        }
+        self.end(cx, id, Ok(round.least()));
+    }
+
+    fn ask(&mut self, cx: &mut Context, id: CallId, shard: ShardId, op: WriterOp) {
+        let serial = cx.serial();
+        self.requests.insert(serial, (id, Asking::new(shard, cx.now), op));
+        cx.wake(Task::Writer(serial));
+    }
+
+    pub(super) fn cancel(&mut self, id: CallId) {
+        if self.calls.remove(&id).is_some() {
+            self.requests.retain(|_, (call, ..)| *call != id);
+        }
+    }
+
+    pub(super) fn close(&mut self, cx: &mut Context) {
+        let calls = std::mem::take(self).calls.into_keys();
+        cx.outputs.extend(calls.map(|id| Output::Writers(id, Err(Error::Closed))));
+    }
+
+    fn end(&mut self, cx: &mut Context, id: CallId, result: Result<Positions, Error>) {
+        self.cancel(id);
+        cx.outputs.push(Output::Writers(id, result));
+    }
+}
+
+fn shards(cx: &Context) -> impl Iterator<Item = ShardId> + use<> {
+    (0..cx.map.current.as_ref().map_or(0, |map| map.shards.len() as u32)).map(ShardId)
+}

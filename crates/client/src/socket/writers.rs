@@ -1,0 +1,69 @@
+//! A client as a writer, whose numbered batches count once on each shard across its restarts.
+
+use std::time::Duration;
+
+use embedps_protocol::Batch;
+use embedps_table::Table;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::driver::Waiter;
+use super::{Ack, Client};
+use crate::{Error, Positions, PushPlan, Skip, WriterCall};
+
+impl Client {
+    /// Makes this client the writer of that name. When it returns, every shard refuses the pushes of the process that was.
+    /// Call it once, before any push.
+    pub async fn take_name(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        self.ask_shards(WriterCall::Take(name.into()), timeout).await.map(drop)
+    }
+
+    /// As [`Client::push_many`] and [`Client::edit`], with the number of a batch if there is one.
+    pub async fn push_batch(
+        &self,
+        plan: PushPlan,
+        number: Option<u64>,
+        timeout: Duration,
+    ) -> Result<Ack, Error> {
+        let plan = match number {
+            Some(number) => plan.numbered(&self.map(), number),
+            None => plan,
+        };
+        Ok(self.push(plan, Skip::Nothing, Skip::Nothing, timeout).await?.0)
+    }
+
+    /// Waits for the pushes so far, and returns a batch below which every shard has all of this writer's, in all these
+    /// tables. Their numbers may then begin again, and `flush` no longer reports their failed batches.
+    pub async fn resume(&self, tables: &[Table], timeout: Duration) -> Result<u64, Error> {
+        let (started, ids) = (Instant::now(), tables.iter().map(|table| table.id).collect::<Vec<_>>());
+        self.settle(timeout).await?;
+        let positions = self
+            .ask_shards(WriterCall::Resume(ids.clone()), timeout.saturating_sub(started.elapsed()))
+            .await?;
+        let is_resumed = |batch: &Batch| batch.tables.iter().all(|(table, _)| ids.contains(table));
+        self.driver().lock().failures.retain(|failure| !failure.batch.as_ref().is_some_and(is_resumed));
+        let position = |table| positions.values().next().and_then(|own| own.get(table).copied()).unwrap_or(0);
+        Ok(ids.iter().map(position).min().unwrap_or(0))
+    }
+
+    /// All names that some shard knows.
+    pub async fn writers(&self, timeout: Duration) -> Result<Positions, Error> {
+        self.ask_shards(WriterCall::List, timeout).await
+    }
+
+    /// Frees the name's room, and fences its process. Its batches would count again.
+    pub async fn forget_writer(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        self.ask_shards(WriterCall::Forget(name.into()), timeout).await.map(drop)
+    }
+
+    async fn ask_shards(&self, what: WriterCall, timeout: Duration) -> Result<Positions, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.driver().act(|state, now| {
+            let call = state.core.writers(now, what, timeout);
+            state.waiters.insert(call, Waiter::Writers(sender));
+            call
+        });
+        let _guard = self.driver().cancel_on_drop(call);
+        receiver.await.unwrap_or(Err(Error::Closed))
+    }
+}

@@ -1,0 +1,130 @@
+//! Writers: workers with a name, whose numbered batches count once on each shard across their restarts.
+//!
+//! A writer's *position* in a table is the next batch: the shard has all of its batches to that table below it.
+
+use std::sync::Arc;
+
+use embedps_table::TableId;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::list_bytes;
+
+/// What a writer adds to each part of its pushes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterTag {
+    /// The writer's.
+    pub name: Arc<str>,
+    /// The key with which this process took the name.
+    #[serde(with = "postcard::fixint::le")]
+    pub holder: u64,
+    /// A push without one is only fenced.
+    pub batch: Option<Batch>,
+}
+
+impl WriterTag {
+    /// What it takes, in memory or encoded.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.name.len() + self.batch.as_ref().map_or(0, |batch| list_bytes(&batch.tables))
+    }
+}
+
+/// A push that has a number.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// At most [`Batch::MAX_NUMBER`].
+    pub number: u64,
+    /// Its tables in order of ID, whether or not the shard gets rows of them. With each comes the position that the shard
+    /// must have reached, so that no batch overtakes one that was refused or lost.
+    pub tables: Vec<(TableId, u64)>,
+}
+
+impl Batch {
+    /// So that the position after it is an int64.
+    pub const MAX_NUMBER: u64 = i64::MAX as u64 - 1;
+    /// So that the tag fits in the head of a request.
+    pub const MAX_TABLES: usize = 2048;
+
+    /// Whether it is as its fields and bounds say.
+    pub fn is_sound(&self) -> bool {
+        self.number <= Self::MAX_NUMBER
+            && self.tables.len() <= Self::MAX_TABLES
+            && self.tables.is_sorted_by(|earlier, later| earlier.0 < later.0)
+    }
+}
+
+/// What a shard knows of a writer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterState {
+    /// See [`check_writer_name`].
+    pub name: Arc<str>,
+    /// The key of the process that last took the name, in the answer to a request about this name alone.
+    pub holder: Option<u64>,
+    /// In order of ID. In any other table the position is 0.
+    pub positions: Vec<(TableId, u64)>,
+}
+
+/// A request about writers. It goes through the log, and a late copy of it does no harm.
+///
+/// `seen` is the [`WriterPage::index`] of an earlier look. The request has no effect if the name has changed hands since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum WriterOp {
+    Look {
+        name: Arc<str>,
+    },
+    /// The names after this one, as many as fit in an answer.
+    List {
+        after: Arc<str>,
+    },
+    /// Makes `holder` the only process that may push under the name.
+    Take {
+        name: Arc<str>,
+        holder: u64,
+        seen: u64,
+    },
+    Forget {
+        name: Arc<str>,
+        seen: u64,
+    },
+    /// Raises positions to these, as for the tables that a restore makes. Holders stay as they are.
+    Raise {
+        writers: Vec<WriterState>,
+    },
+}
+
+impl WriterOp {
+    /// What it takes, in memory or encoded.
+    pub fn bytes(&self) -> usize {
+        let held_bytes = match self {
+            Self::Look { name }
+            | Self::List { after: name }
+            | Self::Take { name, .. }
+            | Self::Forget { name, .. } => name.len(),
+            Self::Raise { writers } => {
+                list_bytes(writers)
+                    + writers.iter().map(|writer| size_of_val(&*writer.positions)).sum::<usize>()
+            }
+        };
+        size_of::<Self>() + held_bytes
+    }
+}
+
+/// The answer to a [`WriterOp`]: the writers that it named or listed, as they were after it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterPage {
+    /// Of the request's entry.
+    pub index: u64,
+    /// In order of name.
+    pub writers: Vec<WriterState>,
+    /// The list goes on.
+    pub more: bool,
+}
+
+/// Says what is wrong with a writer's name.
+pub fn check_writer_name(name: &str) -> Result<(), String> {
+    const MAX_BYTES: usize = 255;
+    if name.is_empty() || name.len() > MAX_BYTES || name.chars().any(char::is_control) {
+        return Err(format!("a writer's name has 1 to {MAX_BYTES} bytes, and no control characters"));
+    }
+    Ok(())
+}

@@ -1,0 +1,296 @@
+//! Exactly once across a worker's restart: a shard skips a writer's batches below its position.
+//!
+//! A position never passes a batch that the shard lacks, because each batch names the position that it follows. Only the
+//! process that last took a name may push under it.
+//!
+//! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
+//! So when their room is full, new names are refused.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use embedps_protocol::{Batch, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};
+use embedps_table::{TableId, TableSet};
+use serde::{Deserialize, Serialize};
+
+/// What a writer takes beside its name and positions, in a tree whose nodes are half empty and in the head of a
+/// checkpoint, which stays in memory too. Every replica must reckon the same.
+const WRITER_BYTES: usize = 192;
+const _: () = assert!(2 * size_of::<(Arc<str>, Writer)>() + 48 <= WRITER_BYTES);
+/// Likewise.
+const POSITION_BYTES: usize = 36;
+/// Writers may take one part in so many of what the shard's sessions may...
+const SHARE: usize = 4;
+/// ...up to this.
+const MAX_BYTES: usize = 16 << 20;
+/// A list ends with the writer that takes it beyond this.
+const PAGE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Writers {
+    by_name: BTreeMap<Arc<str>, Writer>,
+    /// The index of the last entry that forgot a name. It stands in for `taken` of the names that are unknown.
+    forgotten: u64,
+    bytes: usize,
+    max_bytes: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Writer {
+    holder: Option<u64>,
+    /// The index of the entry that made it the holder.
+    taken: u64,
+    /// In order of ID.
+    positions: Vec<(TableId, u64)>,
+}
+
+/// The room for writers in a shard that has so much for sessions.
+pub(crate) fn room_bytes(session_bytes: usize) -> u32 {
+    (session_bytes / SHARE).min(MAX_BYTES) as u32
+}
+
+impl Writer {
+    fn position(&self, table: TableId) -> Option<u64> {
+        self.positions.binary_search_by_key(&table, |(table, _)| *table).ok().map(|at| self.positions[at].1)
+    }
+
+    fn bytes(&self, name: &str) -> usize {
+        WRITER_BYTES + 2 * name.len() + self.positions.len() * POSITION_BYTES
+    }
+
+    fn state(&self, name: &Arc<str>) -> WriterState {
+        WriterState { name: name.clone(), holder: None, positions: self.positions.clone() }
+    }
+}
+
+impl Writers {
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The writers whose names come after this one, without their holders.
+    pub(crate) fn after(&self, name: &str) -> impl Iterator<Item = WriterState> + use<'_> {
+        let later = self.by_name.range::<str, _>((Bound::Excluded(name), Bound::Unbounded));
+        later.map(|(name, writer)| writer.state(name))
+    }
+
+    /// Carries out the entry at `index`.
+    pub(crate) fn apply(&mut self, index: u64, op: &WriterOp, max_bytes: u32) -> Result<WriterPage, Refusal> {
+        self.max_bytes = max_bytes as usize;
+        let mut page = WriterPage { index, writers: Vec::new(), more: false };
+        let name = match op {
+            WriterOp::Look { name } => name,
+            WriterOp::Take { name, holder, seen } => {
+                if self.changed_hands(name) <= *seen {
+                    let writer = self.enrol(name)?;
+                    (writer.holder, writer.taken) = (Some(*holder), index);
+                }
+                name
+            }
+            WriterOp::Forget { name, seen } => {
+                if self.changed_hands(name) <= *seen {
+                    let freed_bytes = self.by_name.remove(name).map_or(0, |writer| writer.bytes(name));
+                    (self.bytes, self.forgotten) = (self.bytes.saturating_sub(freed_bytes), index);
+                }
+                name
+            }
+            WriterOp::List { after } => {
+                let (mut rest, mut bytes) = (self.after(after), 0);
+                while bytes < PAGE_BYTES
+                    && let Some(writer) = rest.next()
+                {
+                    bytes += self.by_name[&writer.name].bytes(&writer.name);
+                    page.writers.push(writer);
+                }
+                page.more = rest.next().is_some();
+                return Ok(page);
+            }
+            WriterOp::Raise { writers } => {
+                for WriterState { name, positions, .. } in writers {
+                    self.enrol(name)?;
+                    for (table, position) in positions {
+                        self.check_room_for(&self.by_name[name], [*table].into_iter())?;
+                        self.raise(name, *table, (*position).min(Batch::MAX_NUMBER + 1));
+                    }
+                }
+                return Ok(page);
+            }
+        };
+        let state = |writer: &Writer| WriterState { holder: writer.holder, ..writer.state(name) };
+        page.writers.extend(self.by_name.get(name).map(state));
+        Ok(page)
+    }
+
+    /// The tables in which the shard has this push already, or why it must not be applied.
+    pub(crate) fn judge(&self, tag: &WriterTag) -> Result<Vec<TableId>, Refusal> {
+        let writer = self.by_name.get(&tag.name).filter(|writer| writer.holder == Some(tag.holder));
+        let (writer, Some(batch)) = (writer.ok_or(Refusal::Fenced)?, &tag.batch) else {
+            return Ok(Vec::new());
+        };
+        let mut held = Vec::new();
+        for (table, follows) in &batch.tables {
+            match writer.position(*table).unwrap_or(0) {
+                position if position > batch.number => held.push(*table),
+                position if position < *follows => return Err(Refusal::LacksBatch { position }),
+                _ => {}
+            }
+        }
+        self.check_room_for(writer, batch.tables.iter().map(|(table, _)| *table))?;
+        Ok(held)
+    }
+
+    /// A push that [`Self::judge`] let through has been applied.
+    pub(crate) fn advance(&mut self, tag: &WriterTag) {
+        let Some(batch) = &tag.batch else { return };
+        batch
+            .tables
+            .iter()
+            .for_each(|(table, _)| self.raise(&tag.name, *table, batch.number.saturating_add(1)));
+    }
+
+    /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.
+    pub(crate) fn follow_tables(&mut self, tables: &TableSet) {
+        for writer in self.by_name.values_mut() {
+            let is_dropped = |id: TableId| id.0 <= tables.version && tables.get(id).is_none();
+            let dropped = writer.positions.extract_if(.., |(table, _)| is_dropped(*table)).count();
+            writer.positions.shrink_to_fit();
+            self.bytes = self.bytes.saturating_sub(dropped * POSITION_BYTES);
+        }
+    }
+
+    fn changed_hands(&self, name: &str) -> u64 {
+        self.by_name.get(name).map_or(self.forgotten, |writer| writer.taken)
+    }
+
+    fn enrol(&mut self, name: &Arc<str>) -> Result<&mut Writer, Refusal> {
+        let new = Writer { holder: None, taken: self.forgotten, positions: Vec::new() };
+        if !self.by_name.contains_key(name) {
+            check_writer_name(name).map_err(Refusal::Invalid)?;
+            // The last quarter is kept for the positions of those that are let in.
+            if self.bytes + new.bytes(name) > self.max_bytes / 4 * 3 {
+                return Err(Refusal::TooManyWriters);
+            }
+            self.bytes += new.bytes(name);
+        }
+        Ok(self.by_name.entry(name.clone()).or_insert(new))
+    }
+
+    fn check_room_for(&self, writer: &Writer, tables: impl Iterator<Item = TableId>) -> Result<(), Refusal> {
+        let new = tables.filter(|table| writer.position(*table).is_none()).count();
+        let fits = new == 0 || self.bytes + new * POSITION_BYTES <= self.max_bytes;
+        fits.then_some(()).ok_or(Refusal::TooManyWriters)
+    }
+
+    fn raise(&mut self, name: &str, table: TableId, position: u64) {
+        let Some(Writer { positions, .. }) = self.by_name.get_mut(name) else { return };
+        match positions.binary_search_by_key(&table, |(table, _)| *table) {
+            Ok(at) => positions[at].1 = positions[at].1.max(position),
+            Err(at) => {
+                positions.reserve_exact(1);
+                positions.insert(at, (table, position));
+                self.bytes += POSITION_BYTES;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::codec::encoded_bytes;
+
+    use super::*;
+
+    const ROOM_BYTES: u32 = 200_000;
+    const USERS: TableId = TableId(1);
+    const VIDEOS: TableId = TableId(2);
+
+    fn take(writers: &mut Writers, index: u64, holder: u64, seen: u64) -> bool {
+        let page = writers.apply(index, &WriterOp::Take { name: "w".into(), holder, seen }, ROOM_BYTES);
+        page.unwrap().writers.iter().any(|writer| writer.holder == Some(holder))
+    }
+
+    fn push(
+        writers: &mut Writers,
+        holder: u64,
+        number: u64,
+        tables: &[(TableId, u64)],
+    ) -> Result<Vec<TableId>, Refusal> {
+        let tag =
+            WriterTag { name: "w".into(), holder, batch: Some(Batch { number, tables: tables.into() }) };
+        writers.judge(&tag).inspect(|_| writers.advance(&tag))
+    }
+
+    #[test]
+    fn a_new_process_fences_the_old_one_and_skips_its_batches_table_by_table() {
+        let writers = &mut Writers::default();
+        assert!(take(writers, 2, 7, 1));
+        assert_eq!(push(writers, 7, 10, &[(USERS, 0)]), Ok(vec![]));
+        assert!(take(writers, 4, 8, 3));
+        assert_eq!(push(writers, 7, 10, &[(VIDEOS, 0)]), Err(Refusal::Fenced));
+        assert_eq!(push(writers, 8, 0, &[(USERS, 11), (VIDEOS, 0)]), Ok(vec![USERS]));
+        assert_eq!(push(writers, 8, 10, &[(USERS, 11), (VIDEOS, 1)]), Ok(vec![USERS]));
+        assert_eq!(push(writers, 8, 11, &[(USERS, 11), (VIDEOS, 11)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn no_batch_overtakes_one_that_the_shard_lacks() {
+        let writers = &mut Writers::default();
+        take(writers, 2, 7, 1);
+        push(writers, 7, 10, &[(USERS, 0)]).unwrap();
+        assert_eq!(push(writers, 7, 30, &[(USERS, 21)]), Err(Refusal::LacksBatch { position: 11 }));
+        assert_eq!(push(writers, 7, 20, &[(USERS, 11)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn late_copies_neither_bring_back_a_holder_nor_forget_a_later_one() {
+        let (writers, forget) = (&mut Writers::default(), WriterOp::Forget { name: "w".into(), seen: 5 });
+        assert!(take(writers, 2, 7, 1) && take(writers, 4, 8, 3) && !take(writers, 5, 7, 1));
+        assert_eq!(writers.apply(6, &forget, ROOM_BYTES).unwrap().writers, []);
+        assert_eq!(writers.memory_bytes(), 0);
+        assert!(!take(writers, 7, 8, 3) && take(writers, 9, 9, 8));
+        assert_eq!(writers.apply(10, &forget, ROOM_BYTES).unwrap().writers[0].holder, Some(9));
+    }
+
+    #[test]
+    fn a_full_shard_refuses_new_names_and_lists_all_the_others() {
+        let mut writers = Writers::default();
+        let mut enrol = |nth: u64| {
+            let state = WriterState {
+                name: nth.to_string().into(),
+                holder: None,
+                positions: vec![(USERS, u64::MAX)],
+            };
+            writers.apply(nth, &WriterOp::Raise { writers: vec![state] }, ROOM_BYTES)
+        };
+        let count = (0..).take_while(|nth| enrol(*nth).is_ok()).count();
+        assert_eq!((enrol(u64::MAX), enrol(0).is_ok()), (Err(Refusal::TooManyWriters), true));
+        assert!(
+            2 * encoded_bytes(&writers) < writers.memory_bytes()
+                && writers.memory_bytes() < ROOM_BYTES as usize
+        );
+
+        let (mut listed, mut pages) = (Vec::<WriterState>::new(), 0);
+        loop {
+            let after = listed.last().map_or("".into(), |last| last.name.clone());
+            let page = writers.apply(0, &WriterOp::List { after }, ROOM_BYTES).unwrap();
+            listed.extend(page.writers);
+            pages += 1;
+            if !page.more {
+                break;
+            }
+        }
+        assert!(listed.len() == count && pages > 1, "{} of {count} in {pages} pages", listed.len());
+    }
+
+    #[test]
+    fn positions_go_with_their_table_but_wait_for_one_that_is_still_to_come() {
+        let writers = &mut Writers::default();
+        take(writers, 2, 7, 1);
+        let empty_bytes = writers.memory_bytes();
+        push(writers, 7, 10, &[(USERS, 0), (VIDEOS, 0)]).unwrap();
+        writers.follow_tables(&TableSet { version: USERS.0, tables: Vec::new() });
+        assert_eq!(writers.after("").next().unwrap().positions, [(VIDEOS, 11)]);
+        assert_eq!(writers.memory_bytes(), empty_bytes + POSITION_BYTES);
+    }
+}

@@ -49,6 +49,7 @@ test-sim: build
 	target/release/embedps-sim --seeds $(SEEDS)
 	target/release/embedps-sim --seeds $(SEEDS) --turnover
 	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
+	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
 
 test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal

@@ -97,3 +97,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
 - [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
+- [085: Writers, and batches that count once](085-writers.md)

@@ -62,7 +62,7 @@ def test_a_process_that_just_ends_has_pushed(cluster: Cluster, counter: Embeddin
     script = f"""if True:
         import time, torch, embedps
         push_many = embedps.Client.push_many
-        embedps.Client.push_many = lambda *args: time.sleep(0.5) or push_many(*args)
+        embedps.Client.push_many = lambda *args, **named: time.sleep(0.5) or push_many(*args, **named)
         module = embedps.torch.Embedding(embedps.connect({cluster.address!r}).table({name!r}))
         for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
             module(batch).backward()

@@ -4,10 +4,21 @@ Each is a few exact replacements in a scratch copy of the source. It names one o
 that must then fail, and the words with which it must. A build error or any other failure is no catch.
 """
 
-from planted import data, early_commit, identities, pushes, reads, replicas, rollbacks, stops, storage
+from planted import (
+    data,
+    early_commit,
+    identities,
+    pushes,
+    reads,
+    replicas,
+    rollbacks,
+    stops,
+    storage,
+    writers,
+)
 
 BUGS = [
     bug
-    for kind in (pushes, reads, early_commit, replicas, rollbacks, stops, storage, data, identities)
+    for kind in (pushes, writers, reads, early_commit, replicas, rollbacks, stops, storage, data, identities)
     for bug in kind.BUGS
 ]

@@ -55,7 +55,7 @@ BUGS = [
         "shared-session",
         "Two workers push in one session, as a parent and its forked child would.",
         [
-            Edit(WINDOW, "cx.rng.random()", "7"),
+            Edit(WINDOW, "cx.draw_key()", "7"),
             Edit(
                 f"{GROUP}/state.rs",
                 "let session = SessionId { index, key: *key };",

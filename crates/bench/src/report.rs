@@ -227,6 +227,7 @@ mod tests {
             |row: [f32; 2]| Pull { worker, rows: vec![7], begin_ns: 3, end_ns: 4, values: row.to_vec() };
         trace.history.pulls.extend(row.map(pull));
         trace.history.pushes.push(Push {
+            batch: None,
             worker,
             shard: 0,
             rows,

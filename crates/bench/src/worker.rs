@@ -271,6 +271,7 @@ impl<'a> Worker<'a> {
         self.trace.history.pushes.extend(self.oracle_rows.of_step(step).map(|(shard, rows)| {
             let (outcome, acked) = fate(shard);
             Push {
+                batch: None,
                 worker,
                 shard,
                 rows: rows.to_vec(),

@@ -3,6 +3,7 @@
 //! ```text
 //! {"push":{"worker":0,"shard":1,"rows":[7],"weight":5,"sent_ns":1,"acked_ns":2,"outcome":"saved"}}
 //! {"pull":{"worker":0,"rows":[7],"begin_ns":3,"end_ns":4,"values":[1,5,0,0]}}
+//! {"resume":{"worker":0,"batch":1200,"end_ns":5}}
 //! {"clock_error_ns":2000000}
 //! ```
 //!
@@ -20,16 +21,21 @@ pub struct History {
     pub pushes: Vec<Push>,
     /// In any order.
     pub pulls: Vec<Pull>,
+    /// In any order.
+    pub resumes: Vec<Resume>,
 }
 
 /// The part of a push that went to one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Push {
-    /// One life of one client.
+    /// One life of one client, or all of a writer's.
     pub worker: u32,
     /// Holds all of `rows`.
     pub shard: u32,
+    /// A writer's pushes with the same number are one, however often it was sent.
+    #[serde(default)]
+    pub batch: Option<u64>,
     /// Distinct IDs, each given the same [`gradient`](crate::oracle::gradient).
     pub rows: Vec<u64>,
     /// What it adds to the worker's checksum.
@@ -73,6 +79,16 @@ pub struct Pull {
     pub values: Vec<f32>,
 }
 
+/// A writer was told that every shard has all its batches below this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct Resume {
+    pub worker: u32,
+    pub batch: u64,
+    pub end_ns: u64,
+}
+
 /// JSON writes a NaN as `null`. A server that returned one must get a verdict, not a parse error.
 fn values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<f32>, D::Error> {
     if !deserializer.is_human_readable() {
@@ -90,6 +106,7 @@ pub enum Line {
     ClockErrorNs(u64),
     Push(Push),
     Pull(Pull),
+    Resume(Resume),
 }
 
 impl History {
@@ -100,6 +117,7 @@ impl History {
                 Line::ClockErrorNs(error_ns) => self.clock_error_ns = error_ns,
                 Line::Push(push) => self.pushes.push(push),
                 Line::Pull(pull) => self.pulls.push(pull),
+                Line::Resume(resume) => self.resumes.push(resume),
             }
         }
         Ok(())
@@ -110,6 +128,8 @@ impl History {
         let pushes = self.pushes.iter().cloned().map(Line::Push);
         let pulls = self.pulls.iter().cloned().map(Line::Pull);
         let lines = [Line::ClockErrorNs(self.clock_error_ns)].into_iter().chain(pushes).chain(pulls);
-        lines.map(|line| serde_json::to_string(&line).expect("a line has no map with odd keys"))
+        lines
+            .chain(self.resumes.iter().copied().map(Line::Resume))
+            .map(|line| serde_json::to_string(&line).expect("a line has no map with odd keys"))
     }
 }

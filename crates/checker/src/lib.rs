@@ -14,6 +14,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod batches;
 mod doubt;
 mod history;
 mod judge;
@@ -21,12 +22,14 @@ mod lane;
 pub mod oracle;
 mod verdict;
 
-pub use history::{History, Line, Outcome, Pull, Push};
+pub use history::{History, Line, Outcome, Pull, Push, Resume};
 pub use verdict::{Kind, Verdict, Violation};
 
 /// Judges the histories of one oracle table together. Each worker's pushes must all be in one of them.
 pub fn check(histories: &[History]) -> Verdict {
-    let mut verdict = Verdict::counting(histories);
+    let mut verdict = Verdict::default();
+    let histories = &*batches::fold(histories, &mut verdict);
+    verdict.count(histories);
     if let Some(index) = lane::Index::build(histories, &mut verdict) {
         index.check_unowned_columns(&mut verdict);
         for lane in index.lanes() {

@@ -69,22 +69,20 @@ impl Verdict {
         self.violation_count == 0
     }
 
-    pub(crate) fn counting(histories: &[History]) -> Verdict {
-        let mut verdict = Verdict::default();
+    pub(crate) fn count(&mut self, histories: &[History]) {
         for push in histories.iter().flat_map(|history| &history.pushes) {
             match push.outcome {
-                Outcome::Saved => verdict.saved_pushes += 1,
-                Outcome::Refused => verdict.refused_pushes += 1,
-                Outcome::InDoubt | Outcome::Pending => verdict.uncertain_pushes += 1,
+                Outcome::Saved => self.saved_pushes += 1,
+                Outcome::Refused => self.refused_pushes += 1,
+                Outcome::InDoubt | Outcome::Pending => self.uncertain_pushes += 1,
             }
         }
-        verdict.pulls = histories.iter().map(|history| history.pulls.len() as u64).sum();
+        self.pulls = histories.iter().map(|history| history.pulls.len() as u64).sum();
         let mut errors_ns: Vec<u64> = histories.iter().map(|history| history.clock_error_ns).collect();
         errors_ns.sort_unstable();
         if let [.., second, first] = errors_ns[..] {
-            verdict.clock_slack_ns = first.saturating_add(second);
+            self.clock_slack_ns = first.saturating_add(second);
         }
-        verdict
     }
 
     pub(crate) fn report(&mut self, evidence: impl FnOnce() -> (Kind, String)) {

@@ -1,7 +1,7 @@
 //! Each kind of violation is caught and named, and what is odd but allowed passes.
 
 use embedps_checker::Outcome::{InDoubt, Pending, Refused, Saved};
-use embedps_checker::{History, Kind, Outcome, Pull, Push, check, oracle};
+use embedps_checker::{History, Kind, Outcome, Pull, Push, Resume, check, oracle};
 
 const MS: u64 = 1_000_000;
 const DIM: usize = 4;
@@ -13,6 +13,7 @@ fn pushes(outcomes: &[Outcome]) -> History {
     let push = |(n, outcome): (u64, &Outcome)| Push {
         worker: WRITER,
         shard: 0,
+        batch: None,
         rows: vec![7, 8],
         weight: oracle::weight(WRITER, n),
         sent_ns: n * 1000 * MS,
@@ -62,6 +63,25 @@ fn others_may_lag_by_200_ms_and_no_more() {
     assert!(verdict.passed());
     assert_eq!((verdict.oldest_data_ns, verdict.unread_pushes), (200 * MS, 0));
     assert_eq!(judged(&[Saved; 2], &[pull(OTHER, 1211, &[0]), caught_up]), [Kind::Stale]);
+}
+
+#[test]
+fn a_batch_counts_once_however_often_it_is_sent_and_no_resume_passes_it() {
+    let judged = |outcomes: [Outcome; 2], resumed_at: u64, applied: &[u64]| {
+        let mut history = History { pulls: vec![pull(OTHER, 5000, applied)], ..pushes(&outcomes) };
+        history
+            .pushes
+            .iter_mut()
+            .for_each(|push| (push.batch, push.weight) = (Some(40), oracle::weight(WRITER, 0)));
+        history.resumes.push(Resume { worker: WRITER, batch: resumed_at, end_ns: 2000 * MS });
+        kinds(&[history])
+    };
+    assert_eq!(judged([Saved, Saved], 41, &[0]), []);
+    assert_eq!(judged([Pending, Saved], 0, &[0, 0]), [Kind::AppliedTwice]);
+    assert_eq!(judged([Refused, Saved], 0, &[]), [Kind::Lost]);
+    assert_eq!(judged([Refused, Refused], 0, &[0]), [Kind::RefusedButApplied]);
+    assert_eq!(judged([Refused, Pending], 40, &[]), []);
+    assert_eq!(judged([Refused, Pending], 41, &[]), [Kind::Lost]);
 }
 
 #[test]
@@ -119,7 +139,7 @@ fn a_push_is_atomic_within_a_shard_only() {
 
     let split = |push: Push| [7, 8].map(|row| Push { shard: row as u32, rows: vec![row], ..push.clone() });
     let pushes = pushes(&[Saved; 2]).pushes.into_iter().flat_map(split).collect();
-    assert_eq!(kinds(&[History { pushes, pulls: vec![torn], clock_error_ns: 0 }]), []);
+    assert_eq!(kinds(&[History { pushes, pulls: vec![torn], ..History::default() }]), []);
 }
 
 #[test]
@@ -166,7 +186,7 @@ fn a_long_outage_with_hundreds_in_doubt_is_resolved() {
 fn clock_error_loosens_only_checks_between_histories() {
     let late = |by_ms: u64| vec![pull(OTHER, 1210 + by_ms, &[0]), pull(OTHER, 5000, &[0, 1])];
     let writer = History { clock_error_ns: 3 * MS, ..pushes(&[Saved; 2]) };
-    let reader = |pulls| History { clock_error_ns: 4 * MS, pushes: vec![], pulls };
+    let reader = |pulls| History { clock_error_ns: 4 * MS, pulls, ..History::default() };
     let verdict = check(&[writer.clone(), reader(late(7))]);
     assert!(verdict.passed() && verdict.to_string().contains("allow 7.0 ms"), "{verdict}");
     assert_eq!(kinds(&[writer.clone(), reader(late(8))]), [Kind::Stale]);

@@ -93,7 +93,16 @@ impl Ledger {
         weight: i32,
     ) -> usize {
         let (shard, sent_ns) = (self.epochs[&shard].number, nanos(now));
-        let push = Push { worker, shard, rows, weight, sent_ns, acked_ns: None, outcome: Outcome::Pending };
+        let push = Push {
+            worker,
+            shard,
+            batch: None,
+            rows,
+            weight,
+            sent_ns,
+            acked_ns: None,
+            outcome: Outcome::Pending,
+        };
         self.history.pushes.push(push);
         self.history.pushes.len() - 1
     }
@@ -175,7 +184,7 @@ impl Ledger {
         for worker in self.own_pulls.iter().map(|pull| pull.worker).collect::<BTreeSet<_>>() {
             let pushes = history.pushes.iter().filter(|push| push.worker == worker).cloned().collect();
             let pulls = self.own_pulls.iter().filter(|pull| pull.worker == worker).cloned().collect();
-            let verdict = check(&[History { pushes, pulls, clock_error_ns: 0 }]);
+            let verdict = check(&[History { pushes, pulls, ..History::default() }]);
             assert!(verdict.passed(), "a worker misses its own pushes after a rollback: {verdict}");
         }
         let verdict = check(&[history]);

@@ -17,7 +17,7 @@
 //! | `plan` | what a seed draws |
 //! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
-//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks` | what can go wrong, who chooses, and within which bounds |
+//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers` | what can go wrong, who chooses, and within which bounds |
 //! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -48,6 +48,7 @@ mod turnover;
 mod witness;
 mod worker;
 mod world;
+mod writers;
 
 pub use dice::ms;
 pub use disk::{DiskHealth, Image};
@@ -56,7 +57,7 @@ pub use ledger::Service;
 pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
-pub use run::{Failure, Success, run, run_rollbacks, run_turnover};
+pub use run::{Failure, Success, run, run_rollbacks, run_turnover, run_writers};
 pub use trace::Trace;
 pub use witness::Moment;
 pub use world::{Coverage, World};

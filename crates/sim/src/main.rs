@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use embedps_sim::{Coverage, Failure, Success, Trace, run, run_rollbacks, run_turnover};
+use embedps_sim::{Coverage, Failure, Success, Trace, run, run_rollbacks, run_turnover, run_writers};
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
 const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
@@ -37,6 +37,9 @@ struct Args {
     /// Put majorities back on old disks
     #[arg(long, conflicts_with = "turnover")]
     rollbacks: bool,
+    /// Add named writers that are killed and resume
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks"])]
+    writers: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -63,6 +66,7 @@ impl Args {
         match self {
             Self { turnover: true, .. } => (" --turnover", run_turnover),
             Self { rollbacks: true, .. } => (" --rollbacks", run_rollbacks),
+            Self { writers: true, .. } => (" --writers", run_writers),
             _ => ("", run),
         }
     }

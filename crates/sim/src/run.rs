@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::nemesis::Nemesis;
 use crate::rollbacks::suffer_rollbacks;
 use crate::turnover::suffer_turnover;
+use crate::writers::suffer_restarts;
 use crate::{Coverage, Host, Plan, World, trace};
 
 /// A seed in which every promise held.
@@ -68,6 +69,11 @@ pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
 /// As [`run`], with majorities that go back to old disks.
 pub fn run_rollbacks(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_rollbacks(seed))
+}
+
+/// As [`run`], with named writers that are killed and resume.
+pub fn run_writers(seed: u64) -> Result<Success, Failure> {
+    judge(|| suffer_restarts(seed))
 }
 
 fn judge(suffer: impl FnOnce() -> World + panic::UnwindSafe) -> Result<Success, Failure> {

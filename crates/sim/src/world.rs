@@ -21,6 +21,7 @@ use crate::packets::Packets;
 use crate::time::Agenda;
 use crate::witness::Witness;
 use crate::worker::{Signatures, Worker, WorkerEvent};
+use crate::writers::{FIRST_PROCESS, Writers};
 use crate::{Host, Plan, Weather, trace};
 
 /// More events than this waiting, or run within [`STORM_WINDOW`], mean that something feeds on itself.
@@ -66,6 +67,7 @@ pub struct World {
     pub(crate) late_founder: LateFounder,
     /// `None` once its process has ended.
     pub(crate) workers: Vec<Option<Box<Worker>>>,
+    pub(crate) writers: Writers,
     pub(crate) ledger: Ledger,
     pub(crate) witness: Witness,
     /// The groups that the operator has started anew.
@@ -104,6 +106,7 @@ impl World {
             joins: BTreeMap::new(),
             late_founder: LateFounder::None,
             workers: Vec::new(),
+            writers: Writers::default(),
             ledger: Ledger::default(),
             witness: Witness::new(plan.settings),
             recovered: BTreeSet::new(),
@@ -183,6 +186,7 @@ impl World {
             Event::Wake(pid) if self.is_alive(pid) => self.wake(pid.node),
             Event::Disk(pid, stream, count) if self.is_alive(pid) => self.step_disk(pid.node, stream, count),
             Event::Exit(pid) if self.is_alive(pid) => self.crash(pid.node),
+            Event::Worker(process, event) if process >= FIRST_PROCESS => self.run_writer(process, event),
             Event::Worker(worker, event) => self.run_worker(worker, event),
             Event::Operator(response) if response.id == self.question.0 => self.question.1 = Some(response),
             _ => {}

@@ -58,8 +58,14 @@ struct Call {
 struct Round {
     seen: BTreeMap<ShardId, u64>,
     holders: BTreeSet<Option<u64>>,
-    /// With each table: how many shards have a position in it, and which.
-    positions: BTreeMap<Arc<str>, BTreeMap<TableId, (usize, BTreeSet<u64>)>>,
+    positions: BTreeMap<Arc<str>, BTreeMap<TableId, Spread>>,
+}
+
+/// How many shards have a position of one writer in one table, and which.
+#[derive(Clone, Default)]
+struct Spread {
+    shards: usize,
+    positions: BTreeSet<u64>,
 }
 
 impl Round {
@@ -68,7 +74,7 @@ impl Round {
         for writer in page.writers {
             let tables = self.positions.entry(writer.name).or_default();
             for (table, position) in writer.positions {
-                let (shards, positions) = tables.entry(table).or_default();
+                let Spread { shards, positions } = tables.entry(table).or_default();
                 *shards += 1;
                 positions.insert(position);
             }
@@ -81,7 +87,7 @@ impl Round {
     /// All the positions that shards have.
     fn known(&self, name: &str, table: TableId) -> BTreeSet<u64> {
         let found = self.positions.get(name).and_then(|tables| tables.get(&table));
-        let (shards, mut positions) = found.cloned().unwrap_or_default();
+        let Spread { shards, mut positions } = found.cloned().unwrap_or_default();
         positions.extend((shards < self.seen.len()).then_some(0));
         positions
     }

@@ -1,0 +1,71 @@
+"""The pushes that PyTorch makes are a writer's batches too."""
+
+import time
+from contextlib import nullcontext
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from load import STALENESS_S
+from test_writers import writer
+
+pytest.importorskip("torch")
+
+import torch
+
+from embedps.torch import Embedding, _devices, accumulate, attach, prefetch
+
+IDS = torch.tensor([7])
+
+
+@pytest.mark.parametrize("way", ["backward", "prefetch", "accumulate", "attach"])
+def test_batches_count_once_from_backward(
+    cluster: Cluster, name: str, way: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A thread that sends is then still at work when the next batch has begun.
+    wait = _devices.Download.wait
+    monkeypatch.setattr(_devices.Download, "wait", lambda self: time.sleep(0.05) or wait(self))  # type: ignore[func-returns-value]
+    for batches in range(3), range(1, 5):
+        with writer(cluster, name) as worker:
+            module = Embedding(worker.table(name, 1))
+            optimizer = attach(torch.optim.SGD(module.parameters(), lr=1.0)) if way == "attach" else None
+            for batch in prefetch(batches, lambda _, it=module: {it: IDS}) if way == "prefetch" else batches:  # type: ignore[misc]
+                with worker.batch(batch), accumulate(module) if way == "accumulate" else nullcontext():
+                    (10**batch * module(IDS)).sum().backward()
+                    if optimizer is not None:
+                        optimizer.step()
+                        optimizer.zero_grad()
+            assert worker.resume(module.table) == batches.stop, "the batches have lost their numbers"
+    time.sleep(1.5 * STALENESS_S)
+    with cluster.connect() as client:
+        assert client.table(name).pull([7]).item() == -11111
+
+
+def test_a_loop_that_never_flushes_learns_that_it_is_fenced(cluster: Cluster, name: str) -> None:
+    with pytest.raises(embedps.Fenced), writer(cluster, name) as old:
+        module, deadline, batch = Embedding(old.table(name, 1)), time.monotonic() + PATIENCE_S, 0
+        writer(cluster, name).close()
+        while time.monotonic() < deadline:
+            with old.batch(batch := batch + 1):
+                module(IDS).sum().backward()
+        pytest.fail("it trains on")
+
+
+def test_a_resume_answers_for_the_batches_that_failed_before_it(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
+    with writer(cluster, "w") as worker:
+        module = Embedding(worker.table("t", 1024))
+        with worker.batch(0):
+            # The pulls are small, and the one push is too large for the node.
+            loss = module(IDS).sum()
+            for start in range(0, 8000, 100):
+                loss = loss + module(torch.arange(100) + start + 1000).sum()
+            loss.backward()
+        eventually(lambda: worker.stats()["unacknowledged_pushes"] == 0, "the refusal")
+        assert worker.resume(module.table) == 0
+        with worker.batch(0):
+            module(IDS).sum().backward()
+        worker.flush()
+        assert np.all(module.table.pull([7]) == -1)

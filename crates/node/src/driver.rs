@@ -178,7 +178,11 @@ impl Driver {
     fn poll(&mut self) -> Result<(), Error> {
         let now = now();
         self.own.follow(&self.node);
-        self.watch.polling(now, self.node.next_tick());
+        let due = self.node.next_tick();
+        self.watch.polling(now, due);
+        if now >= due {
+            self.node.note_cpu_times(machine::cpu_times());
+        }
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
             match output {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use embedps_protocol::Counters;
+use embedps_replica::CpuTimes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -51,14 +52,26 @@ pub(crate) fn descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
+fn used_cpu() -> Duration {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
+}
+
+/// Of this process, and of the runtime that calls.
+pub(crate) fn cpu_times() -> CpuTimes {
+    let runtime = tokio::runtime::Handle::current().metrics();
+    let threads = runtime.num_workers();
+    let busy: Duration = (0..threads).map(|thread| runtime.worker_total_busy_duration(thread)).sum();
+    CpuTimes { busy: busy / threads as u32, used: used_cpu() }
+}
+
 /// Adds what the IO-free node cannot know.
 pub(crate) fn fill_in(counters: &mut Counters) {
     let traffic = embedps_net::traffic();
     (counters.sent_bytes, counters.received_bytes) = (traffic.sent_bytes, traffic.received_bytes);
     counters.packets = traffic.packets;
 
-    let cpu = clock_gettime(ClockId::ProcessCPUTime);
-    counters.cpu = Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32);
+    counters.cpu = used_cpu();
 
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let bytes = |field: &str| {

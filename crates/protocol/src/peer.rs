@@ -60,6 +60,10 @@ pub struct Delay {
     pub recent_us: u32,
     /// What it must be expected to reach. One that might lead is judged by this.
     pub usual_us: u32,
+    /// Whether it has no time to spare.
+    pub is_saturated: bool,
+    /// The thousandths of a core that it has lately used.
+    pub millicores: u32,
     /// The sender's clock, which means nothing to the receiver.
     pub sent_us: u32,
     /// The receiver's newest `sent_us`, plus the time for which the sender has had it.

@@ -24,6 +24,7 @@ mod worker;
 pub use config::{Config, Limits};
 pub use embedps_protocol::disk;
 pub use io::{ConnectionId, Output, RowJob, RowResult};
+pub use link::CpuTimes;
 pub use node::Node;
 pub use push::screening::Screened;
 pub use worker::{BegunJob, RowWorker};

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use embedps_protocol::peer::Lane;
-use embedps_replica::Output;
+use embedps_replica::{CpuTimes, Output};
 
 use crate::dice::{ms, us};
 use crate::machine::Input;
@@ -21,17 +21,23 @@ pub(crate) struct Cpu {
     /// How many times as long as usual everything takes.
     pub(crate) slowdown: u32,
     busy_until: Duration,
+    /// A slowed core is one that others take the rest of.
+    times: CpuTimes,
 }
 
 impl Default for Cpu {
     fn default() -> Self {
-        Self { slowdown: 1, busy_until: Duration::ZERO }
+        Self { slowdown: 1, busy_until: Duration::ZERO, times: CpuTimes::default() }
     }
 }
 
 impl Cpu {
     pub(crate) fn busy_until(&self) -> Duration {
         self.busy_until
+    }
+
+    pub(crate) fn times(&self) -> CpuTimes {
+        self.times
     }
 
     /// Takes the inputs of one batch, and pays for their packets.
@@ -59,7 +65,7 @@ impl Cpu {
                 }
                 *time += cost;
             }
-            self.busy_until += cost * u32::from(matches!(input, Input::Request(..) | Input::Frame(_)));
+            self.spend(cost * u32::from(matches!(input, Input::Request(..) | Input::Frame(_))));
             batch.push_back(input);
         }
         batch
@@ -67,7 +73,13 @@ impl Cpu {
 
     pub(crate) fn pay_for(&mut self, packet_cost: Duration, outputs: &[Output]) {
         let packets = outputs.iter().filter(|it| matches!(it, Output::Frame(..) | Output::Response(..)));
-        self.busy_until += self.cost(packet_cost) * packets.count() as u32;
+        self.spend(self.cost(packet_cost) * packets.count() as u32);
+    }
+
+    fn spend(&mut self, time: Duration) {
+        self.busy_until += time;
+        self.times.busy += time;
+        self.times.used += time / self.slowdown;
     }
 
     fn cost(&self, packet_cost: Duration) -> Duration {

@@ -212,6 +212,7 @@ impl World {
         }
         trace::enter(self.now, Host::Node(node));
         let now = process.clock.read(self.now);
+        process.node.note_cpu_times(cpu.times());
         for input in cpu.take_batch(self.now, self.weather.packet_cost, &mut process.inbox) {
             describe::input(&input);
             match input {

@@ -9,6 +9,8 @@ use crate::link::Health;
 /// A node is slow if its delay exceeds this many times its peers', by a margin. Among equal
 /// nodes, one may well have twice the work of another.
 const SLOW_FACTOR: u32 = 3;
+/// Among saturated nodes, one that uses less than this share of its peers' CPU time is held back by more than its load.
+const STARVED_SHARE: f64 = 0.75;
 
 pub(crate) struct Voters {
     /// Those that are in the group and not silent, this replica among them.
@@ -58,10 +60,21 @@ impl Voters {
         }
         let round_trip = self.of_majority(self.without(Some(leader)).map(|health| health.round_trip))?;
         let expected = |it: &Health| it.usual + it.round_trip.max(round_trip);
+        if self.are_saturated(leader) {
+            let theirs = self.get(leader)?;
+            let better = self.without(Some(leader)).filter(|it| gets_less_cpu(theirs, it));
+            return (delay > self.of_majority(better.map(expected))? + self.margin).then_some(delay);
+        }
         // One heir will do if it has time to spare. Under overload, the shards would pile up on the least busy node.
         let prompt = self.without(Some(leader)).filter(|it| it.usual <= self.margin / 2).map(expected);
         let theirs = prompt.chain(self.of_majority(self.without(Some(leader)).map(expected))).min()?;
         (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
+    }
+
+    /// Whether the others could not take on the leader's work without one that has no time to spare. Delays then tell
+    /// only where the backlog has gathered.
+    pub(crate) fn are_saturated(&self, leader: ReplicaId) -> bool {
+        self.without(Some(leader)).filter(|it| !it.is_saturated).count() < self.majority
     }
 
     /// Whether most voters are slow, so that the leader is slow only beside the others. Those may just lack work,
@@ -97,9 +110,15 @@ impl Voters {
     /// that the lead does not go to and fro.
     pub(crate) fn is_about_as_quick(&self, heir: ReplicaId, leader: ReplicaId) -> bool {
         let both = self.get(heir).zip(self.get(leader));
-        both.is_some_and(|(heir, leader)| heir.usual <= (leader.usual * SLOW_FACTOR + self.margin) / 2)
-            && !self.is_slow(heir)
+        both.is_some_and(|(heir, leader)| {
+            heir.usual <= (leader.usual * SLOW_FACTOR + self.margin) / 2
+                && !(heir.is_saturated && gets_less_cpu(heir, leader))
+        }) && !self.is_slow(heir)
     }
+}
+
+fn gets_less_cpu(node: &Health, other: &Health) -> bool {
+    f64::from(node.millicores) < STARVED_SHARE * f64::from(other.millicores)
 }
 
 #[cfg(test)]
@@ -137,6 +156,17 @@ mod tests {
         assert!(!is_slow(&[(2000, 1), (100, 0), (1000, 1)]), "one is less so");
         assert!(!is_slow(&[(0, 300), (0, 0), (0, 300)]), "all are far, or this replica is");
         assert!(!is_slow(&[(2000, 1), (0, 0)]), "no majority without it");
+    }
+
+    #[test]
+    fn among_saturated_nodes_a_leader_is_slow_only_if_it_gets_less_cpu() {
+        let is_slow = |delay, millicores| {
+            let mut voters = voters(&[(delay, 1), (5, 0), (100, 1)]);
+            voters.present.iter_mut().for_each(|(_, it)| (it.is_saturated, it.millicores) = (true, 950));
+            voters.present[0].1.millicores = millicores;
+            voters.slow_leader(LEADER).is_some()
+        };
+        assert_eq!([is_slow(2000, 1000), is_slow(200, 650), is_slow(150, 650)], [false, true, false]);
     }
 
     #[test]

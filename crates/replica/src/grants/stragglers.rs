@@ -104,6 +104,8 @@ impl Congestion {
 pub(crate) struct Straggler {
     /// At the end of the last period, unless it has been level since.
     lag_entries: Option<u64>,
+    /// Where it stood then.
+    progress: u64,
     periods_without_gain: u32,
     /// Each attempt gives it a new chance.
     attempt_began: Option<Time>,
@@ -129,17 +131,24 @@ impl Straggler {
         &mut self,
         now: Time,
         node: &Congestion,
-        lag_entries: Option<u64>,
+        (progress, lag_entries): (u64, Option<u64>),
         is_urgent: bool,
     ) -> Need {
         if std::mem::replace(&mut self.attempt_began, node.attempt_began) != node.attempt_began {
             self.periods_without_gain = 0;
         }
         if lag_entries.is_none() || node.period_began == now {
-            let has_failed = self.lag_entries.is_some() && lag_entries >= self.lag_entries;
-            self.periods_without_gain =
-                if has_failed { self.periods_without_gain.saturating_add(1) } else { 0 };
-            self.lag_entries = lag_entries;
+            let lost = lag_entries.zip(self.lag_entries).and_then(|(now, before)| now.checked_sub(before));
+            // One that moves, but at less than half the pace of a node that waits for it, needs no second period to show that.
+            let is_hopeless = |lost| {
+                node.attempt_began.is_some() && (1..lost).contains(&progress.saturating_sub(self.progress))
+            };
+            self.periods_without_gain = match lost {
+                Some(lost) if is_hopeless(lost) => PERIODS_TO_GAIN,
+                Some(_) => self.periods_without_gain.saturating_add(1),
+                None => 0,
+            };
+            (self.progress, self.lag_entries) = (progress, lag_entries);
         }
         let may_gain = self.periods_without_gain < PERIODS_TO_GAIN;
         if !may_gain && node.was_calm {
@@ -164,7 +173,7 @@ mod tests {
         for tick in 0..800 {
             let now = Time::default() + Duration::from_millis(25 * tick);
             node.tick(now, Duration::from_secs(2));
-            let need = straggler.tick(now, &node, Some(lag_entries(tick)), true);
+            let need = straggler.tick(now, &node, (0, Some(lag_entries(tick))), true);
             node.decide(now, &need, tick < drained_at, 2);
             if tick >= drained_at && !node.is_waiting() {
                 (fills, drained_at) = (fills + 1, tick + 4);

@@ -42,13 +42,13 @@ impl Replica {
         let committed = others.map(|peer| peer.progress).fold(self.meta.commit, u64::max);
         let serves = self.engine.is_in_group() && members.is_voter(self.meta.id);
         if let Some((age, index)) = self.lag.tick(cx.now, if serves { committed } else { 0 }, self.applied) {
-            // Entries that have not come are this node's fault only if their leader is well.
+            // Entries that have not come are this node's fault only if their leader is well, and has time to send them.
             let leader = self.followed().and_then(|id| cx.delays.of(cx.now, &self.peers.get(id)?.node));
             if index <= self.log().last().index.min(self.meta.commit) {
                 ages.local = age;
-            } else if leader
-                .is_some_and(|it| it.usual + it.silence + it.round_trip <= cx.limits.slow_span / 2)
-            {
+            } else if leader.is_some_and(|it| {
+                !it.is_saturated && it.usual + it.silence + it.round_trip <= cx.limits.slow_span / 2
+            }) {
                 ages.in_transit = age;
             }
         }
@@ -73,7 +73,11 @@ impl Replica {
         let voters = self.voters(cx);
         let delay = voters.slow_leader(leader);
         let has_lasted = self.complaints.suspect(cx.now, delay.is_some()) >= 4 * cx.limits.slow_span;
-        let Some(delay) = delay.filter(|_| has_lasted || !voters.are_mostly_slow()) else { return };
+        let Some(delay) =
+            delay.filter(|_| has_lasted || voters.are_saturated(leader) || !voters.are_mostly_slow())
+        else {
+            return;
+        };
         let complaint = Complaint { leader, term: self.meta.term, delay };
         for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
             self.send(cx, voter.id, Body::Complaint(complaint));

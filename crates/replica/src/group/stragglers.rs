@@ -39,7 +39,7 @@ impl Replica {
             let is_behind = behind_ticks >= BEHIND_TICKS / 2;
             let lag_entries = is_behind.then(|| self.applied.saturating_sub(peer.progress));
             let is_urgent = behind_ticks >= BEHIND_TICKS && is_moving(cx, peer);
-            let own = peer.straggler.tick(cx.now, &cx.congestion, lag_entries, is_urgent);
+            let own = peer.straggler.tick(cx.now, &cx.congestion, (peer.progress, lag_entries), is_urgent);
             need.is_urgent |= own.is_urgent;
             need.is_hopeful |= own.is_hopeful;
         }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use embedps_protocol::peer::Delay;
 use embedps_protocol::{Address, Time};
 
+use super::effort::{CpuTimes, Effort};
 use crate::Limits;
 
 /// A peer that has been silent for this long is forgotten.
@@ -39,10 +40,12 @@ impl Ages {
 /// A node as this one sees it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Health {
-    /// See [`Delay`] for these three.
+    /// See [`Delay`] for these five.
     pub(crate) local: Duration,
     pub(crate) recent: Duration,
     pub(crate) usual: Duration,
+    pub(crate) is_saturated: bool,
+    pub(crate) millicores: u32,
     /// The latest.
     pub(crate) round_trip: Duration,
     /// The shortest in the last [`Limits::slow_span`].
@@ -56,6 +59,7 @@ pub(crate) struct Health {
 pub(crate) struct Delays {
     /// One for each tick, oldest first.
     samples: VecDeque<Sample>,
+    effort: Effort,
     own: Health,
     /// Its recent delay, if it leads anything.
     as_leader: Duration,
@@ -84,7 +88,7 @@ struct Peer {
 
 impl Delays {
     /// A tick that is `late` is unfinished work too: the process was not running.
-    pub(crate) fn tick(&mut self, now: Time, limits: &Limits, late: Duration, ages: Ages) {
+    pub(crate) fn tick(&mut self, now: Time, limits: &Limits, late: Duration, ages: Ages, cpu: CpuTimes) {
         let span = limits.slow_span;
         let local = ages.local.max(late);
         let delay = local.max(ages.in_transit);
@@ -104,10 +108,13 @@ impl Delays {
             self.peak = self.peak.mul_f64(1.0 - weight.div_duration_f64(span * 16));
         }
         self.peak = self.reached(now, span * 2, span * 8).max(self.peak);
+        self.effort.tick(now, span, cpu);
         self.own = Health {
             local,
             recent,
             usual: self.peak.max(remembered).max(self.as_leader).max(delay),
+            is_saturated: self.effort.is_saturated(span),
+            millicores: self.effort.millicores(span),
             ..Health::default()
         };
     }
@@ -140,6 +147,8 @@ impl Delays {
             local_us: micros(self.own.local),
             recent_us: micros(self.as_leader),
             usual_us: micros(self.own.usual),
+            is_saturated: self.own.is_saturated,
+            millicores: self.own.millicores,
             sent_us: reading_us(now),
             echo_us: self.peers.get(to).map(echo),
         }
@@ -174,7 +183,8 @@ impl Delays {
             [said.local_us, said.recent_us, said.usual_us].map(|us| Duration::from_micros(us.into()));
         let [least_round_trip, round_trip] =
             [round_trips.front(), round_trips.back()].map(|it| it.map_or(Duration::ZERO, |(_, took)| *took));
-        Some(Health { local, recent, usual, round_trip, least_round_trip, silence: now - *heard })
+        let (Delay { is_saturated, millicores, .. }, silence) = (*said, now - *heard);
+        Some(Health { local, recent, usual, is_saturated, millicores, round_trip, least_round_trip, silence })
     }
 }
 
@@ -243,7 +253,7 @@ mod tests {
         fn tick(&mut self, late_ms: u64, age_ms: u64) {
             self.now = self.now + ms(25 + late_ms);
             let ages = Ages { in_transit: ms(age_ms), ..Ages::default() };
-            self.delays.tick(self.now, &Limits::default(), ms(late_ms), ages);
+            self.delays.tick(self.now, &Limits::default(), ms(late_ms), ages, CpuTimes::default());
         }
     }
 

@@ -9,6 +9,7 @@
 
 mod batches;
 mod delay;
+mod effort;
 mod rounds;
 mod turns;
 
@@ -21,6 +22,7 @@ use embedps_protocol::{Address, Time};
 
 use self::batches::{Batches, OVERDUE_TICKS};
 pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
+pub use self::effort::CpuTimes;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 use self::turns::Turns;
 use crate::Limits;

@@ -29,7 +29,7 @@ use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
 use crate::group::{Fate, Replica, Sender};
-use crate::link::{Ages, Outgoing};
+use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
 
 /// How long a stopping node may take to hand its leaderships over.
@@ -50,6 +50,7 @@ pub struct Node {
     small_entries: Option<upkeep::SmallEntries>,
     /// Of the last request since the last tick.
     request_wait: Duration,
+    cpu_times: CpuTimes,
     replicas: BTreeMap<ShardId, Replica>,
     /// The replicas that have had an input since the last poll.
     touched: BTreeSet<ShardId>,
@@ -86,6 +87,7 @@ impl Node {
             log_offset_at_tick: found.log_bytes,
             small_entries: None,
             request_wait: Duration::ZERO,
+            cpu_times: CpuTimes::default(),
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
@@ -308,12 +310,17 @@ impl Node {
         self.request_wait = wait;
     }
 
+    /// Call it before each [`Node::poll`] that is due by [`Node::next_tick`].
+    pub fn note_cpu_times(&mut self, times: CpuTimes) {
+        self.cpu_times = times;
+    }
+
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
         let own =
             Ages { local: cx.disk_wait().max(std::mem::take(&mut self.request_wait)), ..Ages::default() };
         let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
-        cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages);
+        cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages, self.cpu_times);
     }
 
     fn tick(&mut self) {

@@ -58,6 +58,23 @@ fn leaders_stay_when_all_nodes_are_equally_busy() {
     }
 }
 
+/// Four nodes cannot share these shards evenly. The backlog gathers at the busiest, and would at its heir.
+#[test]
+fn leaders_stay_when_overload_gathers_at_the_node_that_has_a_little_more_work() {
+    for (shards, workers, times) in [(2, 2, 30), (2, 8, 10), (5, 2, 20), (5, 8, 6)] {
+        let stage = |plan: &mut Plan| {
+            busy(shards)(plan);
+            (plan.nodes, plan.workload.workers, plan.client_limits.max_unacknowledged) = (4, workers, 16);
+        };
+        tell(stage, |world| {
+            world.running().into_iter().for_each(|node| world.slow_down(node, times));
+            let before = elections(world);
+            world.run_for(ms(5000));
+            assert_eq!(elections(world), before, "{shards} shards and {workers} workers");
+        });
+    }
+}
+
 /// A neighbour takes half of the core of a node that had little to spare.
 #[test]
 fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_keeps_up_or_loses_its_shards() {
@@ -83,7 +100,6 @@ fn a_node_that_loses_half_its_cpu_in_a_busy_cluster_keeps_up_or_loses_its_shards
 
 /// As above, but so near the limit that half a core is too little.
 #[test]
-#[ignore = "fails: among peers that are busy too, the node is voted out only after about 3 s"]
 fn a_node_that_loses_half_its_cpu_near_the_limit_loses_its_shards() {
     tell(busy(6), |world| {
         world.running().into_iter().for_each(|node| world.slow_down(node, 14));

@@ -30,6 +30,7 @@ nav:
       - tables.md
       - python.md
       - inference.md
+      - snapshots.md
       - export.md
   - Operate:
       - operations.md

@@ -1,12 +1,10 @@
 """`embedps export` and `embedps import`, with pyarrow and pandas as the outside readers and writers."""
 
 import itertools
-import re
 import shutil
 import signal
 import subprocess
 import threading
-import urllib.request
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -16,6 +14,7 @@ import numpy as np
 import pytest
 
 import embedps
+from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 
 pa, pq = pytest.importorskip("pyarrow"), pytest.importorskip("pyarrow.parquet")
@@ -270,51 +269,13 @@ def test_an_export_that_wakes_after_its_retry_has_finished_changes_nothing(
     assert len(pq.read_table(tmp_path)) == len(IDS)
 
 
-class S3:
-    """A bucket on loopback. Requests to `hanging_endpoint` can be held up from any one on."""
-
-    def __init__(self) -> None:
-        moto, serving = pytest.importorskip("moto.server"), pytest.importorskip("werkzeug.serving")
-        application = moto.DomainDispatcherApplication(moto.create_backend_app)
-        self.hang_after(0)
-
-        def hanging(*request: Any) -> Any:
-            if next(self._countdown) <= 0:
-                self.hangs.set()
-                self.wake.wait()
-            return application(*request)
-
-        self.servers = [
-            serving.make_server("127.0.0.1", 0, it, threaded=True) for it in (application, hanging)
-        ]
-        self.endpoint, self.hanging_endpoint = (f"http://127.0.0.1:{server.port}" for server in self.servers)
-        for server in self.servers:
-            threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.call("PUT", "")
-
-    def hang_after(self, requests: int) -> None:
-        self._countdown = itertools.count(requests, -1)
-        self.hangs, self.wake = threading.Event(), threading.Event()
-
-    def call(self, method: str, rest: str) -> str:
-        request = urllib.request.Request(f"{self.endpoint}/bucket{rest}", method=method)
-        with urllib.request.urlopen(request) as response:
-            return str(response.read().decode())
-
-    def digests(self, prefix: str) -> dict[str, str]:
-        listing = self.call("GET", f"?list-type=2&prefix={prefix}/")
-        return dict(re.findall(r"<Key>.*?/(.*?)</Key>.*?<ETag>(.*?)</ETag>", listing, re.DOTALL))
-
-
 @pytest.fixture
 def s3(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[S3]:
     s3 = S3()
     for key, value in {"ENDPOINT_URL": s3.endpoint, "ACCESS_KEY_ID": "a", "SECRET_ACCESS_KEY": "b"}.items():
         monkeypatch.setitem(cluster.environment, f"AWS_{key}", value)
     yield s3
-    s3.wake.set()
-    for server in s3.servers:
-        server.shutdown()
+    s3.close()
 
 
 def test_the_trip_through_s3(cluster: Cluster, client: embedps.Client, name: str, s3: S3) -> None:

@@ -33,8 +33,10 @@ from embedps._errors import (
     PushError,
     PushesLost,
     ShardUnavailable,
+    SnapshotError,
     TableConflict,
     TableNotFound,
+    TableRestored,
 )
 from embedps._handles import Handle
 from embedps._native import VERSION as __version__
@@ -60,9 +62,11 @@ __all__ = [
     "PushesLost",
     "RowwiseAdagrad",
     "ShardUnavailable",
+    "SnapshotError",
     "Table",
     "TableConflict",
     "TableNotFound",
+    "TableRestored",
     "Uniform",
     "Zeros",
     "__version__",

@@ -5,7 +5,7 @@ import math
 import operator
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from types import TracebackType
@@ -18,7 +18,8 @@ from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
 from embedps._errors import Error, TableConflict
 from embedps._handles import Handle
-from embedps._table import Pull, Table, _native_table, push
+from embedps._snapshots import PATIENCE_S, Location, restore, snapshot
+from embedps._table import Pull, Table, _native_table, push, renew
 
 MAX_DIM = 1024
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
@@ -125,13 +126,13 @@ class Client:
         given: dict[str, Any] = {key: value for key, value in arguments.items() if value is not None}
 
         def create_or_compare(defaults: Definition) -> Table:
-            return Table(self._connection, native.create_table(name, replace(defaults, **given), timeout))
+            return renew(self._connection, native.create_table(name, replace(defaults, **given), timeout))
 
         if dim is not None:
             # The difference may be in what was left out.
             with suppress(TableConflict):
                 return create_or_compare(Definition(dim, _seed_of(name)))
-        existing = Table(self._connection, native.open_table(name, timeout))
+        existing = renew(self._connection, native.open_table(name, timeout))
         return create_or_compare(existing._definition()) if given else existing
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
@@ -186,7 +187,7 @@ class Client:
         It is one more than the last batch that all shards have, or 0 if there is none. Push from there, with
         the same numbers for the same data as before; a shard skips what it has. Call it at the start, and
         after a batch has failed. It first waits for the pushes so far. The tables' numbers may then begin
-        again, and `flush` no longer reports their failed batches.
+        again, and `flush` no longer reports their failed batches. After a restore it opens the tables anew.
 
         Raises:
             Fenced: The client no longer holds its writer's name.
@@ -209,6 +210,12 @@ class Client:
         natives = [_native_table(self._connection, table) for table in tables]
         native, left_s = self._connection.in_order(as_seconds(timeout))
         batch = native.resume(natives, left_s)
+        # That is also the answer for a table that has been replaced, whose positions went with it.
+        if batch == 0:
+            for table in tables:
+                self.table(table.name, timeout=left_s)
+            if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
+                return self.resume(*tables, timeout=left_s)
         self._connection.resumes += 1
         return batch
 
@@ -255,6 +262,47 @@ class Client:
                 is a `ShardUnavailable` as well.
         """
         self._connection.close(as_seconds(timeout))
+
+    def snapshot(
+        self,
+        path: Location,
+        metadata: Any = None,
+        *,
+        tables: Iterable[Table | str] | None = None,
+        part: tuple[int, int] = (0, 1),
+        timeout: float = PATIENCE_S,
+    ) -> Handle[None]:
+        """Flushes, cuts every shard, and returns. The files are written meanwhile, until the handle is done.
+
+        The snapshot holds every push that was acknowledged before the call, and none that is made after it
+        returns. So if the workers flush and wait for it at a barrier, it holds exactly their step.
+
+        Args:
+            path: An empty or new folder, or "s3://bucket/prefix".
+            metadata: Anything that `json.dumps` takes, for `restore` to return. The default is `{}`.
+            tables: The default is all.
+            part: `(i, n)` cuts and writes only share i of n of the shards. Give all n the same metadata.
+            timeout: How long a shard may fail to serve, not how long the whole may take.
+
+        Raises:
+            SnapshotError: From this call or from the handle. The folder then has no finished snapshot of it.
+        """
+        return snapshot(self._connection, path, metadata, tables, part, as_seconds(timeout))
+
+    def restore(self, path: Location, timeout: float = PATIENCE_S) -> Any:
+        """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
+
+        Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
+        tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. It needs the
+        cluster's secret, and memory for the old tables and the restored ones together.
+
+        Args:
+            timeout: How long a shard may fail to serve, not how long the whole may take.
+
+        Raises:
+            SnapshotError: The snapshot is unfinished or damaged, or could not be loaded.
+        """
+        return restore(self._connection, path, as_seconds(timeout))
 
     def stats(self) -> dict[str, Any]:
         """Returns how this client has fared since it connected, ready for `json.dumps`.

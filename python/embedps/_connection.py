@@ -7,10 +7,12 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 import math
 import os
 import sys
+import weakref
 from contextlib import suppress
 
 # Unlike `atexit`, these also run when a `multiprocessing` worker ends, and never in another process.
 from multiprocessing.util import Finalize
+from typing import Any
 
 from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S
@@ -27,6 +29,8 @@ class Connection:
         self.resumes = 0
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
         self._by_process: dict[int, tuple[_native.Client, Background]] = {}
+        # The `Table` objects that are in use, for a restore to renew.
+        self.tables: set[weakref.ref[Any]] = set()
         self._adopt(self._first)
 
     @property

@@ -21,6 +21,22 @@ class TableNotFound(Error):
     __module__ = "embedps"
 
 
+class TableRestored(Error):
+    """A restore has replaced the table since it was opened, and nothing was sent.
+
+    Go back in your data to where the snapshot was taken, and call `client.table(name)`. Then all of this
+    client's objects for that table push again.
+    """
+
+    __module__ = "embedps"
+
+
+class SnapshotError(Error):
+    """A snapshot or a restore has failed. The message of a restore says whether it has changed anything."""
+
+    __module__ = "embedps"
+
+
 class TableConflict(Error):
     """The table exists with another definition."""
 

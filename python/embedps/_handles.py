@@ -12,13 +12,16 @@ T = TypeVar("T")
 
 
 class Handle(Generic[T]):
-    """A push or a prefetch under way. It is used like a `concurrent.futures.Future`.
+    """A push, a prefetch or a snapshot under way. It is used like a `concurrent.futures.Future`.
 
     A `TimeoutError` from it means "not yet": the client keeps trying, and you may wait again.
     """
 
     def __init__(
-        self, connection: Connection, native: _native.Ack | _native.Pull, collect: Callable[[], T]
+        self,
+        connection: Connection,
+        native: _native.Ack | _native.Pull | _native.Transfer,
+        collect: Callable[[], T],
     ) -> None:
         # A connection that nothing holds on to is closed.
         self._connection = connection

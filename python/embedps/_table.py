@@ -2,6 +2,7 @@
 
 import math
 import warnings
+import weakref
 from collections.abc import Mapping
 from typing import Any
 
@@ -41,6 +42,7 @@ class Table:
     def __init__(self, connection: Connection, native: _native.Table) -> None:
         self._connection = connection
         self._native = native
+        connection.tables.add(weakref.ref(self, connection.tables.discard))
 
     @property
     def name(self) -> str:
@@ -246,6 +248,15 @@ class Table:
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
         return self._connection.native.shard_of(as_ids(ids))
+
+
+def renew(connection: Connection, native: _native.Table) -> Table:
+    """Returns an object for the table, and has those for the tables that it has replaced push to it too."""
+    # The copy is made in one step, which other threads' new objects cannot disturb.
+    for reference in connection.tables.copy():
+        if (table := reference()) is not None and native.replaces(table._native):
+            table._native = native
+    return Table(connection, native)
 
 
 class Pull:

@@ -12,6 +12,7 @@ from planted import (
     reads,
     replicas,
     rollbacks,
+    snapshots,
     stops,
     storage,
     writers,
@@ -19,6 +20,18 @@ from planted import (
 
 BUGS = [
     bug
-    for kind in (pushes, writers, reads, early_commit, replicas, rollbacks, stops, storage, data, identities)
+    for kind in (
+        pushes,
+        writers,
+        reads,
+        early_commit,
+        replicas,
+        rollbacks,
+        stops,
+        storage,
+        data,
+        identities,
+        snapshots,
+    )
     for bug in kind.BUGS
 ]

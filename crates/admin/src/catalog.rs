@@ -112,7 +112,7 @@ impl Admin {
         self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
     }
 
-    async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
+    pub(crate) async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let (map, op) = (self.any_map().await?, Op::LatestMap { have: 0 });
         match self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await? {
             Answer::Map(MapUpdate::Whole(map)) => Ok(map),

@@ -5,6 +5,7 @@
 //! report, so the simulator tests the very code that an operator relies on.
 
 mod ask;
+mod caller;
 mod catalog;
 mod feed;
 mod group;
@@ -15,6 +16,7 @@ mod placement;
 mod plan;
 mod problems;
 mod recover;
+mod restore;
 mod scan;
 mod status;
 mod survey;
@@ -25,13 +27,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_net::Credentials;
-use embedps_protocol::{Address, NodeReport, Refusal};
+use embedps_protocol::{Address, NodeReport, Refusal, ShardId};
 
 pub use feed::{Feed, FeedPage, FeedRequest};
 pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
 pub use plan::{Force, RecoveryPlan, Restart, Source};
-pub use scan::Scan;
+pub use restore::{RENEWAL_PERIOD, Staged};
+pub use scan::{CutLease, Scan};
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 pub use survey::{Silence, Silences, Survey};
 pub use text::tables_text;
@@ -39,6 +42,9 @@ pub use verify::{Verdict, Verification};
 
 /// What each node that answered said about itself, at about one moment.
 pub type Reports = BTreeMap<Address, NodeReport>;
+
+/// How many shards are asked at once. Each request takes a connection.
+pub const PARALLEL_REQUESTS: usize = 64;
 
 /// The wait before something is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -79,6 +85,10 @@ pub enum Error {
     Refused(#[from] Refusal),
     #[error("{0}")]
     Invalid(String),
+    #[error(
+        "shard {shard} has given the snapshot up ({why}); take another, with more parts if memory was short"
+    )]
+    CutLost { shard: ShardId, why: String },
     #[error("gave up waiting for {what}: {why}")]
     TimedOut { what: &'static str, why: String },
 }

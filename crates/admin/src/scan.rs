@@ -1,115 +1,113 @@
 //! Reads one shard's rows of a table page by page, while pushes keep arriving and nodes fail.
 //!
-//! A scan first puts a barrier through the log, and reads only from voters that have applied it. So it sees every
-//! push that was acknowledged before it began. Pages are ranges of a hash that is the same on every replica, so
-//! any voter can go on where another stopped, and no row is read twice.
+//! A scan first gets a claim from the leader, and reads only from voters that have applied it. So it sees every
+//! push that was acknowledged before it began, and at a cut no later one. Pages are ranges of a hash that is the same on
+//! every replica, so any voter can go on where another stopped, and no row is read twice.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, Claims, ClusterMap, Op, ShardId};
+use embedps_protocol::{Answer, ClusterMap, CutStep, Op, ShardId, SignedClaim, WriterPage, WriterState};
 use embedps_table::{Cursor, TableId};
-use tokio::time::{Instant, sleep};
 
-use crate::ask::{SLOW, excuse};
-use crate::{Admin, Error, RETRY_PAUSE};
+use crate::caller::Caller;
+use crate::{Admin, Error};
 
 /// A scan under way.
 pub struct Scan<'a> {
-    admin: &'a Admin,
-    map: Arc<ClusterMap>,
-    shard: ShardId,
-    table: TableId,
-    barrier: Claims,
-    patience: Duration,
-    /// Picks the voter to ask, and grows when one fails.
-    turn: usize,
-    /// Picks the node to ask for a newer map.
-    map_turn: usize,
+    caller: Caller<'a>,
+    claim: SignedClaim,
+    /// Whether it reads the rows as they were at that claim.
+    is_cut: bool,
+}
+
+/// Keeps one shard's cut alive, and lets go of what has been read.
+pub struct CutLease<'a> {
+    caller: Caller<'a>,
+    key: u64,
+}
+
+pub(crate) fn saved(answer: Answer) -> Option<SignedClaim> {
+    if let Answer::Saved { claim, .. } = answer { Some(claim) } else { None }
+}
+
+pub(crate) fn writer_page(answer: Answer) -> Option<WriterPage> {
+    if let Answer::Writers(page) = answer { Some(page) } else { None }
 }
 
 impl Admin {
-    /// Begins a scan. It and each of its pages fail after `patience` without an answer.
+    /// Begins a scan of rows that go on changing. It and each of its pages fail after `patience` without an answer.
     pub async fn scan(
         &self,
         map: Arc<ClusterMap>,
         shard: ShardId,
-        table: TableId,
         patience: Duration,
     ) -> Result<Scan<'_>, Error> {
-        let mut scan = Scan {
-            admin: self,
-            map,
-            shard,
-            table,
-            barrier: Claims::default(),
-            patience,
-            turn: 0,
-            map_turn: 0,
-        };
-        let claims =
-            |answer| if let Answer::Saved { claim, .. } = answer { Some([claim].into()) } else { None };
-        scan.barrier = scan.insist(Op::Barrier { shard }, claims).await?;
-        // That was the leader, which has the most to do.
-        scan.turn += 1;
-        Ok(scan)
+        Scan::begin(Caller::new(self, map, shard, patience), Op::Barrier { shard }).await
+    }
+
+    /// Cuts the shard, and begins a scan of these tables as they are now. The cut needs a [`CutLease`] with its key.
+    pub async fn cut(
+        &self,
+        map: Arc<ClusterMap>,
+        shard: ShardId,
+        key: u64,
+        tables: Vec<TableId>,
+        patience: Duration,
+    ) -> Result<Scan<'_>, Error> {
+        let op = Op::Cut { shard, step: CutStep::Take { key, tables } };
+        Scan::begin(Caller::new(self, map, shard, patience), op).await
+    }
+
+    /// It may be used before the cut is taken.
+    pub fn cut_lease(&self, map: Arc<ClusterMap>, shard: ShardId, key: u64) -> CutLease<'_> {
+        CutLease { caller: Caller::new(self, map, shard, RENEWAL_PATIENCE), key }
     }
 }
 
-impl Scan<'_> {
-    /// The bytes of the [`embedps_table::batch::Page`] that starts at this hash.
-    pub async fn page(&mut self, hash: u32) -> Result<Bytes, Error> {
-        let op = Op::Scan {
-            shard: self.shard,
-            claims: self.barrier.clone(),
-            from: Cursor { table: self.table, hash },
-        };
-        self.insist(op, |answer| if let Answer::Rows(page) = answer { Some(page) } else { None }).await
+/// Enough to follow a shard that has moved. The next renewal tries again.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+
+impl<'a> Scan<'a> {
+    async fn begin(mut caller: Caller<'a>, op: Op) -> Result<Self, Error> {
+        let is_cut = matches!(op, Op::Cut { .. });
+        let claim = caller.insist(op, saved).await?;
+        // That was the leader, which has the most to do.
+        caller.pass_on();
+        Ok(Self { caller, claim, is_cut })
     }
 
-    async fn insist<T>(&mut self, op: Op, wanted: impl Fn(Answer) -> Option<T>) -> Result<T, Error> {
-        let (deadline, links) = (Instant::now() + self.patience, &self.admin.links);
+    /// The shard's writers at the cut, which was taken with this key.
+    pub async fn writers(&mut self, key: u64) -> Result<Vec<WriterState>, Error> {
+        let (shard, index, mut writers) = (self.shard(), self.claim.claim.position.index, Vec::new());
         loop {
-            let (voters, mut excuses) = (self.voters(), Vec::new());
-            for _ in &voters {
-                let node = &voters[self.turn % voters.len()];
-                match links.ask(node, Some(self.map.cluster), op.clone(), SLOW).await {
-                    Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                    Ok(Ok(answer)) => match wanted(answer) {
-                        Some(value) => return Ok(value),
-                        None => excuses.push(format!("{node}: its answer does not fit the question")),
-                    },
-                    other => excuses.push(excuse(node, other)),
-                }
-                self.turn += 1;
+            let op = Op::CutWriters { shard, key, index, skip: writers.len() as u32 };
+            let page = self.caller.insist(op, writer_page).await?;
+            writers.extend(page.writers);
+            if !page.more {
+                return Ok(writers);
             }
-            if Instant::now() >= deadline {
-                let why = format!("shard {} does not serve ({})", self.shard, excuses.join("; "));
-                return Err(Error::TimedOut { what: "rows", why });
-            }
-            sleep(RETRY_PAUSE).await;
-            self.refresh_map().await;
         }
     }
 
-    fn voters(&self) -> Vec<Address> {
-        let voters =
-            self.map.placement(self.shard).into_iter().flat_map(|placement| &placement.members.voters);
-        voters.map(|voter| voter.node.clone()).collect()
+    /// Whose rows it reads.
+    pub fn shard(&self) -> ShardId {
+        self.caller.shard
     }
 
-    /// The shard may have moved.
-    async fn refresh_map(&mut self) {
-        self.map_turn += 1;
-        let Some(node) = self.map.nodes.keys().chain(&self.admin.seeds).cycle().nth(self.map_turn) else {
-            return;
-        };
-        if let Ok(map) = self.admin.map_of(node, Callee::Member(Some(self.map.cluster))).await
-            && map.version > self.map.version
-        {
-            self.map = map;
-        }
+    /// The bytes of the [`embedps_table::batch::Page`] that starts here.
+    pub async fn page(&mut self, from: Cursor) -> Result<Bytes, Error> {
+        let cut = self.is_cut.then_some(self.claim.claim.position.index);
+        let op = Op::Scan { shard: self.shard(), claims: [self.claim].into(), from, cut };
+        self.caller.insist(op, |answer| if let Answer::Rows(page) = answer { Some(page) } else { None }).await
+    }
+}
+
+impl CutLease<'_> {
+    /// Says that the rows from `to` on are still wanted.
+    pub async fn renew(&mut self, to: Cursor) -> Result<(), Error> {
+        let op = Op::Cut { shard: self.caller.shard, step: CutStep::Advance { key: self.key, to } };
+        self.caller.insist(op, saved).await.map(drop)
     }
 }

@@ -186,7 +186,7 @@ impl Status {
         for (table, count) in groups.values().filter_map(Group::foremost).flat_map(|replica| &replica.rows) {
             *rows.entry(*table).or_default() += count;
         }
-        let tables = map.tables.tables.iter().map(|table| TableStatus {
+        let tables = map.tables.visible().map(|table| TableStatus {
             name: table.name.clone(),
             spec: table.present_spec(),
             rows: rows.get(&table.id).copied().unwrap_or(0),

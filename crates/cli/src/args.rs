@@ -78,6 +78,15 @@ pub(crate) enum Command {
     /// An export's table is created if there is none. An unfinished or damaged export is refused. An
     /// interrupted import can be run again.
     Import(crate::transfer::Import),
+    /// Write all tables, or the named ones, to Parquet files as they are at one moment
+    ///
+    /// Each shard is cut at one point of its log, with optimizer state and the writers' positions. Training goes on
+    /// meanwhile.
+    Snapshot(crate::transfer::Snapshot),
+    /// Replace tables with those of a snapshot, all at once, and print its metadata
+    ///
+    /// Rows made since are gone, and other tables stay. A restore that fails or is interrupted changes nothing.
+    Restore(crate::transfer::Restore),
     /// Print a token that can only train, or only read, for a client's $EMBEDPS_TOKEN
     ///
     /// It is derived from the cluster's secret, and lasts as long as that does. With several secrets it prints

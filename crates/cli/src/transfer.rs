@@ -1,13 +1,13 @@
-//! `export` and `import`: their arguments, whose comments are their `--help`, and what they print.
+//! `export`, `import`, `snapshot` and `restore`: their arguments, whose comments are their `--help`, and what they print.
 
 use std::time::Duration;
 
 use clap::Args;
 use embedps_client::{Client, Config};
-use embedps_export::{Job, Part};
+use embedps_export::{Job, Notes, Part, Restored};
 
 use crate::args::{Cluster, duration};
-use crate::{Outcome, show};
+use crate::{Outcome, show, tell};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -16,11 +16,15 @@ pub(crate) struct Export {
     /// The table's name
     table: String,
     #[command(flatten)]
+    share: Share,
+    #[command(flatten)]
     transfer: Transfer,
 }
 
 #[derive(Args)]
 pub(crate) struct Import {
+    #[command(flatten)]
+    share: Share,
     #[command(flatten)]
     transfer: Transfer,
     /// The table to load into [default: the one that was exported]
@@ -32,12 +36,36 @@ pub(crate) struct Import {
 }
 
 #[derive(Args)]
-struct Transfer {
-    /// A path, or s3://bucket/prefix (set up by AWS_ACCESS_KEY_ID, AWS_ENDPOINT_URL and the like)
-    location: String,
+pub(crate) struct Snapshot {
+    #[command(flatten)]
+    share: Share,
+    #[command(flatten)]
+    transfer: Transfer,
+    /// The tables' names [default: all]
+    #[arg(value_name = "TABLE")]
+    tables: Vec<String>,
+    /// What `restore` is to print, such as the offset in a stream. All parts must be given the same
+    #[arg(long, value_name = "JSON", default_value = "{}")]
+    metadata: String,
+}
+
+#[derive(Args)]
+pub(crate) struct Restore {
+    #[command(flatten)]
+    transfer: Transfer,
+}
+
+#[derive(Args)]
+struct Share {
     /// Do share I of N, counting from 0, so that N machines split the work
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     part: Part,
+}
+
+#[derive(Args)]
+struct Transfer {
+    /// A path, or s3://bucket/prefix (set up by AWS_ACCESS_KEY_ID, AWS_ENDPOINT_URL and the like)
+    location: String,
     /// How long a shard may fail to serve
     #[arg(long, value_name = "TIME", default_value = "2m", value_parser = duration)]
     timeout: Duration,
@@ -45,25 +73,40 @@ struct Transfer {
     cluster: Cluster,
 }
 
-pub(crate) async fn export(Export { table, transfer }: Export) -> Outcome {
-    transfer.run(async |job| embedps_export::export(job, &table).await).await
+pub(crate) async fn export(Export { table, share, transfer }: Export) -> Outcome {
+    transfer.run(share.part, async |job| embedps_export::export(job, &table).await).await
 }
 
-pub(crate) async fn import(Import { table, restore_lr, transfer }: Import) -> Outcome {
-    transfer.run(async |job| embedps_export::import(job, table.as_deref(), restore_lr).await).await
+pub(crate) async fn import(Import { table, restore_lr, share, transfer }: Import) -> Outcome {
+    transfer
+        .run(share.part, async |job| embedps_export::import(job, table.as_deref(), restore_lr).await)
+        .await
+}
+
+pub(crate) async fn snapshot(Snapshot { share, transfer, tables, metadata }: Snapshot) -> Outcome {
+    let (names, on_cut) = ((!tables.is_empty()).then_some(&*tables), || tell("The cut is taken."));
+    let notes = Notes { metadata, dense: None };
+    transfer.run(share.part, async |job| embedps_export::snapshot(job, names, notes, on_cut).await).await
+}
+
+pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
+    let report = |Restored { metadata, tables, rows }| {
+        tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
+        metadata
+    };
+    transfer.run(Part::WHOLE, async |job| embedps_export::restore(job).await.map(report)).await
 }
 
 impl Transfer {
-    async fn run<E: std::fmt::Display>(self, work: impl AsyncFnOnce(&Job) -> Result<String, E>) -> Outcome {
+    async fn run<E: std::fmt::Display>(
+        self,
+        part: Part,
+        work: impl AsyncFnOnce(&Job) -> Result<String, E>,
+    ) -> Outcome {
         let (config, admin) = (Config::new(self.cluster.address.clone()), self.cluster.admin()?);
         let client = Client::connect(config, CONNECT_TIMEOUT).await?;
-        let job = Job {
-            client: &client,
-            admin: &admin,
-            location: &self.location,
-            part: self.part,
-            patience: self.timeout,
-        };
+        let job =
+            Job { client: &client, admin: &admin, location: &self.location, part, patience: self.timeout };
         let result = work(&job).await;
         // The work has flushed, or has failed for a reason of its own.
         let _ = client.close(Duration::ZERO).await;

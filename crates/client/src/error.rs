@@ -32,6 +32,10 @@ pub enum Error {
     NoSuchTable(String),
     #[error("table {0:?} has been dropped; create it or open it again by its name")]
     TableDropped(String),
+    #[error(
+        "table {0:?} has been restored from a snapshot; to push to it as it now is, open it again by its name"
+    )]
+    TableRestored(String),
     #[error("table {name:?} exists, but {}; open it by its name alone, or drop it", differences(.existing, .asked))]
     TableConflict { name: String, existing: Box<TableSpec>, asked: Box<TableSpec> },
     #[error("cannot connect to the cluster: {0}")]

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use embedps_table::TableSpec;
 use embedps_table::batch::Section;
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -35,6 +36,12 @@ pub(crate) struct Columns {
 pub(crate) struct Widths {
     pub(crate) vector: usize,
     pub(crate) state: usize,
+}
+
+impl Widths {
+    pub(crate) fn whole(spec: &TableSpec) -> Self {
+        Self { vector: spec.dim as usize, state: (spec.whole_row_floats() - spec.dim) as usize }
+    }
 }
 
 impl Columns {

@@ -2,45 +2,41 @@
 
 use std::mem;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use embedps_protocol::ShardId;
-use embedps_table::Table;
+use embedps_admin::Scan;
 use embedps_table::batch::Page;
+use embedps_table::{Cursor, Table, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tokio::task::spawn_blocking;
 
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
-use crate::manifest::{Listed, Manifest, sha256};
+use crate::manifest::{Described, Listed, Manifest, sha256};
 use crate::publish::Publisher;
 use crate::{Job, PARALLEL_FILES, progress_bar};
 
 /// A file ends once it has this many bytes of rows.
 const FILE_BYTES: usize = 64 << 20;
 /// Progress is counted in hashes, of which a shard has this many, and over which its rows are spread evenly.
-const SHARD_HASHES: u64 = 1 << 32;
+pub(crate) const SHARD_HASHES: u64 = 1 << 32;
 
 /// Exports this part's shards of a table, and says what it has done.
 pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
     let (folder, map) = (Folder::open(job.location)?, job.client.map());
     let table = job.client.open_table(name, job.patience).await?;
     let (publisher, Job { location, part, .. }) = (Publisher { folder: &folder, part: job.part }, job);
-    let (present, source) = (folder.list().await?, format!("{}/{}", map.cluster, table.id.0));
-    if present.contains_key(&part.manifest_name()) {
-        publisher.tidy().await?;
-        bail!("{location} already holds part {part} of an export; name an empty folder");
-    }
-    if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
-        bail!("{location} holds {name}, which is not of this export; name an empty folder");
-    }
+    let (is_chosen, source) =
+        (publisher.check_folder::<Described>().await?, format!("{}/{}", map.cluster, table.id.0));
 
     let mut ours = None;
-    if !present.contains_key(&part.choice_name()) {
+    if !is_chosen {
         let offering = async {
             let files = draft(job, &publisher, &table).await?;
-            publisher.offer(ours.insert(Manifest::new(source.clone(), table, job.part, files))).await
+            publisher
+                .offer(ours.insert(Manifest::new(source.clone(), Described::new(&table), job.part, files)))
+                .await
         };
         // A run that finishes first takes the drafts from under the others.
         if let Err(error) = offering.await
@@ -50,7 +46,7 @@ pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
         }
     }
     let finished = publisher.finish().await?;
-    let is_resumed = present.contains_key(&part.choice_name()) && finished.source == source;
+    let is_resumed = is_chosen && finished.source == source;
     ensure!(
         is_resumed || ours.as_ref() == Some(&finished),
         "{location} already holds part {part} of an export, which another run has written"
@@ -61,39 +57,44 @@ pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
 }
 
 async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, table: &Table) -> Result<Vec<Listed>> {
-    let shards = 0..job.client.map().settings.shards;
-    let shards: Vec<_> = shards.filter(|shard| job.part.takes(*shard as usize)).collect();
+    let (map, prefix) = (job.client.map(), job.part.rows_prefix());
+    let shards: Vec<_> = map.shard_ids().filter(|shard| job.part.takes(shard.0 as usize)).collect();
     let bar = progress_bar("Exporting", shards.len() as u64 * SHARD_HASHES);
-    let scans = stream::iter(shards).map(|shard| export_shard(job, publisher, table, ShardId(shard), &bar));
+    let scans = stream::iter(shards).map(async |shard| {
+        let mut scan = job.admin.scan(map.clone(), shard, job.patience).await?;
+        write_rows(publisher, &mut scan, table, &prefix, &bar, |_| ()).await
+    });
     let mut files: Vec<Listed> = scans.buffer_unordered(PARALLEL_FILES).try_concat().await?;
     files.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(files)
 }
 
-async fn export_shard(
-    job: &Job<'_>,
+/// Drafts the files of one shard's rows of a table, and tells `on_page` how far they have been read.
+pub(crate) async fn write_rows(
     publisher: &Publisher<'_>,
+    scan: &mut Scan<'_>,
     table: &Table,
-    shard: ShardId,
+    prefix: &str,
     bar: &ProgressBar,
+    on_page: impl Fn(Cursor),
 ) -> Result<Vec<Listed>> {
-    let (dim, whole) = (table.spec.dim, table.spec.whole_row_floats());
-    let widths = Widths { vector: dim as usize, state: (whole - dim) as usize };
-    let mut scan = job.admin.scan(job.client.map(), shard, table.id, job.patience).await?;
+    let (shard, whole, widths) = (scan.shard(), table.spec.whole_row_floats(), Widths::whole(&table.spec));
+    let after_table = Cursor { table: TableId(table.id.0.saturating_add(1)), hash: 0 };
     let (mut files, mut columns, mut next_hash) = (Vec::new(), Columns::default(), Some(0));
     while let Some(hash) = next_hash {
-        let bytes = scan.page(hash).await?;
+        let bytes = scan.page(Cursor { table: table.id, hash }).await?;
         let page = Page::parse(&bytes)?;
         let fits = page.rows.dim == whole && page.next_hash.is_none_or(|next| next > hash);
         ensure!(fits, "shard {shard} sent rows that do not fit the request");
         columns.extend(&page.rows, widths);
         next_hash = page.next_hash;
+        on_page(next_hash.map_or(after_table, |hash| Cursor { table: table.id, hash }));
         bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
 
         // Even an empty table gets one file, from which readers learn its columns.
         let is_last = next_hash.is_none() && (!columns.ids.is_empty() || shard.0 == 0);
         if is_last || columns.byte_len() >= FILE_BYTES {
-            let name = format!("{}{:05}-{:05}.parquet", job.part.rows_prefix(), shard.0, files.len());
+            let name = format!("{prefix}{:05}-{:05}.parquet", shard.0, files.len());
             files.push(write(publisher, name, mem::take(&mut columns), widths).await?);
         }
     }
@@ -107,7 +108,7 @@ async fn write(publisher: &Publisher<'_>, name: String, columns: Columns, widths
         anyhow::Ok((sha256(&*bytes)?, bytes))
     };
     let (sha256, bytes) = spawn_blocking(encode).await??;
-    let file = Listed { name, rows, bytes: bytes.len() as u64, sha256 };
+    let file = Listed { name, table: None, rows, bytes: bytes.len() as u64, sha256 };
     publisher.draft(&file, bytes).await?;
     Ok(file)
 }

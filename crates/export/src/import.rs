@@ -15,14 +15,20 @@ use tokio::task::spawn_blocking;
 
 use crate::columns::{Columns, Reader, Widths};
 use crate::folder::Folder;
-use crate::manifest::{Manifest, sha256};
+use crate::manifest::{Described, Listed, Manifest, sha256};
 use crate::{Job, PARALLEL_FILES, progress_bar};
 
 /// A file to import. Only those of an export have a checksum.
-struct Source {
+pub(crate) struct Source {
     name: String,
     bytes: u64,
     sha256: Option<String>,
+}
+
+impl Source {
+    pub(crate) fn listed(file: &Listed) -> Self {
+        Self { name: file.name.clone(), bytes: file.bytes, sha256: Some(file.sha256.clone()) }
+    }
 }
 
 /// Imports this part's files, and says what it has done. `name` defaults to that of the exported table.
@@ -71,17 +77,16 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
     Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{}", job.part, rate.unwrap_or_default()))
 }
 
-async fn find_sources(folder: &mut Folder) -> Result<(Option<Manifest>, Vec<Source>)> {
+async fn find_sources(folder: &mut Folder) -> Result<(Option<Described>, Vec<Source>)> {
     let plain = |(name, bytes)| Source { name, bytes, sha256: None };
     if let Some(file) = folder.split_file().await {
         return Ok((None, vec![plain(file)]));
     }
     let present = folder.list().await?;
-    if let Some(mut manifest) = Manifest::read(folder, &present).await? {
-        let files = manifest.files.drain(..);
-        let sources =
-            files.map(|it| Source { name: it.name, bytes: it.bytes, sha256: Some(it.sha256) }).collect();
-        return Ok((Some(manifest), sources));
+    let parts = Manifest::<Described>::read_all(folder, &present).await?;
+    if let Some(first) = parts.first() {
+        let sources = parts.iter().flat_map(|part| &part.files).map(Source::listed).collect();
+        return Ok((Some(first.about.clone()), sources));
     }
     // As other readers of Parquet folders do, it passes over hidden names and nothing else.
     let is_data = |name: &str| !name.starts_with(['_', '.']);
@@ -140,7 +145,7 @@ async fn open(folder: &Folder, Source { name, sha256: expected, .. }: &Source) -
         anyhow::Ok((actual, Reader::open(file)))
     };
     let (actual, reader) = spawn_blocking(reading).await??;
-    ensure!(actual == *expected, "the export is damaged: {name} does not match its checksum");
+    ensure!(actual == *expected, "{name} is damaged: it does not match its checksum");
     let reader = reader.with_context(|| format!("{name} is not a Parquet file"))?;
     ensure!(
         is_listed || !reader.is_of_an_export(),
@@ -149,7 +154,7 @@ async fn open(folder: &Folder, Source { name, sha256: expected, .. }: &Source) -
     Ok(reader)
 }
 
-async fn load(
+pub(crate) async fn load(
     job: &Job<'_>,
     folder: &Folder,
     sources: &[Source],

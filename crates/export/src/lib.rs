@@ -3,13 +3,18 @@
 //! An export is a folder of files, and for each of its parts a manifest of their checksums, which is written
 //! last. So an export is finished if and only if every manifest is there, and then it never changes. An import only
 //! assigns rows, so doing it twice is as good as doing it once.
+//!
+//! `embedps snapshot` and `embedps restore` use the same files, for several tables as they were at one moment.
 
 mod columns;
 mod export;
 mod folder;
 mod import;
 mod manifest;
+mod positions;
 mod publish;
+mod restore;
+mod snapshot;
 
 use std::fmt;
 use std::str::FromStr;
@@ -22,11 +27,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::export::export;
 pub use self::import::import;
+pub use self::restore::{Restored, restore, snapshot_notes};
+pub use self::snapshot::{Notes, snapshot};
 
 /// Shards or files that are worked on at once. Each holds a file's rows in memory, twice over at most.
 const PARALLEL_FILES: usize = 4;
 
-/// What an export and an import both need.
+/// What an export, an import, a snapshot and a restore all need.
 pub struct Job<'a> {
     /// Of the cluster.
     pub client: &'a Client,
@@ -48,6 +55,9 @@ pub struct Part {
 }
 
 impl Part {
+    /// All of the work.
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
     fn takes(self, nth: usize) -> bool {
         nth % self.count as usize == self.index as usize
     }

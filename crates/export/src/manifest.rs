@@ -1,4 +1,4 @@
-//! What makes a folder an export: a manifest for each part, with the table's definition and every file's checksum.
+//! What makes a folder an export or a snapshot: a manifest for each part, with the tables' definitions and every file's checksum.
 
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
@@ -6,6 +6,7 @@ use std::io::{BufReader, Read};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use embedps_table::{Table, TableSpec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -20,14 +21,40 @@ const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 const ROWS_PREFIX: &str = "rows-";
 
+/// What the files of a manifest are of.
+pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
+    /// Also the name of the command that writes it.
+    const NOUN: &str;
+    /// What to do about a part that is missing.
+    const TO_FINISH: &str;
+}
+
+/// A table, and so the subject of an export.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    format: u32,
-    /// Names the cluster and the table for good, so that parts of different tables are told apart.
-    pub(crate) source: String,
+pub(crate) struct Described {
     pub(crate) table: String,
     pub(crate) definition: TableSpec,
     pub(crate) lr: f32,
+}
+
+impl Described {
+    pub(crate) fn new(table: &Table) -> Self {
+        Self { table: table.name.clone(), definition: table.spec, lr: table.lr }
+    }
+}
+
+impl Subject for Described {
+    const NOUN: &str = "export";
+    const TO_FINISH: &str = "; run `embedps export` for it";
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Manifest<T> {
+    format: u32,
+    /// Names the cluster and the tables for good, so that parts of different tables are told apart.
+    pub(crate) source: String,
+    #[serde(flatten)]
+    pub(crate) about: T,
     part: Part,
     pub(crate) files: Vec<Listed>,
     /// Of the manifest's compact JSON, with this empty.
@@ -38,6 +65,9 @@ pub(crate) struct Manifest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub(crate) name: String,
+    /// In a snapshot, whose rows they are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) table: Option<String>,
     pub(crate) rows: u64,
     pub(crate) bytes: u64,
     pub(crate) sha256: String,
@@ -79,10 +109,9 @@ pub(crate) fn sha256(mut bytes: impl Read) -> Result<String> {
     Ok(format!("{:x}", hasher.finalize()))
 }
 
-impl Manifest {
-    pub(crate) fn new(source: String, table: Table, part: Part, files: Vec<Listed>) -> Self {
-        let Table { name: table, spec: definition, lr, .. } = table;
-        Self { format: FORMAT, source, table, definition, lr, part, files, sha256: String::new() }
+impl<T: Subject> Manifest<T> {
+    pub(crate) fn new(source: String, about: T, part: Part, files: Vec<Listed>) -> Self {
+        Self { format: FORMAT, source, about, part, files, sha256: String::new() }
     }
 
     pub(crate) fn encode(&self) -> Result<Bytes> {
@@ -98,33 +127,32 @@ impl Manifest {
     /// One part's, from the file of that name.
     pub(crate) async fn read_part(folder: &Folder, name: &str) -> Result<Self> {
         let manifest = Self::parse(name, BufReader::new(folder.read(name).await?));
-        manifest.with_context(|| format!("the export is damaged: {name} cannot be used"))
+        manifest.with_context(|| format!("the {} is damaged, or is none: {name} cannot be used", T::NOUN))
     }
 
-    /// All parts as one, or `None` if the folder has no manifest. Every part must be there, and every file with
-    /// its right size.
-    pub(crate) async fn read(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Option<Self>> {
-        let mut parts = Vec::new();
+    /// All parts, or none if the folder has no manifest. Every part must be there, and every file with its right size.
+    pub(crate) async fn read_all(folder: &Folder, present: &BTreeMap<String, u64>) -> Result<Vec<Self>> {
+        let (mut parts, noun) = (Vec::new(), T::NOUN);
         for name in present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX)) {
             parts.push(Self::read_part(folder, name).await?);
         }
-        let Some(first) = parts.first() else { return Ok(None) };
+        let Some(first) = parts.first() else { return Ok(parts) };
         let (source, count) = (&first.source, first.part.count);
         let is_one = parts.iter().all(|it| (&it.source, it.part.count) == (source, count));
-        ensure!(is_one, "the folder holds parts of different exports; export again into an empty one");
+        ensure!(
+            is_one,
+            "the folder holds parts of different {noun}s; run `embedps {noun}` into an empty one"
+        );
         if let Some(index) = (0..count).find(|index| parts.iter().all(|it| it.part.index != *index)) {
-            bail!("the export is unfinished: part {index}/{count} is missing; run `embedps export` for it");
+            bail!("the {noun} is unfinished: part {index}/{count} is missing{}", T::TO_FINISH);
         }
         for Listed { name, bytes, .. } in parts.iter().flat_map(|part| &part.files) {
             ensure!(
                 present.get(name) == Some(bytes),
-                "the export is damaged: {name} is missing or has the wrong size"
+                "the {noun} is damaged: {name} is missing or has the wrong size"
             );
         }
-        Ok(parts.into_iter().reduce(|mut all, part| {
-            all.files.extend(part.files);
-            all
-        }))
+        Ok(parts)
     }
 
     fn parse(name: &str, json: impl Read) -> Result<Self> {
@@ -161,8 +189,8 @@ mod tests {
             )
         };
         let sealed = json(&sha256(json("").as_bytes()).unwrap());
-        let parse = |json: &str| Manifest::parse("_manifest-0-of-1.json", json.as_bytes());
-        assert_eq!(parse(&sealed).unwrap().definition.storage, Storage::Float32);
+        let parse = |json: &str| Manifest::<Described>::parse("_manifest-0-of-1.json", json.as_bytes());
+        assert_eq!(parse(&sealed).unwrap().about.definition.storage, Storage::Float32);
         assert!(parse(&sealed.replace(r#""wire""#, r#""storage":"float16","wire""#)).is_err());
     }
 }

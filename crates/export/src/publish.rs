@@ -8,12 +8,12 @@
 //! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
 //! missing is the first one.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::folder::Folder;
-use crate::manifest::{Listed, Manifest};
+use crate::manifest::{Listed, Manifest, Subject, sha256};
 use crate::{PARALLEL_FILES, Part};
 
 /// One part's files in a folder.
@@ -23,26 +23,41 @@ pub(crate) struct Publisher<'a> {
 }
 
 impl Publisher<'_> {
+    /// Refuses a folder in which the part is finished, or that holds anything else. Says whether a manifest has been chosen.
+    pub(crate) async fn check_folder<T: Subject>(&self) -> Result<bool> {
+        let (Self { folder: Folder { location, .. }, part }, noun) = (self, T::NOUN);
+        let present = self.folder.list().await?;
+        if present.contains_key(&part.manifest_name()) {
+            self.tidy().await?;
+            bail!("{location} already holds part {part} of a finished {noun}; name an empty folder");
+        }
+        if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
+            bail!("{location} holds {name}, which is not of this {noun}; name an empty folder");
+        }
+        Ok(present.contains_key(&part.choice_name()))
+    }
+
     /// A draft is named for its contents, so no run can spoil another's.
     pub(crate) async fn draft(&self, file: &Listed, bytes: Bytes) -> Result<()> {
         self.folder.create(&self.draft_name(file), bytes).await
     }
 
     /// It is chosen unless another has been. All its files must have been drafted.
-    pub(crate) async fn offer(&self, manifest: &Manifest) -> Result<()> {
+    pub(crate) async fn offer(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
         self.folder.create(&self.part.choice_name(), manifest.encode()?).await
     }
 
     /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
-    pub(crate) async fn finish(&self) -> Result<Manifest> {
+    pub(crate) async fn finish<T: Subject>(&self) -> Result<Manifest<T>> {
         let Self { folder, part } = self;
-        let chosen = Manifest::read_part(folder, &part.choice_name()).await;
+        let chosen = Manifest::<T>::read_part(folder, &part.choice_name()).await;
         if !self.is_finished().await?
             && let Err(error) = async { self.publish(&chosen?).await }.await
             // A run that finishes first takes the files from under the others.
             && !self.is_finished().await?
         {
-            return Err(error).context("the export is unfinished; run it again, or into an empty folder");
+            return Err(error)
+                .context(format!("the {} is unfinished; run it again, or into an empty folder", T::NOUN));
         }
         self.tidy().await?;
         Manifest::read_part(folder, &part.manifest_name()).await
@@ -58,7 +73,7 @@ impl Publisher<'_> {
         self.folder.has(&self.part.manifest_name()).await
     }
 
-    async fn publish(&self, chosen: &Manifest) -> Result<()> {
+    async fn publish(&self, chosen: &Manifest<impl Subject>) -> Result<()> {
         let Self { folder, part } = self;
         let renames = stream::iter(&chosen.files)
             .map(async |file| folder.rename(&self.draft_name(file), &file.name).await);
@@ -70,8 +85,10 @@ impl Publisher<'_> {
         folder.create(&part.manifest_name(), chosen.encode()?).await
     }
 
+    /// Two files of a snapshot may have the same contents.
     fn draft_name(&self, file: &Listed) -> String {
-        self.part.draft_prefix() + &file.sha256
+        let both = sha256(format!("{}/{}", file.name, file.sha256).as_bytes());
+        self.part.draft_prefix() + &both.expect("a string can be read")
     }
 }
 
@@ -80,17 +97,17 @@ mod tests {
     use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 
     use super::*;
-    use crate::manifest::sha256;
+    use crate::manifest::Described;
 
     /// Drafts one file, and offers its manifest.
-    async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest {
+    async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest<Described> {
         let (name, sha256) = (publisher.part.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
-        let file = Listed { name, rows: 1, bytes: rows.len() as u64, sha256 };
+        let file = Listed { name, table: None, rows: 1, bytes: rows.len() as u64, sha256 };
         publisher.draft(&file, rows.into()).await.unwrap();
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
         let manifest = Manifest::new(
             "source".into(),
-            Table::new(TableId(1), "t".into(), spec),
+            Described::new(&Table::new(TableId(1), "t".into(), spec)),
             publisher.part,
             vec![file],
         );

@@ -1,6 +1,6 @@
 //! Words for the requests that an operator may later have to account for. The node that takes one logs who sent it.
 
-use embedps_protocol::{ClusterMap, NodeState, Op, ShardId};
+use embedps_protocol::{ClusterMap, NodeState, Op, RestoreStep, ShardId};
 
 /// What the caller asks for, if it is one of those.
 pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
@@ -17,6 +17,8 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
                 if *shard == ShardId::CATALOG { "the catalog".into() } else { format!("shard {shard}") };
             format!("recover {group}{}", if *force { " by force" } else { "" })
         }
+        Op::Restore(Some(RestoreStep::Begin { .. })) => "load a snapshot".into(),
+        Op::Restore(Some(RestoreStep::Finish { .. })) => "replace tables with those of a snapshot".into(),
         Op::SetRepairs { paused: Some(true), .. } => "pause repairs".into(),
         Op::SetRepairs { paused: Some(false), .. } => "resume repairs".into(),
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),

@@ -5,7 +5,7 @@ use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
-use crate::{Change, History, Loss, Member, Progress, Reign, ShardId, WriterOp, WriterTag};
+use crate::{Change, CutStep, History, Loss, Member, Progress, Reign, ShardId, WriterOp, WriterTag};
 
 /// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ pub struct PushTag {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Refusal {
-    #[error("the table has been dropped; open it again by its name")]
+    #[error("the table has been dropped, or replaced by a restore; open it again by its name")]
     TableDropped(TableId),
     #[error("a node of the shard is at its memory limit; add nodes, delete rows or raise --memory-limit")]
     OutOfMemory,
@@ -106,6 +106,8 @@ pub enum Command {
     },
     /// Has every replica fingerprint the range of rows that starts here.
     Digest(Cursor),
+    /// Begins, continues or ends a snapshot of the shard.
+    Cut(CutStep),
     /// Changes the cluster map. Only in the catalog's log.
     Catalog(Vec<Change>),
     /// Ages the shard, and deletes the expired rows of a range.
@@ -144,6 +146,7 @@ impl Command {
             Self::Members { history, voters, learners } => {
                 list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
             }
+            Self::Cut(CutStep::Take { tables, .. }) => list_bytes(tables),
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),

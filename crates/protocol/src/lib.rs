@@ -14,6 +14,7 @@ mod report;
 mod request;
 mod role;
 mod room;
+mod snapshot;
 pub mod spare;
 mod time;
 mod writer;
@@ -32,6 +33,7 @@ pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
 pub use room::{Shortfall, memory_limit_for, row_limit_bytes};
+pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};
 

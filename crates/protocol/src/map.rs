@@ -10,7 +10,9 @@ use std::time::Duration;
 use embedps_table::{Table, TableId, TableSet, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Claim, ClusterId, History, Lineage, Position, Reign, ReplicaId, ShardId, Verdict};
+use crate::{
+    Address, Claim, ClusterId, History, Lineage, Position, Reign, ReplicaId, RestoreStep, ShardId, Verdict,
+};
 
 /// The catalog's reigns that a map remembers, counting only those in which it changed.
 const MAX_MAP_REIGNS: usize = 32;
@@ -43,6 +45,11 @@ impl Settings {
     pub const MAX_SHARDS: u32 = 16_384;
     /// The default of [`Settings::grace`]: time enough for a reboot.
     pub const DEFAULT_GRACE: Duration = Duration::from_secs(60);
+
+    /// How long a snapshot or a restore may be silent before it is given up. It outlasts a few elections.
+    pub fn lease(&self) -> Duration {
+        self.grace.max(Duration::from_secs(10))
+    }
 
     /// Says why no cluster of that many nodes can be formed like this, if none can.
     pub fn check(&self, nodes: u32) -> Result<(), String> {
@@ -236,6 +243,7 @@ pub enum Change {
         paused: Option<bool>,
         grace: Option<Duration>,
     },
+    Restore(RestoreStep),
 }
 
 /// The changes that turn one version of the map into the next.
@@ -261,6 +269,11 @@ impl ClusterMap {
     #[inline]
     pub fn shard_of(&self, id: u64) -> ShardId {
         ShardId(((u128::from(mix(id ^ self.seed)) * self.shards.len() as u128) >> 64) as u32)
+    }
+
+    /// Without the catalog.
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u32).map(ShardId)
     }
 
     /// Of a shard or the catalog.
@@ -323,9 +336,7 @@ impl ClusterMap {
             }
             Change::CreateTable(name, spec) => {
                 if self.tables.named(name).is_none() {
-                    // The step depends on the reign, so a catalog that was rolled back gives out other IDs.
-                    let step = 1 + u64::from(self.lineage.last().reign.0);
-                    self.tables.version = self.tables.version.saturating_add(step);
+                    self.tables.version = self.tables.version.saturating_add(self.table_id_step());
                     let id = TableId(self.tables.version);
                     self.tables.tables.push(Table::new(id, name.clone(), *spec));
                 }
@@ -335,6 +346,10 @@ impl ClusterMap {
                     self.tables.version = self.tables.version.saturating_add(1);
                     self.tables.tables.retain(|table| table.id != *id);
                 }
+            }
+            Change::Restore(step) => {
+                let id_step = self.table_id_step();
+                step.apply(&mut self.tables, id_step);
             }
             Change::Repairs { paused, grace } => {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);
@@ -350,6 +365,11 @@ impl ClusterMap {
                 }
             }
         }
+    }
+
+    /// It depends on the reign, so a catalog that was rolled back gives out other IDs.
+    fn table_id_step(&self) -> u64 {
+        1 + u64::from(self.lineage.last().reign.0)
     }
 
     fn placement_mut(&mut self, shard: ShardId) -> Option<&mut Placement> {

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Claim, ClusterId, ClusterMap, History, MapUpdate, NodeReport, NodeState, PushTag, Refusal,
-    ReplicaId, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage, WriterTag,
+    Address, Claim, ClusterId, ClusterMap, CutFate, CutStep, History, MapUpdate, NodeReport, NodeState,
+    PushTag, Refusal, ReplicaId, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp,
+    WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -106,8 +107,18 @@ pub enum Op {
     /// To the leader, for an [`Answer::Saved`] whose index is past every push acknowledged before the request.
     /// The catalog answers as it does [`Op::LatestMap`]. Neither writes to a log.
     Barrier { shard: ShardId },
-    /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table.
-    Scan { shard: ShardId, claims: Claims, from: Cursor },
+    /// As [`Op::Pull`], for [`Answer::Rows`] that are a [`embedps_table::batch::Page`] of one table: as it is, or
+    /// as it was at the `cut` with that index, whose claim must then be among `claims`.
+    Scan { shard: ShardId, claims: Claims, from: Cursor, cut: Option<u64> },
+    /// To the leader, for [`Answer::Saved`].
+    Cut { shard: ShardId, step: CutStep },
+    /// To any voter, for the [`Answer::Writers`] of the cut with this key and index, after the first `skip`.
+    CutWriters { shard: ShardId, key: u64, index: u64, skip: u32 },
+    /// To the catalog's leader, for [`Answer::Done`]. Without a step it only says that the restore goes on, which it must
+    /// within each [lease](Settings::lease).
+    Restore(Option<RestoreStep>),
+    /// To the leader, for an [`Answer::Saved`] whose entry follows this version of the tables in the log.
+    AwaitTables { shard: ShardId, tables_version: u64 },
     /// As [`Op::Pull`], for [`Answer::Changes`].
     Changes { shard: ShardId, claims: Claims, query: Box<ChangeQuery> },
     /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's credit.
@@ -187,7 +198,7 @@ pub enum Answer {
     Map(MapUpdate),
     /// `tables_version` is that of the catalog once the table existed.
     Table {
-        table: Table,
+        table: Box<Table>,
         tables_version: u64,
     },
     Report(Box<NodeReport>),
@@ -235,6 +246,8 @@ pub enum Decline {
     /// An earlier push of the session has not arrived. Send again from the first that has no answer.
     #[error("an earlier push has not arrived")]
     Gap,
+    #[error("the replica does not hold the snapshot: {0}")]
+    NoCut(CutFate),
     #[error("the node is stopping")]
     Stopping,
     /// From a leader that cannot check the claim's signature, and so does not halt. No retry will help.

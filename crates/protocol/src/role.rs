@@ -36,11 +36,15 @@ impl Op {
             | Self::OpenSession { .. }
             | Self::CloseSession { .. }
             | Self::CreateTable { .. }
+            | Self::Cut { .. }
+            | Self::CutWriters { .. }
             | Self::SetRate { .. } => Role::Train,
             // A digest covers the sessions' keys, with a hash that is not made to hide them.
             Self::StartDigest { .. }
             | Self::ReadDigest { .. }
             | Self::DropTable { .. }
+            | Self::Restore(_)
+            | Self::AwaitTables { .. }
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
             | Self::Init { .. }

@@ -15,6 +15,7 @@ use crate::handles::{Ack, Pull};
 use crate::losses;
 use crate::process::{Local, block_on, runtime, seconds};
 use crate::pulling::Pulling;
+use crate::snapshots::Transfer;
 use crate::table::{Definition, Table};
 use crate::waits::Wait;
 
@@ -218,10 +219,33 @@ impl Client {
         block_on(py, self.client.get()?.forget_writer(name, seconds(timeout)))?.map_err(exception)
     }
 
+    fn snapshot(
+        &self,
+        location: String,
+        part: &str,
+        names: Option<Vec<String>>,
+        notes: (String, Option<String>),
+        timeout: f64,
+    ) -> PyResult<Transfer> {
+        let (client, target) =
+            (self.client.get()?.clone(), (location, part.parse().map_err(PyValueError::new_err)?));
+        let notes = embedps_export::Notes { metadata: notes.0, dense: notes.1 };
+        Transfer::snapshot(client, self.config.clone(), target, names, notes, seconds(timeout))
+    }
+
+    fn restore(&self, location: String, timeout: f64) -> PyResult<Transfer> {
+        Transfer::restore(self.config.clone(), location, seconds(timeout))
+    }
+
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
         let client = self.client.get()?;
         self.push_wait.time(|| block_on(py, client.flush(seconds(timeout))))?.map_err(exception)?;
         losses::warn(py, &client.losses())
+    }
+
+    /// As `flush`, but leaves the failures to be reported later.
+    fn settle(&self, py: Python, timeout: f64) -> PyResult<()> {
+        block_on(py, self.client.get()?.settle(seconds(timeout)))?.map_err(exception)
     }
 
     fn close(&self, py: Python, timeout: f64) -> PyResult<()> {

@@ -16,8 +16,10 @@ mod python {
     import_exception!(embedps._errors, Fenced);
     import_exception!(embedps._errors, PushError);
     import_exception!(embedps._errors, ShardUnavailable);
+    import_exception!(embedps._errors, SnapshotError);
     import_exception!(embedps._errors, TableConflict);
     import_exception!(embedps._errors, TableNotFound);
+    import_exception!(embedps._errors, TableRestored);
 }
 
 pub(crate) fn exception(error: Error) -> PyErr {
@@ -39,10 +41,15 @@ pub(crate) fn exception(error: Error) -> PyErr {
             python::ClosedTooSoon::new_err((message, shards(&outages), saved, refused, in_doubt))
         }
         Error::NoSuchTable(_) | Error::TableDropped(_) => python::TableNotFound::new_err(message),
+        Error::TableRestored(_) => python::TableRestored::new_err(message),
         Error::TableConflict { .. } => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
         Error::Refused(_) | Error::Closed => python::Error::new_err(message),
     }
+}
+
+pub(crate) fn snapshot(message: String) -> PyErr {
+    python::SnapshotError::new_err(message)
 }
 
 pub(crate) fn inherited() -> PyErr {

@@ -112,7 +112,7 @@ impl Ack {
     }
 }
 
-fn ends_within(py: Python, timeout: f64, future: impl Future + Send) -> PyResult<bool> {
+pub(crate) fn ends_within(py: Python, timeout: f64, future: impl Future + Send) -> PyResult<bool> {
     block_on(py, async {
         tokio::select! {
             biased;

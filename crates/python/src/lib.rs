@@ -13,6 +13,7 @@ mod ids;
 mod losses;
 mod process;
 mod pulling;
+mod snapshots;
 mod table;
 mod waits;
 
@@ -26,6 +27,8 @@ mod _native {
     use crate::handles::{Ack, Pull};
     #[pymodule_export]
     use crate::ids::are_same_ids;
+    #[pymodule_export]
+    use crate::snapshots::{Transfer, snapshot_notes};
     #[pymodule_export]
     use crate::table::Table;
     #[pymodule_export]

@@ -38,6 +38,11 @@ impl Table {
         &self.0.name
     }
 
+    /// Whether restores have put this table in the place of that one.
+    fn replaces(&self, old: &Self) -> bool {
+        self.0.origin == old.0.origin && self.0.id > old.0.id
+    }
+
     #[getter]
     fn dim(&self) -> u32 {
         self.0.spec.dim

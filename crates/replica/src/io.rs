@@ -58,6 +58,7 @@ pub enum RowJob {
     Scan {
         ticket: Ticket,
         from: Cursor,
+        frozen_at: Option<u64>,
         max_bytes: usize,
     },
     /// Ends in [`RowResult::Changes`]. `claim` is for the last entry before this job.
@@ -68,6 +69,15 @@ pub enum RowJob {
     },
     /// See [`embedps_table::Rows::limit_changes`].
     LimitChanges(usize),
+    /// See [`embedps_table::Rows::freeze`].
+    Freeze {
+        index: u64,
+        tables: Vec<TableId>,
+    },
+    Thaw {
+        index: u64,
+        to: Cursor,
+    },
     Apply {
         ticket: Ticket,
         index: u64,
@@ -106,5 +116,5 @@ pub enum RowResult {
     Cut(Piece),
     Installed { sound: bool },
     Digest(Digest),
-    Measured { bytes: u64, change_bytes: u64, rows: Vec<(TableId, u64)> },
+    Measured { bytes: u64, change_bytes: u64, rows: Vec<(TableId, u64)>, frozen_bytes: Vec<(u64, u64)> },
 }

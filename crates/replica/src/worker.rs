@@ -102,7 +102,7 @@ impl RowWorker {
                 rows.sweep(index, &sweep);
                 Some((ticket, RowResult::Applied))
             }
-            RowJob::Scan { ticket, from, max_bytes } => {
+            RowJob::Scan { ticket, from, frozen_at: None, max_bytes } => {
                 Some((ticket, RowResult::Gathered(rows.scan(from, max_bytes))))
             }
             RowJob::Changes { ticket, claim, query } => {
@@ -111,6 +111,17 @@ impl RowWorker {
             }
             RowJob::LimitChanges(max_bytes) => {
                 rows.limit_changes(max_bytes);
+                None
+            }
+            RowJob::Scan { ticket, from, frozen_at: Some(index), max_bytes } => {
+                Some((ticket, RowResult::Gathered(rows.scan_frozen(index, from, max_bytes))))
+            }
+            RowJob::Freeze { index, tables } => {
+                rows.freeze(index, &tables);
+                None
+            }
+            RowJob::Thaw { index, to } => {
+                rows.thaw(index, to);
                 None
             }
             RowJob::Cut { ticket, from, stamp, max_bytes } => {
@@ -122,7 +133,15 @@ impl RowWorker {
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
             RowJob::Measure { ticket } => {
                 let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
-                Some((ticket, RowResult::Measured { bytes, change_bytes, rows: rows.row_counts() }))
+                Some((
+                    ticket,
+                    RowResult::Measured {
+                        bytes,
+                        change_bytes,
+                        rows: rows.row_counts(),
+                        frozen_bytes: rows.frozen_bytes(),
+                    },
+                ))
             }
         };
         BegunJob(Rest::Nothing(result))

@@ -126,6 +126,9 @@ fn section_at(batch: &impl AsRef<[u8]>, place: Place) -> Option<Section<'_>> {
 fn act(store: &mut Store, section: &Section, positions: &[u32], at: Option<Moment>, rows: &mut [u8]) {
     let Some(at) = at else { return store.gather(section.ids, positions, rows) };
     let id = |position: &u32| u64::from_le_bytes(section.ids[*position as usize]);
+    if section.action != Action::Keep {
+        store.preserve(positions.iter().map(id));
+    }
     match section.action {
         Action::Update => store.update(section, positions, at),
         Action::Assign => {

@@ -4,7 +4,7 @@
 //! an entry is applied only to the ranges whose pieces are older than it: every row gets every entry exactly
 //! once. Stamps never fall along the cursor order, so those ranges are always a prefix of it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
@@ -30,6 +30,8 @@ pub struct Rows {
     tables: BTreeMap<TableId, Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
+    /// The indexes at which some tables are frozen.
+    frozen: BTreeSet<u64>,
     /// Where the next piece must start.
     installed_to: Cursor,
     /// Entries are applied to the rows before this.
@@ -64,6 +66,7 @@ impl Rows {
             striping: Striping::NONE,
             tables: BTreeMap::new(),
             tables_version: 0,
+            frozen: BTreeSet::new(),
             installed_to: Cursor::START,
             live_to: Cursor::START,
             ahead: VecDeque::new(),
@@ -154,13 +157,48 @@ impl Rows {
 
     /// A [`Page`](crate::batch::Page) of about `max_bytes` of one table's rows. Empty for an unknown table.
     pub fn scan(&self, from: Cursor, max_bytes: usize) -> Bytes {
-        let Some(store) = self.tables.get(&from.table) else { return Bytes::new() };
-        let whole = store.whole();
-        let (slots, next_hash) = whole.first_slots(from.hash, max_bytes / encoded_row_bytes(store.spec()));
+        self.page(None, from, max_bytes).unwrap_or_default()
+    }
+
+    /// Keeps these tables readable as they are now, after the entry at `index`. That takes memory for each row that
+    /// changes, until it is [thawed](Self::thaw).
+    pub fn freeze(&mut self, index: u64, tables: &[TableId]) {
+        self.frozen.insert(index);
+        tables.iter().filter_map(|id| self.tables.get(id)).for_each(|store| store.whole().freeze(index));
+    }
+
+    /// Lets go of the rows before `to` that were frozen at `index`.
+    pub fn thaw(&mut self, index: u64, to: Cursor) {
+        for (table, store) in self.tables.range(..=to.table) {
+            store.whole().thaw(index, (*table == to.table).then_some(to.hash));
+        }
+        if to >= Cursor::END {
+            self.frozen.remove(&index);
+        }
+    }
+
+    /// As [`Rows::scan`], of the rows that were frozen at `index`. Empty if these are not frozen.
+    pub fn scan_frozen(&self, index: u64, from: Cursor, max_bytes: usize) -> Bytes {
+        self.page(Some(index), from, max_bytes).unwrap_or_default()
+    }
+
+    /// Each index at which rows are frozen, and the memory that this takes besides [`Rows::memory_bytes`].
+    pub fn frozen_bytes(&self) -> Vec<(u64, u64)> {
+        let bytes = |index| self.tables.values().map(|store| store.whole().frozen_bytes(index) as u64).sum();
+        self.frozen.iter().map(|index| (*index, bytes(*index))).collect()
+    }
+
+    fn page(&self, frozen_at: Option<u64>, from: Cursor, max_bytes: usize) -> Option<Bytes> {
+        let store = self.tables.get(&from.table)?;
+        let (whole, max_rows) = (store.whole(), max_bytes / encoded_row_bytes(store.spec()));
+        let (rows, next_hash) = match frozen_at {
+            Some(index) => whole.frozen_rows(index, from.hash, max_rows)?,
+            None => whole.first_rows(from.hash, max_rows),
+        };
         let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
-        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), slots.len() as u32));
-        whole.export(&slots, &mut out);
-        out.into()
+        out.extend(Action::Assign.header(from.table, store.spec().whole_row_floats(), rows.len() as u32));
+        whole.export(&rows, &mut out);
+        Some(out.into())
     }
 
     /// What has changed since the query's bookmark, or `None` if that is no longer known. From now on the table's changes

@@ -228,14 +228,18 @@ pub struct Table {
     pub spec: TableSpec,
     /// The present learning rate.
     pub lr: f32,
-    /// The [`TableSet::version`] that created it or last changed its rate.
+    /// The [`TableSet::version`] that created it, restored it or last changed its rate.
     pub version: u64,
+    /// The key of the restore that is still loading it. Until that is done, it is not found by its name.
+    pub staged: Option<u64>,
+    /// Its own ID, unless a restore has put it in the place of a table with the same definition. Then that one's origin.
+    pub origin: TableId,
 }
 
 impl Table {
     /// A table that has just been created.
     pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
-        Self { id, name, spec, lr: spec.optimizer.lr(), version: id.0 }
+        Self { id, name, spec, lr: spec.optimizer.lr(), version: id.0, staged: None, origin: id }
     }
 
     /// Its definition with the present learning rate.
@@ -293,6 +297,26 @@ impl TableSet {
 
     /// The table with this name.
     pub fn named(&self, name: &str) -> Option<&Table> {
-        self.tables.iter().find(|table| table.name == name)
+        self.visible().find(|table| table.name == name)
+    }
+
+    /// Those that are not [staged](Table::staged).
+    pub fn visible(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(|table| table.staged.is_none())
+    }
+
+    /// Those that the restore with this key is loading.
+    pub fn staged_by(&self, key: u64) -> impl Iterator<Item = &Table> {
+        self.tables.iter().filter(move |table| table.staged == Some(key))
+    }
+
+    /// Whether the table existed, and no longer does.
+    pub fn has_dropped(&self, id: TableId) -> bool {
+        id.0 <= self.version && self.get(id).is_none()
+    }
+
+    /// The table that restores have put in the place of this one.
+    pub fn successor(&self, old: &Table) -> Option<&Table> {
+        self.has_dropped(old.id).then(|| self.named(&old.name))?.filter(|new| new.origin == old.origin)
     }
 }

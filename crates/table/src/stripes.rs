@@ -97,6 +97,7 @@ impl Stripes {
                 divided.whole().insert_encoded(&whole.encode(&span));
                 from_hash = span.to_hash;
             }
+            divided.whole().inherit_frozen(&self.store(0));
             *self = divided;
         }
     }

@@ -8,6 +8,7 @@
 [[-1.0, -1.0], [-0.5, -0.5]]
 """
 
+from embedps.torch._checkpoint import load, save
 from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection, KeyedTensor
 from embedps.torch._loop import accumulate, prefetch
 from embedps.torch._modules import Embedding, EmbeddingBag
@@ -21,5 +22,7 @@ __all__ = [
     "KeyedTensor",
     "accumulate",
     "attach",
+    "load",
     "prefetch",
+    "save",
 ]

@@ -76,7 +76,8 @@ class RemoteModule(nn.Module):
         missing[:] = [key for key in missing if key != f"{prefix}stand_in"]
         warnings.warn(
             "load_state_dict restores no rows of embedps: they are on the servers, as the last push left "
-            "them; to take them back too, use `embedps export` and `embedps import`, or table.load(weight)",
+            "them; to take them back too, use embedps.torch.save and embedps.torch.load, or "
+            "table.load(weight)",
             stacklevel=1,
         )
 

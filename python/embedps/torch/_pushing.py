@@ -55,9 +55,9 @@ def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
 # Pushes that nobody has seen end. The client's windows bound them. Each comes with the process that made it,
 # and a batch also with the client's count of resumes: after one more it is pushed again if need be.
 # A native handle does not keep its connection open, as a `Handle` would.
-_unchecked: MutableMapping[Connection, dict[_native.Ack | _native.Pull, tuple[int, int | None]]] = (
-    weakref.WeakKeyDictionary()
-)
+_unchecked: MutableMapping[
+    Connection, dict[_native.Ack | _native.Pull | _native.Transfer, tuple[int, int | None]]
+] = weakref.WeakKeyDictionary()
 
 
 def push(gradients: Iterable[Gradient], rates: Mapping[Table, float] | None = None) -> None:

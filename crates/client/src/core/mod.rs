@@ -327,7 +327,8 @@ impl Core {
             return Err(Error::Connect(reason.clone()));
         }
         let known = &self.map().ok_or_else(|| Error::Connect("no node has sent the map yet".into()))?.tables;
-        match tables.iter().find(|table| table.id.0 <= known.version && known.get(table.id).is_none()) {
+        match tables.iter().find(|table| known.has_dropped(table.id)) {
+            Some(table) if known.successor(table).is_some() => Err(Error::TableRestored(table.name.clone())),
             Some(table) => Err(Error::TableDropped(table.name.clone())),
             None => Ok(()),
         }

@@ -123,7 +123,7 @@ impl TableCalls {
             (Stage::Look, _) if is_latest => call.decide(cx),
             (Stage::Create(..), Ok(Answer::Table { table, tables_version })) => {
                 cx.map.own_tables_version = cx.map.own_tables_version.max(tables_version);
-                Break(call.what.opens(table))
+                Break(call.what.opens(*table))
             }
             (Stage::Drop(table), Ok(Answer::Done)) => Continue(Stage::Dropped(table.clone())),
             (Stage::Dropped(table), _) if is_latest && present(cx, table).is_err() => {
@@ -172,7 +172,11 @@ impl Call {
             };
         }
         let (TableCall::Create(name, _) | TableCall::Open(name) | TableCall::Drop(name)) = &self.what else {
-            return Break(Ok(cx.map.current.as_ref().map_or(Vec::new(), |map| map.tables.tables.clone())));
+            return Break(Ok(cx
+                .map
+                .current
+                .as_ref()
+                .map_or(Vec::new(), |map| map.tables.visible().cloned().collect())));
         };
         match (&self.what, named(cx, name)) {
             (TableCall::Drop(_), Some(table)) => Continue(Stage::Drop(table)),

@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, ShardId};
 use embedps_table::cpu::{prefetch_unaligned, vectorized};
-use embedps_table::{Table, TableSpec, batch};
+use embedps_table::{Table, TableSet, TableSpec, batch};
 
 use super::split::{Deal, Place};
 use super::{AHEAD_ROWS, check_size, section_bytes, threads};
@@ -90,6 +90,29 @@ impl PullPlan {
     /// Over all its tables.
     pub fn distinct_ids(&self) -> usize {
         self.splits.iter().flat_map(|split| &split.shards).map(|section| section.count).sum()
+    }
+
+    /// Asks for the same rows of the tables that restores have put in the places of its own. Says whether there are any.
+    pub fn follow_restores(&mut self, known: &TableSet) -> bool {
+        let successor = |id| self.tables.iter().find(|it| it.id == id).and_then(|it| known.successor(it));
+        if self.tables.iter().all(|table| known.successor(table).is_none()) {
+            return false;
+        }
+        for (_, keys, _) in &mut self.parts {
+            let mut renamed = Vec::with_capacity(keys.len());
+            for batch::Section { table, ids, .. } in batch::sections(keys).flatten() {
+                renamed.extend(batch::header(
+                    successor(table).map_or(table, |it| it.id),
+                    0,
+                    ids.len() as u32,
+                ));
+                renamed.extend_from_slice(ids.as_flattened());
+            }
+            *keys = renamed.into();
+        }
+        self.tables =
+            self.tables.iter().map(|table| known.successor(table).unwrap_or(table).clone()).collect();
+        true
     }
 
     /// Joins the plan with the answers that the core collected for it.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Credentials, Outbox};
-use embedps_protocol::{Address, Time};
+use embedps_protocol::{Address, ClusterMap, Time};
 use embedps_table::Table;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -16,7 +16,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Ack, Config, Losses, link};
-use crate::{CallId, Core, Error, Outcome, Output, Positions, Pulled, PushReport};
+use crate::{CallId, Core, Error, Outcome, Output, Positions, PullPlan, Pulled, PushReport, Skip, TableCall};
 
 /// The failed pushes kept for the next flush. Later ones are merged into the last.
 const MAX_FAILURES: usize = 1024;
@@ -102,6 +102,45 @@ impl State {
 }
 
 impl Driver {
+    pub(super) fn map(&self) -> Arc<ClusterMap> {
+        self.lock().core.map().expect("`connect` waited for it").clone()
+    }
+
+    /// It is under way at once, and is cancelled when the future is dropped.
+    pub(super) fn pull(
+        self: &Arc<Self>,
+        plan: &PullPlan,
+        skip: Skip,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Pulled, Error>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.act(|state, now| {
+            let call = state.core.pull(now, plan, skip, timeout);
+            state.waiters.insert(call, Waiter::Pull(sender));
+            call
+        });
+        let guard = self.cancel_on_drop(call);
+        async move {
+            let _guard = guard;
+            receiver.await.unwrap_or(Err(Error::Closed))
+        }
+    }
+
+    pub(super) async fn ask_catalog(
+        self: &Arc<Self>,
+        what: TableCall,
+        timeout: Duration,
+    ) -> Result<Vec<Table>, Error> {
+        let (sender, receiver) = oneshot::channel();
+        let call = self.act(|state, now| {
+            let call = state.core.table(now, what, timeout);
+            state.waiters.insert(call, Waiter::Tables(sender));
+            call
+        });
+        let _guard = self.cancel_on_drop(call);
+        receiver.await.unwrap_or(Err(Error::Closed))
+    }
+
     pub(super) fn start(config: Config, credentials: Credentials) -> Arc<Self> {
         let outbox_bytes = config.limits.total_window_bytes;
         let state = State {

@@ -3,31 +3,47 @@
 use std::collections::BTreeSet;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use embedps_protocol::ShardId;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 
-use super::driver::CancelOnDrop;
-use crate::{Error, PullPlan, Pulled, PushReport, Rows, Skip};
+use super::driver::Driver;
+use crate::{Error, PullPlan, PushReport, Rows, Skip, TableCall};
+
+/// How long a pull of a table that is gone waits for the catalog to say whether a restore has replaced it.
+const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A pull under way. It goes on whether or not it is polled, until it is dropped.
-pub struct Prefetch {
-    _guard: CancelOnDrop,
-    plan: Option<PullPlan>,
-    skip: Skip,
-    receiver: oneshot::Receiver<Result<Pulled, Error>>,
-}
+pub struct Prefetch(Pin<Box<dyn Future<Output = Result<Rows, Error>> + Send + Sync>>);
 
 impl Prefetch {
-    pub(super) fn new(
-        guard: CancelOnDrop,
-        plan: PullPlan,
-        skip: Skip,
-        receiver: oneshot::Receiver<Result<Pulled, Error>>,
-    ) -> Self {
-        Self { _guard: guard, plan: Some(plan), skip, receiver }
+    /// If a restore replaces one of its tables meanwhile, all of it is asked for again.
+    pub(super) fn start(driver: Arc<Driver>, mut plan: PullPlan, skip: Skip, timeout: Duration) -> Self {
+        let (started, mut pulling) = (Instant::now(), driver.pull(&plan, skip, timeout));
+        Self(Box::pin(async move {
+            let left = || timeout.saturating_sub(started.elapsed());
+            let pulled = loop {
+                match pulling.await {
+                    Err(gone @ (Error::TableDropped(_) | Error::TableRestored(_))) => {
+                        if !plan.tables.iter().any(|table| driver.map().tables.has_dropped(table.id)) {
+                            let _ = driver.ask_catalog(TableCall::List, left().min(SUCCESSOR_PATIENCE)).await;
+                        }
+                        if !plan.follow_restores(&driver.map().tables) {
+                            return Err(gone);
+                        }
+                        pulling = driver.pull(&plan, skip, left());
+                    }
+                    other => break other?,
+                }
+            };
+            let rows = plan.assemble(pulled);
+            if skip == Skip::Nothing && !rows.outages().is_empty() {
+                return Err(Error::Unavailable(rows.outages().to_vec()));
+            }
+            Ok(rows)
+        }))
     }
 }
 
@@ -35,12 +51,7 @@ impl Future for Prefetch {
     type Output = Result<Rows, Error>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let pulled = ready!(Pin::new(&mut self.receiver).poll(cx)).unwrap_or(Err(Error::Closed))?;
-        let rows = self.plan.take().expect("a finished future is not polled").assemble(pulled);
-        if self.skip == Skip::Nothing && !rows.outages().is_empty() {
-            return Poll::Ready(Err(Error::Unavailable(rows.outages().to_vec())));
-        }
-        Poll::Ready(Ok(rows))
+        self.0.as_mut().poll(cx)
     }
 }
 

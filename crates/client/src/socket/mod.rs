@@ -112,7 +112,7 @@ impl Client {
 
     /// The newest map that the client has seen. [`ClusterMap::shard_of`] is the same in all.
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.driver().lock().core.map().expect("`connect` waited for it").clone()
+        self.driver().map()
     }
 
     /// What the client has done so far.
@@ -165,15 +165,13 @@ impl Client {
     }
 
     /// Starts a pull. Unless `skip` is [`Skip::Nothing`], its rows may lack shards that are unavailable or late.
+    ///
+    /// A table that has been restored since it was opened is read as it now is.
     pub fn prefetch(&self, keys: &[Keys], skip: Skip, timeout: Duration) -> Result<Prefetch, Error> {
-        let plan = PullPlan::new(&self.map(), keys)?;
-        let (sender, receiver) = oneshot::channel();
-        let call = self.driver().act(|state, now| {
-            let call = state.core.pull(now, &plan, skip, timeout);
-            state.waiters.insert(call, Waiter::Pull(sender));
-            call
-        });
-        Ok(Prefetch::new(self.driver().cancel_on_drop(call), plan, skip, receiver))
+        let map = self.map();
+        let mut plan = PullPlan::new(&map, keys)?;
+        plan.follow_restores(&map.tables);
+        Ok(Prefetch::start(self.driver().clone(), plan, skip, timeout))
     }
 
     /// Copies the gradients and returns as soon as every shard's window has room. After an error nothing is sent.
@@ -227,14 +225,7 @@ impl Client {
     }
 
     async fn ask_catalog(&self, what: TableCall, timeout: Duration) -> Result<Vec<Table>, Error> {
-        let (sender, receiver) = oneshot::channel();
-        let call = self.driver().act(|state, now| {
-            let call = state.core.table(now, what, timeout);
-            state.waiters.insert(call, Waiter::Tables(sender));
-            call
-        });
-        let _guard = self.driver().cancel_on_drop(call);
-        receiver.await.unwrap_or(Err(Error::Closed))
+        self.driver().ask_catalog(what, timeout).await
     }
 
     async fn push(
@@ -261,7 +252,8 @@ impl Client {
         self.driver().wait_until(timeout, admit).await
     }
 
-    async fn settle(&self, timeout: Duration) -> Result<(), Error> {
+    /// As [`Client::flush`], but leaves the failures to be reported later.
+    pub async fn settle(&self, timeout: Duration) -> Result<(), Error> {
         let last = self.driver().lock().last_push;
         let check = |state: &mut State, _, is_late: bool| {
             let is_owed = state.waiters.range(..=last).any(|(_, waiter)| matches!(waiter, Waiter::Push(_)));

@@ -126,8 +126,8 @@ fn is_long(job: &RowJob) -> bool {
         RowJob::Gather { keys, .. } => keys.len() > LONG_KEYS_BYTES,
         RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
-        // These two may give gigabytes back to the kernel.
-        RowJob::Reset { .. } => true,
+        // These may give gigabytes back to the kernel.
+        RowJob::Reset { .. } | RowJob::Thaw { .. } => true,
         RowJob::ChangeTables { changes, .. } => !changes.dropped.is_empty(),
         _ => false,
     }
@@ -166,7 +166,7 @@ mod tests {
             match draw(0) % 40 {
                 0 => RowJob::Digest { ticket, from },
                 1 => RowJob::Cut { ticket, from, stamp: index, max_bytes: 1000 },
-                2 => RowJob::Scan { ticket, from, max_bytes: 1000 },
+                2 => RowJob::Scan { ticket, from, frozen_at: None, max_bytes: 1000 },
                 3 => RowJob::Sweep {
                     ticket,
                     index,

@@ -18,6 +18,7 @@
 mod checkpoint;
 mod consensus;
 mod copy;
+mod cuts;
 mod founding;
 mod handover;
 mod journal;
@@ -59,7 +60,7 @@ use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::{Dropped, Lag};
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
-use crate::read::{Barriers, Proofs, Pulls};
+use crate::read::{Barriers, Cuts, Proofs, Pulls};
 use crate::transfer::{Checkpoints, Copy, Intake, Source};
 use crate::trust::{EarlyCommit, Probation, Recovery};
 
@@ -86,6 +87,7 @@ pub(crate) struct Replica {
     pulls: Pulls,
     barriers: Barriers,
     change_readers: ChangeReaders,
+    cuts: Cuts,
     row_work: RowWork,
     checkpoints: Checkpoints,
     source: Source,
@@ -176,6 +178,7 @@ impl Replica {
             pulls: Pulls::default(),
             barriers: Barriers::default(),
             change_readers: ChangeReaders::default(),
+            cuts: Cuts::default(),
             row_work: RowWork::default(),
             checkpoints: Checkpoints::new(0, cx.now),
             source: Source::default(),
@@ -219,8 +222,9 @@ impl Replica {
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
-            RowResult::Measured { bytes, change_bytes, rows } => {
-                self.row_work.handle_measured(ticket, bytes, change_bytes, rows)
+            RowResult::Measured { bytes, change_bytes, rows, frozen_bytes } => {
+                self.row_work.handle_measured(ticket, bytes, change_bytes, rows);
+                self.cuts.handle_measured(&frozen_bytes);
             }
         }
     }
@@ -245,6 +249,7 @@ impl Replica {
         self.steer(cx);
         self.age(cx);
         self.limit_changes(cx);
+        self.end_silent_cuts(cx);
         self.measure_rows(cx);
         self.peers.forget_strangers(&self.meta.members, &self.state.members);
     }

@@ -72,6 +72,11 @@ impl Replica {
             Ok(size) => size,
             Err(refusal) => return self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
         };
+        if let Wanted::Page(from, Some(index)) = pull.wanted
+            && let Err(fate) = self.cuts.check(index, from)
+        {
+            return self.respond(cx, pull.asker, Err(Decline::NoCut(fate)));
+        }
         let Some(room) = self.room_or_decline(cx, pull.asker, pull.cost_bytes() + row_bytes) else { return };
         cx.counters.pulls += 1;
         cx.counters.pulled_rows += rows as u64;
@@ -80,7 +85,9 @@ impl Replica {
         self.pulls.begin_gathering(ticket, pull.asker, room);
         let job = match pull.wanted {
             Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
-            Wanted::Page(from) => RowJob::Scan { ticket, from, max_bytes: cx.limits.piece_bytes },
+            Wanted::Page(from, frozen_at) => {
+                RowJob::Scan { ticket, from, frozen_at, max_bytes: cx.limits.piece_bytes }
+            }
             Wanted::Changes(mut query) => {
                 let limit_bytes = self.change_readers.handle_query(cx.now, cx.change_bytes());
                 cx.rows(self.shard, RowJob::LimitChanges(limit_bytes));

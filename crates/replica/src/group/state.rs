@@ -112,6 +112,10 @@ impl Replica {
                 self.take_digest(cx, *from);
                 return Outcome::Saved;
             }
+            Command::Cut(step) => {
+                self.apply_cut(cx, index, step);
+                return Outcome::Saved;
+            }
             Command::Catalog(changes) => {
                 return Outcome::Other(self.apply_catalog(cx, entry.position, changes));
             }
@@ -216,7 +220,7 @@ impl Replica {
         let created =
             if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };
         created.map_or(Answer::Done, |table| Answer::Table {
-            table: table.clone(),
+            table: table.clone().into(),
             tables_version: map.tables.version,
         })
     }
@@ -230,6 +234,7 @@ impl Replica {
     /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
     pub(super) fn reset_rows(&mut self, cx: &mut Context, whole: bool) {
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
+        self.cuts = Default::default();
         cx.rows(self.shard, RowJob::Reset { seed, whole });
         cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
         cx.rows(self.shard, RowJob::Age(self.state.age_s));

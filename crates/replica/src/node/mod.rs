@@ -407,7 +407,7 @@ impl Node {
             zone: self.zone.clone(),
             uptime: now - self.started,
             map_version: cx.map_version(),
-            row_bytes: self.memory_bytes(),
+            row_bytes: self.memory_bytes() + self.cut_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),

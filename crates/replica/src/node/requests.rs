@@ -1,11 +1,12 @@
 //! Clients' requests: checked, and handed to the replica that they are for.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embedps_protocol::peer::Holding;
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, Decline, History, Membership, NodeInfo, NodeState, Op,
-    Phase, Refusal, ReplicaId, Request, ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, CutStep, Decline, History, Membership, NodeInfo, NodeState,
+    Op, Phase, Refusal, ReplicaId, Request, RestoreStep, ShardId, Time,
 };
 use embedps_table::TableSpec;
 
@@ -86,7 +87,8 @@ impl Node {
         let (shard, proposal) = match op {
             Op::Pull { shard: ShardId::CATALOG, .. }
             | Op::Push { shard: ShardId::CATALOG, .. }
-            | Op::Writers { shard: ShardId::CATALOG, .. } => {
+            | Op::Writers { shard: ShardId::CATALOG, .. }
+            | Op::Cut { shard: ShardId::CATALOG, .. } => {
                 return refuse("the catalog has no rows".into());
             }
             Op::Pull { shard, claims, tables_version, keys, .. } => {
@@ -94,8 +96,8 @@ impl Node {
                     Pull { asker, arrived: self.cx.now, claims, tables_version, wanted: Wanted::Keys(keys) };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
-            Op::Scan { shard, claims, from } => {
-                let (tables_version, wanted) = (from.table.0, Wanted::Page(from));
+            Op::Scan { shard, claims, from, cut } => {
+                let (tables_version, wanted) = (from.table.0, Wanted::Page(from, cut));
                 let pull = Pull { asker, arrived: self.cx.now, claims, tables_version, wanted };
                 return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
             }
@@ -112,6 +114,10 @@ impl Node {
             }
             Op::ReadDigest { shard, index } => {
                 return self.hand_to(shard, |replica, cx| replica.read_digest(cx, asker, index));
+            }
+            Op::CutWriters { shard, key, index, skip } => {
+                return self
+                    .hand_to(shard, |replica, cx| replica.read_cut_writers(cx, asker, (key, index), skip));
             }
             Op::Barrier { shard } => {
                 return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker));
@@ -154,6 +160,31 @@ impl Node {
                 Ok(()) => edit(vec![Change::CreateTable(name, spec)]),
                 Err(why) => return refuse(why),
             },
+            // A leader puts its node's tables into the log before anything else.
+            Op::AwaitTables { tables_version, .. } if tables_version > map.tables.version => {
+                return Some(Err(Decline::Behind));
+            }
+            Op::AwaitTables { shard, .. } => command(shard, Command::Noop),
+            Op::Cut { shard, mut step } => {
+                if let CutStep::Take { tables, .. } = &mut step {
+                    if tables.iter().any(|id| id.0 > map.tables.version) {
+                        return Some(Err(Decline::Behind));
+                    }
+                    tables.sort_unstable();
+                    tables.dedup();
+                    tables.retain(|id| map.tables.get(*id).is_some());
+                }
+                command(shard, Command::Cut(step))
+            }
+            Op::Restore(step) => {
+                let Some(steward) = &mut self.steward else { return Some(Err(Decline::NotLeader)) };
+                steward.hear_restore(self.cx.now);
+                let Some(step) = step else { return Some(Ok(Answer::Done)) };
+                match check_restore(map, &step) {
+                    Ok(()) => edit(vec![Change::Restore(step)]),
+                    Err(why) => return refuse(why),
+                }
+            }
             Op::DropTable { id } => edit(vec![Change::DropTable(id)]),
             Op::SetRate { id, version, lr } => edit(vec![Change::SetRate { id, version, lr }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
@@ -285,10 +316,26 @@ fn check_table(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), Str
             "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
         ));
     }
-    if map.tables.tables.len() >= MAX_TABLES && map.tables.named(name).is_none() {
+    if map.tables.visible().count() >= MAX_TABLES && map.tables.named(name).is_none() {
         return Err(format!("the cluster already has {MAX_TABLES} tables; drop one first"));
     }
     spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
+}
+
+/// While it is loaded, a staged table does not count as a second one of its name.
+fn check_restore(map: &ClusterMap, step: &RestoreStep) -> Result<(), String> {
+    let RestoreStep::Begin { tables, .. } = step else { return Ok(()) };
+    let mut names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
+    if names.len() < tables.len() {
+        return Err("the snapshot has two tables of one name".into());
+    }
+    names.extend(map.tables.visible().map(|table| &table.name));
+    if names.len() > MAX_TABLES {
+        return Err(format!("the cluster would have more than {MAX_TABLES} tables; drop some first"));
+    }
+    tables.iter().try_for_each(|(name, spec, lr)| {
+        check_table(map, name, spec).and_then(|()| check_table(map, name, &spec.with_lr(*lr)))
+    })
 }
 
 fn set_state(map: &ClusterMap, node: Address, state: NodeState) -> Result<Change, String> {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
-    Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, ShardId, Shortfall, Time,
+    Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, RestoreStep, ShardId,
+    Shortfall, Time,
 };
 
 use super::Node;
@@ -20,6 +21,8 @@ pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
     since: Time,
     last_round: Time,
+    /// When a restore last said that it goes on.
+    restore_heard: Time,
     heard: BTreeMap<Address, Heard>,
     groups: BTreeMap<ShardId, Membership>,
     /// What the shards' leaders have reported since they were last recorded.
@@ -47,6 +50,19 @@ impl Steward {
         self.groups.extend(std::mem::take(&mut said.groups));
         let returned = self.heard.get(node).and_then(|heard| heard.returned);
         self.heard.insert(node.clone(), Heard { at: now, said, returned });
+    }
+
+    pub(super) fn hear_restore(&mut self, now: Time) {
+        self.restore_heard = now;
+    }
+
+    /// Frees what an interrupted restore has loaded.
+    fn judge_the_restore(&self, cx: &Context, map: &ClusterMap) -> Option<Change> {
+        let key = map.tables.tables.iter().find_map(|table| table.staged)?;
+        (cx.now - self.restore_heard.max(self.since) > map.settings.lease()).then(|| {
+            tracing::warn!("a restore has fallen silent; dropping what it has loaded");
+            Change::Restore(RestoreStep::Abandon { key })
+        })
     }
 
     pub(super) fn shortfall(&self) -> Option<Shortfall> {
@@ -96,6 +112,7 @@ impl Steward {
         }
         changes.extend(self.judge_the_heard(cx, map, &facts));
         changes.extend(self.judge_the_silent(cx, map));
+        changes.extend(self.judge_the_restore(cx, map));
 
         let is_settled =
             changes.is_empty() && self.settled.0 == map.version && facts.is_like(&self.settled.1, map);
@@ -214,6 +231,7 @@ impl Node {
         let steward = self.steward.get_or_insert_with(|| Steward {
             since: cx.now,
             last_round: cx.now,
+            restore_heard: cx.now,
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
             progress: BTreeMap::new(),

@@ -11,6 +11,11 @@ use crate::transfer::deadlines::{Debt, pace};
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
 
+/// Snapshots may take this part of what the rows do. It is short of a fifth by what a tick or two may add.
+const ROW_BYTES_PER_CUT_BYTE: u64 = 6;
+/// Or this, if it is more. Training touches all of a small table at once.
+const MIN_CUT_BYTES: u64 = 64 << 20;
+
 /// The log's room as the number of its entries last limited it, and where the log then ended.
 pub(super) struct SmallEntries {
     room_bytes: u64,
@@ -40,6 +45,21 @@ impl Node {
 
     fn row_bytes(&self) -> u64 {
         self.replicas.values().map(Replica::row_bytes).sum()
+    }
+
+    pub(super) fn cut_bytes(&self) -> u64 {
+        self.replicas.values().flat_map(Replica::cut_sizes).map(|(bytes, _)| bytes).sum()
+    }
+
+    /// Snapshots have only what the memory limit leaves, and give way to the rows. So they never have a push refused.
+    fn keep_cuts_within(&mut self, row_bytes: u64, free_bytes: u64) {
+        let bound_bytes = (row_bytes / ROW_BYTES_PER_CUT_BYTE).max(MIN_CUT_BYTES).min(free_bytes);
+        while self.cut_bytes() > bound_bytes {
+            let cuts = self.replicas.iter().flat_map(|(shard, it)| it.cut_sizes().map(|size| (size, *shard)));
+            let ((_, index), shard) = cuts.max().expect("some cut has these bytes");
+            tracing::warn!(%shard, bound_bytes, "giving up a snapshot, whose old rows take too much memory");
+            self.replicas.get_mut(&shard).expect("it was just seen").end_cut_for_room(&mut self.cx, index);
+        }
     }
 
     pub(super) fn log_bytes(&self) -> u64 {
@@ -85,6 +105,7 @@ impl Node {
         let span_bytes =
             (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);
+        self.keep_cuts_within(row_bytes, limits.row_bytes.saturating_sub(memory_bytes));
         self.give_up_whole_caches(keep_log_bytes);
         let cache_share = self.cx.limits.log_cache_bytes as f64 / self.cache_bytes().max(1) as f64;
 

@@ -1,7 +1,7 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag, WriterTag};
+use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, WriterTag};
 
 use super::screening::Screened;
 use crate::context::REQUEST_COST_BYTES;
@@ -46,9 +46,12 @@ impl Proposal {
     /// Whether it may go into a full log. That takes the cluster's secret, and may be what makes room.
     pub(crate) fn is_an_operators(&self) -> bool {
         match self {
-            Self::Command(Command::Catalog(changes)) => {
-                changes.iter().all(|change| matches!(change, Change::DropTable(_) | Change::Node(..)))
-            }
+            Self::Command(Command::Catalog(changes)) => changes.iter().all(|change| {
+                matches!(
+                    change,
+                    Change::DropTable(_) | Change::Node(..) | Change::Restore(RestoreStep::Abandon { .. })
+                )
+            }),
             other => matches!(other, Self::Command(Command::Digest(_))),
         }
     }

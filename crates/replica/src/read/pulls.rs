@@ -23,8 +23,8 @@ pub(crate) struct Pull {
 
 pub(crate) enum Wanted {
     Keys(Bytes),
-    /// The next rows of a table, for an export.
-    Page(Cursor),
+    /// The next rows of a table, for an export, or at a cut for a snapshot.
+    Page(Cursor, Option<u64>),
     Changes(Box<ChangeQuery>),
 }
 
@@ -33,7 +33,7 @@ impl Pull {
     pub(crate) fn cost_bytes(&self) -> usize {
         let key_bytes = match &self.wanted {
             Wanted::Keys(keys) => keys.len(),
-            Wanted::Page(_) => 0,
+            Wanted::Page(..) => 0,
             Wanted::Changes(query) => size_of::<ChangeQuery>() + query.to_check.len(),
         };
         REQUEST_COST_BYTES + size_of_val(&*self.claims) + key_bytes
@@ -43,7 +43,7 @@ impl Pull {
     pub(crate) fn measure(&self, tables: &TableSet, limits: &Limits) -> Result<(usize, usize), Refusal> {
         match &self.wanted {
             Wanted::Keys(keys) => measure_keys(keys, tables, limits.pull_bytes),
-            Wanted::Page(from) => tables
+            Wanted::Page(from, _) => tables
                 .get(from.table)
                 .map(|_| (0, limits.piece_bytes))
                 .ok_or(Refusal::TableDropped(from.table)),

@@ -20,6 +20,7 @@ mod restarts;
 mod rollbacks;
 mod seeds;
 mod slow_leaders;
+mod snapshots;
 mod stalls;
 mod stops;
 mod stragglers;

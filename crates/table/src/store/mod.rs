@@ -8,6 +8,7 @@
 //! time, and each kind of miss is started for the whole block by a loop that does nothing else. The rest is
 //! instructions, which are fewest when the compiler knows the rows' width.
 
+mod frozen;
 mod lookup;
 mod ranges;
 mod removal;
@@ -43,6 +44,7 @@ pub(crate) struct Store {
     tidy_hash: u64,
     /// If the table has admission.
     counts: Option<Counts>,
+    frozen: frozen::Frozens,
 }
 
 /// Where the log stands at an entry.
@@ -78,6 +80,7 @@ impl Store {
             records: Slab::new(record_floats(&spec)),
             holes: BTreeSet::new(),
             tidy_hash: 0,
+            frozen: frozen::Frozens::new(),
             counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
         }
     }

@@ -83,6 +83,13 @@ impl<'a> Whole<'a> {
         (slots, None)
     }
 
+    /// As [`Self::first_slots`], with their records.
+    pub(crate) fn first_rows(&self, from_hash: u32, max_rows: usize) -> (Vec<(Slot, &[f32])>, Option<u32>) {
+        let (slots, to_hash) = self.first_slots(from_hash, max_rows);
+        let row = |slot: Slot| (slot, self.stores[self.stripe_of(slot.id)].records.get(slot.row()));
+        (slots.into_iter().map(row).collect(), to_hash)
+    }
+
     pub(super) fn slots_between(&self, from_hash: u32, to_hash: Option<u32>) -> Vec<Slot> {
         let is_within = |slot: &Slot| to_hash.is_none_or(|to| self.order.cursor_hash(slot.id) < to);
         self.ordered(from_hash).take_while(is_within).collect()
@@ -104,10 +111,13 @@ impl<'a> Whole<'a> {
     }
 
     /// Appends the IDs and then the whole rows, as an assignment would carry them.
-    pub(crate) fn export(&self, slots: &[Slot], out: &mut Vec<u8>) {
-        out.extend(slots.iter().flat_map(|slot| slot.id.to_le_bytes()));
+    pub(crate) fn export(&self, rows: &[(Slot, &[f32])], out: &mut Vec<u8>) {
+        out.extend(rows.iter().flat_map(|(slot, _)| slot.id.to_le_bytes()));
         let (spec, mut buffer) = (&self.spec, Vec::new());
-        for (slot, record) in self.with_records(slots) {
+        for (at, (slot, record)) in rows.iter().enumerate() {
+            if let Some((_, ahead)) = rows.get(at + AHEAD_ROWS) {
+                prefetch(&[Spot::of(ahead, 0)], size_of_val(*ahead));
+            }
             out.extend_from_slice(cast_slice(spec.storage.read(record, spec.dim as usize, &mut buffer)));
             out.extend_from_slice(cast_slice(&record[spec.weight_words()..][..spec.column_state_floats()]));
             out.extend_from_slice(&bytes_of(&slot.state)[..slot_state_bytes(&self.spec)]);

@@ -22,6 +22,7 @@ impl Whole<'_> {
         let stale = self.with_records(&slots).filter(|(_, record)| is_stale(record));
         let stale: Vec<_> = stale.map(|(slot, _)| (self.stripe_of(slot.id), slot.id)).collect();
         for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
+            self.stores[run[0].0].preserve(run.iter().map(|(_, id)| *id));
             self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
         }
         stale.iter().map(|(_, id)| id.to_le_bytes()).collect()

@@ -52,7 +52,7 @@ fn requests_wait_for_a_table_that_this_client_has_created() {
     let [look] = story.expect();
     story.reply(&look, Ok(story.whole_map()));
     let [create] = story.expect();
-    story.reply(&create, Ok(Answer::Table { table: table(2, 3), tables_version: 2 }));
+    story.reply(&create, Ok(Answer::Table { table: table(2, 3).into(), tables_version: 2 }));
     assert_eq!(story.tables(), Ok(vec![table(2, 3)]));
     story.pull(&[0], Skip::Nothing, FOREVER);
     assert!(matches!(story.expect::<1>()[0].1.op, Op::Pull { tables_version: 2, .. }));

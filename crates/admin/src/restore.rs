@@ -1,0 +1,114 @@
+//! The catalog's and the shards' side of a restore. See [`RestoreStep`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{ClusterMap, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState};
+use embedps_table::{Table, TableSpec};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+
+use crate::caller::Caller;
+use crate::scan::{saved, writer_page};
+use crate::{Admin, Error, PARALLEL_REQUESTS};
+
+/// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
+pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+
+/// Keeps a request within a few hundred KiB.
+const WRITERS_PER_REQUEST: usize = 512;
+
+/// Tables that are being loaded, and that no client sees.
+pub struct Staged<'a> {
+    admin: &'a Admin,
+    key: u64,
+    map: Arc<ClusterMap>,
+    patience: Duration,
+}
+
+impl Admin {
+    /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
+    pub async fn stage(
+        &self,
+        tables: Vec<(String, TableSpec, f32)>,
+        patience: Duration,
+    ) -> Result<Staged<'_>, Error> {
+        let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
+        let mut staged = Staged { admin: self, key, map: self.latest_map().await?, patience };
+        while staged.tables().next().is_none() {
+            if Instant::now() > deadline {
+                return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
+            }
+            let tables_version = staged.map.tables.version;
+            staged.tell(Some(RestoreStep::Begin { key, tables_version, tables: tables.clone() })).await?;
+            staged.map = self.latest_map().await?;
+        }
+        Ok(staged)
+    }
+}
+
+impl Staged<'_> {
+    /// In the order in which they were given.
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.map.tables.staged_by(self.key)
+    }
+
+    /// Gives each shard its writers' positions in the tables.
+    pub async fn set_positions(&self, of: impl Fn(ShardId) -> Vec<WriterState>) -> Result<(), Error> {
+        let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
+            let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
+            for writers in of(shard).chunks(WRITERS_PER_REQUEST) {
+                caller
+                    .insist(
+                        Op::Writers { shard, op: WriterOp::Raise { writers: writers.into() } },
+                        writer_page,
+                    )
+                    .await?;
+            }
+            Ok(())
+        });
+        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
+    }
+
+    /// Tells the catalog, for as long as it is awaited, that the tables are still wanted.
+    pub async fn keep(&self) -> std::convert::Infallible {
+        loop {
+            sleep(RENEWAL_PERIOD).await;
+            // If the catalog has given them up, the loading fails.
+            let _ = self.tell(None).await;
+        }
+    }
+
+    /// Drops the tables. If this fails, the catalog does so after the lease.
+    pub async fn abandon(mut self) {
+        self.patience = RENEWAL_PERIOD;
+        let _ = self.tell(Some(RestoreStep::Abandon { key: self.key })).await;
+    }
+
+    /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error it is not known
+    /// whether they are in place.
+    pub async fn finish(&self) -> Result<Option<Vec<Table>>, Error> {
+        self.tell(Some(RestoreStep::Finish { key: self.key })).await?;
+        let map = self.admin.latest_map().await?;
+        // Somebody may have dropped one since.
+        let placed: Vec<_> = self.tables().filter_map(|table| map.tables.get(table.id)).cloned().collect();
+        Ok(Some(placed).filter(|placed| !placed.is_empty()))
+    }
+
+    /// Waits until no shard takes a push for the tables that these have replaced, and no replica serves a pull of them.
+    pub async fn await_shards(&self, placed: &[Table]) -> Result<(), Error> {
+        let tables_version = placed.iter().map(|table| table.version).max().unwrap_or(0);
+        let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
+            let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
+            caller.insist(Op::AwaitTables { shard, tables_version }, saved).await.map(drop)
+        });
+        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
+        sleep(MAX_STALENESS).await;
+        Ok(())
+    }
+
+    async fn tell(&self, step: Option<RestoreStep>) -> Result<(), Error> {
+        let deadline = Instant::now() + self.patience;
+        self.admin.ask_catalog(self.map.clone(), Op::Restore(step), deadline).await.map(drop)
+    }
+}

@@ -1,0 +1,141 @@
+//! Loads a snapshot into staged tables, and then has the catalog put them all in place with one change.
+//!
+//! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
+
+use std::pin::pin;
+
+use anyhow::{Context, Result, bail, ensure};
+use embedps_admin::Staged;
+use embedps_table::Table;
+use futures_util::future::{Either, select};
+
+use crate::Job;
+use crate::columns::Widths;
+use crate::folder::Folder;
+use crate::import::{Source, load};
+use crate::manifest::{Listed, Manifest};
+use crate::positions::ShardPositions;
+use crate::snapshot::{Notes, Snapshot};
+
+const UNCHANGED: &str = "nothing was restored";
+
+/// What a restore has done.
+pub struct Restored {
+    /// The JSON that the snapshot was given.
+    pub metadata: String,
+    /// As they now are.
+    pub tables: Vec<Table>,
+    /// In all tables.
+    pub rows: u64,
+}
+
+/// Replaces the tables that the snapshot holds. The job's client must have no other work, and its part is ignored.
+pub async fn restore(job: &Job<'_>) -> Result<Restored> {
+    let folder = Folder::open(job.location)?;
+    let parts = read_parts(&folder).await.context(UNCHANGED)?;
+    let positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
+    if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
+        positions.check_agreement().context(UNCHANGED)?;
+    }
+    let Snapshot { notes, tables, .. } = &parts[0].about;
+    let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
+    let staged = job.admin.stage(tables, job.patience).await.context(UNCHANGED)?;
+
+    let loading = async {
+        match select(pin!(load_all(job, &folder, &parts, &positions, &staged)), pin!(staged.keep())).await {
+            Either::Left((rows, _)) => rows,
+            Either::Right((never, _)) => match never {},
+        }
+    };
+    let rows = match loading.await {
+        Ok(rows) => rows,
+        Err(error) => {
+            staged.abandon().await;
+            return Err(error).context(UNCHANGED);
+        }
+    };
+    let placed = staged.finish().await.context("the tables may or may not be restored; run it again")?;
+    let Some(tables) = placed else {
+        bail!(
+            "{UNCHANGED}: another restore has begun, or the catalog did not hear from this one for too long"
+        );
+    };
+    let waiting = staged.await_shards(&tables).await;
+    waiting.context("the tables are restored, but a shard has yet to hear of that")?;
+    Ok(Restored { metadata: notes.metadata.clone(), tables, rows })
+}
+
+/// Those of a snapshot whose parts are all there.
+pub async fn snapshot_notes(location: &str) -> Result<Notes> {
+    Ok(read_parts(&Folder::open(location)?).await?.remove(0).about.notes)
+}
+
+/// At least one.
+async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
+    let parts = Manifest::<Snapshot>::read_all(folder, &folder.list().await?).await?;
+    let Some(first) = parts.first() else { bail!("there is no finished snapshot at {}", folder.location) };
+    ensure!(
+        parts.iter().all(|part| part.about.notes == first.about.notes),
+        "the parts in {} have different metadata, so they are not of one snapshot",
+        folder.location
+    );
+    ensure!(!first.about.tables.is_empty(), "the snapshot has no table");
+    Ok(parts)
+}
+
+async fn load_all(
+    job: &Job<'_>,
+    folder: &Folder,
+    parts: &[Manifest<Snapshot>],
+    positions: &ShardPositions,
+    staged: &Staged<'_>,
+) -> Result<u64> {
+    staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
+    let mut all_rows = 0;
+    for table in staged.tables() {
+        let is_its = |file: &&Listed| file.table.as_ref() == Some(&table.name);
+        let files: Vec<_> = parts.iter().flat_map(|part| &part.files).filter(is_its).collect();
+        let sources: Vec<_> = files.iter().copied().map(Source::listed).collect();
+        let rows = files.iter().map(|file| file.rows).sum();
+        load(job, folder, &sources, table, Widths::whole(&table.spec), rows).await?;
+        all_rows += rows;
+    }
+    ensure!(
+        job.client.losses().take().is_empty(),
+        "a shard has lost some of the rows in an `embedps recover`"
+    );
+    Ok(all_rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Optimizer, TableSpec};
+
+    use super::*;
+    use crate::Part;
+    use crate::manifest::Described;
+
+    async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        for (index, metadata) in (0..).zip(metadata) {
+            let definition = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+            let tables = vec![Described { table: "t".into(), definition, lr: 1.0 }];
+            let about = Snapshot {
+                notes: Notes { metadata: metadata.into(), dense: None },
+                tables,
+                writers: ShardPositions::default(),
+            };
+            let part = Part { index, count: 2 };
+            let manifest = Manifest::new("source".into(), about, part, Vec::new());
+            folder.create(&part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
+        }
+        read_parts(&folder).await.is_ok()
+    }
+
+    #[tokio::test]
+    async fn parts_with_different_notes_are_not_one_snapshot() {
+        assert!(is_one_snapshot(["1", "1"]).await);
+        assert!(!is_one_snapshot(["1", "2"]).await, "they are taken for one");
+    }
+}

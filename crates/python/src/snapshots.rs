@@ -1,0 +1,136 @@
+//! Snapshots and restores. Each has a thread and a runtime of its own, so its files hold up no pull or push.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use embedps_admin::Admin;
+use embedps_client::{Client, Config, Error};
+use embedps_export::{Job, Notes, Part, Restored};
+use embedps_net::Credentials;
+use pyo3::prelude::*;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::errors;
+use crate::handles::ends_within;
+use crate::process::{Local, block_on};
+use crate::table::Table;
+
+/// A snapshot or a restore under way. It goes on when this is dropped.
+#[pyclass(frozen, module = "embedps._native")]
+pub(crate) struct Transfer(Local<Arc<Progress>>);
+
+#[derive(Default)]
+struct Progress {
+    is_cut: SetOnce<()>,
+    end: SetOnce<Result<Option<Restored>>>,
+    cancelled: Notify,
+}
+
+impl Transfer {
+    pub(crate) fn snapshot(
+        client: Client,
+        config: Config,
+        (location, part): (String, Part),
+        names: Option<Vec<String>>,
+        notes: Notes,
+        patience: Duration,
+    ) -> PyResult<Self> {
+        Self::spawn(async move |progress| {
+            let job = Job { client: &client, admin: &admin(&config)?, location: &location, part, patience };
+            embedps_export::snapshot(&job, names.as_deref(), notes, || _ = progress.is_cut.set(())).await?;
+            Ok(None)
+        })
+    }
+
+    /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
+    pub(crate) fn restore(config: Config, location: String, patience: Duration) -> PyResult<Self> {
+        Self::spawn(async move |_| {
+            let admin = admin(&config)?;
+            let config = Config { credentials: config.credentials, ..Config::new(config.addresses) };
+            let client = Client::connect(config, patience).await?;
+            let job =
+                Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
+            let restored = embedps_export::restore(&job).await;
+            let _ = client.close(Duration::ZERO).await;
+            restored.map(Some)
+        })
+    }
+
+    fn spawn(
+        work: impl AsyncFnOnce(&Progress) -> Result<Option<Restored>> + Send + 'static,
+    ) -> PyResult<Self> {
+        let shared = Arc::new(Progress::default());
+        let (progress, runtime) =
+            (shared.clone(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+        std::thread::Builder::new().name("embedps-snapshot".into()).spawn(move || {
+            let end = runtime.block_on(async {
+                tokio::select! {
+                    end = work(&progress) => end,
+                    () = progress.cancelled.notified() => Err(anyhow::anyhow!("it was interrupted")),
+                }
+            });
+            let _ = progress.end.set(end);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self(Local::new(shared)))
+    }
+
+    fn outcome(&self, py: Python) -> PyResult<&Option<Restored>> {
+        block_on(py, self.0.get()?.end.wait())?.as_ref().map_err(exception)
+    }
+}
+
+#[pymethods]
+impl Transfer {
+    /// Raises if the snapshot ends without a cut.
+    fn wait_for_cut(&self, py: Python) -> PyResult<()> {
+        let progress = self.0.get()?;
+        let is_cut = block_on(py, async {
+            tokio::select! {
+                biased;
+                () = progress.is_cut.wait() => true,
+                _ = progress.end.wait() => false,
+            }
+        })?;
+        if is_cut { Ok(()) } else { self.check(py) }
+    }
+
+    /// Says whether it has ended.
+    fn wait(&self, py: Python, timeout: f64) -> PyResult<bool> {
+        ends_within(py, timeout, self.0.get()?.end.wait())
+    }
+
+    /// Waits, and raises if it has failed.
+    fn check(&self, py: Python) -> PyResult<()> {
+        self.outcome(py).map(drop)
+    }
+
+    fn cancel(&self) -> PyResult<()> {
+        self.0.get().map(|progress| progress.cancelled.notify_one())
+    }
+
+    /// Waits for a restore's metadata and tables.
+    fn restored(&self, py: Python) -> PyResult<Option<(String, Vec<Table>)>> {
+        let tables = |it: &Restored| it.tables.iter().cloned().map(Table).collect();
+        Ok(self.outcome(py)?.as_ref().map(|it| (it.metadata.clone(), tables(it))))
+    }
+}
+
+/// The metadata of a finished snapshot, and its subfolder of dense parameters.
+#[pyfunction]
+pub(crate) fn snapshot_notes(py: Python, location: &str) -> PyResult<(String, Option<String>)> {
+    let notes = block_on(py, embedps_export::snapshot_notes(location))?.map_err(|error| exception(&error))?;
+    Ok((notes.metadata, notes.dense))
+}
+
+fn admin(config: &Config) -> Result<Admin> {
+    Ok(Admin::new(config.addresses.clone(), Credentials::new(config.credentials.clone())?))
+}
+
+fn exception(error: &anyhow::Error) -> PyErr {
+    match error.downcast_ref() {
+        Some(missing @ Error::NoSuchTable(_)) => errors::exception(missing.clone()),
+        _ => errors::snapshot(format!("{error:#}")),
+    }
+}

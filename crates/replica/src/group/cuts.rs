@@ -1,0 +1,69 @@
+//! Has the rows follow the [cuts](crate::read::Cuts) that snapshots take.
+
+use embedps_protocol::{Answer, CutStep, Decline};
+use embedps_table::Cursor;
+
+use super::{Replica, Stage};
+use crate::RowJob;
+use crate::context::{Asker, Context};
+
+impl Replica {
+    pub(super) fn apply_cut(&mut self, cx: &mut Context, index: u64, step: &CutStep) {
+        match *step {
+            // Before that, some rows may be ahead of this entry, or missing.
+            CutStep::Take { key, ref tables } if matches!(self.stage, Stage::Joined { .. }) => {
+                let writers = self.state.writers.after("").collect();
+                if let Some(ended) = self.cuts.take(cx.now, key, index, writers) {
+                    self.thaw(cx, ended, Cursor::END);
+                }
+                cx.rows(self.shard, RowJob::Freeze { index, tables: tables.clone() });
+                self.row_work.note_changed_rows();
+            }
+            CutStep::Take { .. } => {}
+            CutStep::Advance { key, to } => {
+                if let Some(index) = self.cuts.advance(cx.now, key, to) {
+                    self.thaw(cx, index, to);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn read_cut_writers(
+        &self,
+        cx: &mut Context,
+        asker: Asker,
+        (key, index): (u64, u64),
+        skip: u32,
+    ) {
+        let why_not = |fate| if self.applied < index { Decline::Behind } else { Decline::NoCut(fate) };
+        self.respond(
+            cx,
+            asker,
+            self.cuts.writers(key, index, skip as usize).map(Answer::Writers).map_err(why_not),
+        );
+    }
+
+    /// At each tick.
+    pub(super) fn end_silent_cuts(&mut self, cx: &mut Context) {
+        let Some(lease) = cx.map.as_ref().map(|map| map.settings.lease()) else { return };
+        for index in self.cuts.end_silent(cx.now, lease) {
+            tracing::warn!(shard = %self.shard, ?lease, "giving up a snapshot whose writer is silent");
+            self.thaw(cx, index, Cursor::END);
+        }
+    }
+
+    /// The bytes and the index of each cut.
+    pub(crate) fn cut_sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.cuts.sizes()
+    }
+
+    pub(crate) fn end_cut_for_room(&mut self, cx: &mut Context, index: u64) {
+        self.cuts.end_for_room(index);
+        self.thaw(cx, index, Cursor::END);
+    }
+
+    fn thaw(&mut self, cx: &mut Context, index: u64, to: Cursor) {
+        cx.rows(self.shard, RowJob::Thaw { index, to });
+        self.row_work.note_changed_rows();
+    }
+}

@@ -1,0 +1,113 @@
+//! The cuts that a replica holds for snapshots: its tables and writers as they were at one entry of the log.
+//!
+//! They are no part of the replicated state. A replica that applies the entry while it serves holds the same rows as
+//! every other that does, so a reader can go on at any of them. Each may give a cut up by itself, at any time, and then
+//! says so: that costs a snapshot at worst.
+
+use std::time::Duration;
+
+use embedps_protocol::{CutFate, Time, WriterPage, WriterState};
+use embedps_table::Cursor;
+
+/// Each adds to the work of a push. Beyond them, the oldest gives way.
+const MAX_CUTS: usize = 4;
+/// A page ends with the writer that takes it beyond this.
+const PAGE_BYTES: usize = 64 << 10;
+
+/// Oldest first. The methods that end cuts return their indexes, so that their rows can be thawed.
+#[derive(Default)]
+pub(crate) struct Cuts(Vec<Cut>);
+
+struct Cut {
+    key: u64,
+    index: u64,
+    /// The rows before this have been let go.
+    from: Cursor,
+    heard: Time,
+    writers: Vec<WriterState>,
+    writer_bytes: u64,
+    /// When they were last measured.
+    row_bytes: u64,
+    is_out_of_room: bool,
+}
+
+impl Cuts {
+    pub(crate) fn take(&mut self, now: Time, key: u64, index: u64, writers: Vec<WriterState>) -> Option<u64> {
+        let replaced = self.0.iter().position(|cut| cut.key == key);
+        let ended = replaced.or((self.0.len() >= MAX_CUTS).then_some(0)).map(|at| self.0.remove(at).index);
+        let writer_bytes = writers.iter().map(bytes_of).sum::<usize>() as u64;
+        self.0.push(Cut {
+            key,
+            index,
+            from: Cursor::START,
+            heard: now,
+            writers,
+            writer_bytes,
+            row_bytes: 0,
+            is_out_of_room: false,
+        });
+        ended
+    }
+
+    /// The index of the cut, if there is one with this key.
+    pub(crate) fn advance(&mut self, now: Time, key: u64, to: Cursor) -> Option<u64> {
+        let cut = self.0.iter_mut().find(|cut| cut.key == key)?;
+        (cut.from, cut.heard) = (cut.from.max(to), now);
+        let index = cut.index;
+        self.0.retain(|cut| cut.from < Cursor::END);
+        Some(index)
+    }
+
+    pub(crate) fn end_silent(&mut self, now: Time, lease: Duration) -> Vec<u64> {
+        self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.index).collect()
+    }
+
+    /// It is remembered, so that its reader learns why.
+    pub(crate) fn end_for_room(&mut self, index: u64) {
+        self.0
+            .iter_mut()
+            .filter(|cut| cut.index == index)
+            .for_each(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new()));
+    }
+
+    pub(crate) fn handle_measured(&mut self, sizes: &[(u64, u64)]) {
+        for cut in &mut self.0 {
+            cut.row_bytes =
+                sizes.iter().find(|(index, _)| *index == cut.index).map_or(0, |(_, bytes)| *bytes);
+        }
+    }
+
+    /// The bytes and the index of each.
+    pub(crate) fn sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.0
+            .iter()
+            .filter(|cut| !cut.is_out_of_room)
+            .map(|cut| (cut.row_bytes + cut.writer_bytes, cut.index))
+    }
+
+    pub(crate) fn writers(&self, key: u64, index: u64, skip: usize) -> Result<WriterPage, CutFate> {
+        let cut = self.0.iter().find(|cut| (cut.key, cut.index) == (key, index)).ok_or(CutFate::Unknown)?;
+        self.check(index, cut.from)?;
+        let (mut rest, mut writers, mut bytes) = (cut.writers.iter().skip(skip), Vec::new(), 0);
+        while bytes < PAGE_BYTES
+            && let Some(writer) = rest.next()
+        {
+            bytes += bytes_of(writer);
+            writers.push(writer.clone());
+        }
+        Ok(WriterPage { index, writers, more: rest.next().is_some() })
+    }
+
+    /// Whether the cut at this index can be read from there on.
+    pub(crate) fn check(&self, index: u64, from: Cursor) -> Result<(), CutFate> {
+        match self.0.iter().find(|cut| cut.index == index && cut.from <= from) {
+            Some(cut) if cut.is_out_of_room => Err(CutFate::OutOfRoom),
+            Some(_) => Ok(()),
+            None => Err(CutFate::Unknown),
+        }
+    }
+}
+
+fn bytes_of(writer: &WriterState) -> usize {
+    size_of::<WriterState>() + writer.name.len() + size_of_val(&*writer.positions)
+}

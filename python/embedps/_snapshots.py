@@ -1,0 +1,81 @@
+"""Starts snapshots and restores, which the native module carries out on threads of their own."""
+
+import json
+import operator
+import os
+import sys
+import threading
+from collections.abc import Iterable
+from typing import Any
+
+from embedps import _native
+from embedps._connection import Connection
+from embedps._errors import Error
+from embedps._handles import Handle
+from embedps._table import Table, renew
+
+# As for the commands: time enough for a shard to be rebuilt.
+PATIENCE_S = 120.0
+# Any wait that is longer than this is as good as endless, and cannot overflow a clock.
+MAX_PATIENCE_S = 1e9
+
+Location = str | os.PathLike[str]
+
+
+def snapshot(
+    connection: Connection,
+    path: Location,
+    metadata: Any,
+    tables: Iterable[Table | str] | None,
+    part: tuple[int, int],
+    timeout: float,
+    dense: str | None = None,
+) -> Handle[None]:
+    if isinstance(tables, str):
+        raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
+    names = None if tables is None else [it.name if isinstance(it, Table) else it for it in tables]
+    text = json.dumps({} if metadata is None else metadata, allow_nan=False)
+    location, (index, count) = os.fspath(path), map(operator.index, part)
+    native, left_s = connection.in_order(timeout)
+    native.flush(left_s)
+    transfer = native.snapshot(
+        location, f"{index}/{count}", names, (text, dense), min(timeout, MAX_PATIENCE_S)
+    )
+    try:
+        transfer.wait_for_cut()
+    except BaseException:
+        transfer.cancel()
+        raise
+    # The interpreter waits for this thread before it exits.
+    threading.Thread(
+        target=_see_through, args=(transfer, location), name="embedps-snapshot", daemon=False
+    ).start()
+    return Handle(connection, transfer, lambda: None)
+
+
+def _see_through(transfer: _native.Transfer, location: str) -> None:
+    try:
+        transfer.check()
+    except Error as error:
+        # Nobody may be waiting for the handle, and a backup that is missing must not go unnoticed.
+        print(
+            f"embedps: WARNING: the snapshot to {location} has failed: {error}", file=sys.stderr, flush=True
+        )
+
+
+def restore(connection: Connection, path: Location, timeout: float) -> Any:
+    location = os.fspath(path)
+    native, left_s = connection.in_order(timeout)
+    # Pushes that are still under way would be refused.
+    native.settle(left_s)
+    transfer = native.restore(location, min(timeout, MAX_PATIENCE_S))
+    try:
+        restored = transfer.restored()
+    except BaseException:
+        transfer.cancel()
+        raise
+    assert restored is not None
+    metadata, tables = restored
+    for table in tables:
+        renew(connection, table)
+    return json.loads(metadata)

@@ -1,0 +1,135 @@
+"""Saves and loads a model's dense parameters and its rows together, as of one step.
+
+The dense ones go through `torch.distributed.checkpoint`, into a subfolder with a name of its own. The
+snapshot's manifests name it, so the two halves of different saves are never taken for a pair.
+"""
+
+import json
+import os
+import uuid
+import warnings
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
+
+from torch import distributed
+
+from embedps import _native, _snapshots
+from embedps._arguments import as_seconds
+from embedps._client import Client
+from embedps._errors import SnapshotError
+from embedps._handles import Handle
+from embedps._snapshots import PATIENCE_S, Location
+from embedps._table import Table, renew
+
+T = TypeVar("T")
+
+
+def save(
+    state_dict: dict[str, Any],
+    path: Location,
+    client: Client,
+    *,
+    metadata: Any = None,
+    tables: Iterable[Table | str] | None = None,
+    process_group: Any = None,
+    timeout: float = PATIENCE_S,
+) -> Handle[None]:
+    """Saves `state_dict` and takes a snapshot, between two steps. Every rank must call it.
+
+    It returns once the dense parameters are written. Each rank goes on writing its share of the rows, and the
+    checkpoint is complete when every rank's handle is done.
+
+    Args:
+        state_dict: As for `torch.distributed.checkpoint.save`.
+        metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
+    """
+    # It takes a second to import.
+    from torch.distributed.checkpoint.state_dict_saver import save as save_dense
+
+    ranks, timeout = _Ranks(process_group), as_seconds(timeout)
+    ranks.together(lambda: client.flush(timeout))
+    dense, metadata = ranks.gather((f"dense-{uuid.uuid4().hex}", metadata))[0]
+    part = ranks.own, ranks.count
+    handle = ranks.together(
+        lambda: _snapshots.snapshot(client._connection, path, metadata, tables, part, timeout, dense)
+    )
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "torch.distributed is disabled")
+        save_dense(state_dict, checkpoint_id=os.path.join(path, dense), process_group=process_group)
+    return handle
+
+
+def load(
+    state_dict: dict[str, Any],
+    path: Location,
+    client: Client,
+    *,
+    process_group: Any = None,
+    timeout: float = PATIENCE_S,
+) -> Any:
+    """Loads `state_dict` in place and restores the rows. Returns the metadata. Every rank must call it.
+
+    Rank 0 restores, and needs the cluster's secret. If that fails the tables are as before, but `state_dict`
+    has been loaded.
+
+    Args:
+        state_dict: As for `torch.distributed.checkpoint.load`.
+    """
+    from torch.distributed.checkpoint.api import CheckpointException
+    from torch.distributed.checkpoint.state_dict_loader import load as load_dense
+
+    ranks, timeout = _Ranks(process_group), as_seconds(timeout)
+
+    def prepare() -> tuple[str, str]:
+        native, left_s = client._connection.in_order(timeout)
+        native.settle(left_s)
+        metadata, dense = _native.snapshot_notes(os.fspath(path))
+        if dense is None:
+            raise SnapshotError(f"the snapshot at {path} has no dense parameters; use client.restore")
+        return metadata, dense
+
+    def renew_all() -> None:
+        for table in client.tables(timeout).values():
+            renew(client._connection, table._native)
+
+    metadata, dense = ranks.together(prepare)
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", "torch.distributed is disabled|load_state_dict restores no rows")
+        try:
+            load_dense(state_dict, checkpoint_id=os.path.join(path, dense), process_group=process_group)
+        except CheckpointException as error:
+            raise SnapshotError(
+                f"no rows were restored, as the dense half cannot be loaded: {error}"
+            ) from error
+    ranks.together(lambda: client.restore(path, timeout) if ranks.own == 0 else None)
+    ranks.together(renew_all)
+    return json.loads(metadata)
+
+
+class _Ranks:
+    """Those of a process group, or this process alone if there is none."""
+
+    def __init__(self, group: Any) -> None:
+        self._group = group
+        is_one_of_many = distributed.is_available() and distributed.is_initialized()
+        self.own = distributed.get_rank(group) if is_one_of_many else 0
+        self.count = distributed.get_world_size(group) if is_one_of_many else 1
+
+    def gather(self, value: T) -> list[T]:
+        values = [value] * self.count
+        if self.count > 1:
+            distributed.all_gather_object(values, value, group=self._group)
+        return values
+
+    def together(self, step: Callable[[], T]) -> T:
+        """Waits until every rank has taken the step. If one fails all do, so none waits for it later."""
+        try:
+            result = step()
+        except Exception as error:
+            self.gather(str(error))
+            raise
+        failures: list[str | None] = self.gather(None)
+        for rank, failure in enumerate(failures):
+            if failure is not None:
+                raise SnapshotError(f"rank {rank} has failed: {failure}")
+        return result

@@ -1,0 +1,54 @@
+"""Storage that speaks the protocol of S3, for exports and snapshots."""
+
+import itertools
+import re
+import threading
+import urllib.request
+from typing import Any
+
+import pytest
+
+
+class S3:
+    """A bucket on loopback. Requests to `hanging_endpoint` can be held up from any one on."""
+
+    def __init__(self) -> None:
+        moto, serving = pytest.importorskip("moto.server"), pytest.importorskip("werkzeug.serving")
+        application = moto.DomainDispatcherApplication(moto.create_backend_app)
+        self.hang_after(0)
+
+        def hanging(*request: Any) -> Any:
+            if next(self._countdown) <= 0:
+                self.hangs.set()
+                self.wake.wait()
+            return application(*request)
+
+        self.servers = [
+            serving.make_server("127.0.0.1", 0, it, threaded=True) for it in (application, hanging)
+        ]
+        self.endpoint, self.hanging_endpoint = (f"http://127.0.0.1:{server.port}" for server in self.servers)
+        for server in self.servers:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.call("PUT", "")
+
+    def hang_after(self, requests: int) -> None:
+        self._countdown = itertools.count(requests, -1)
+        self.hangs, self.wake = threading.Event(), threading.Event()
+
+    def let_pass(self, requests: int) -> None:
+        """Those that hang already go on hanging."""
+        self._countdown = itertools.count(requests, -1)
+
+    def call(self, method: str, rest: str) -> str:
+        request = urllib.request.Request(f"{self.endpoint}/bucket{rest}", method=method)
+        with urllib.request.urlopen(request) as response:
+            return str(response.read().decode())
+
+    def digests(self, prefix: str) -> dict[str, str]:
+        listing = self.call("GET", f"?list-type=2&prefix={prefix}/")
+        return dict(re.findall(r"<Key>.*?/(.*?)</Key>.*?<ETag>(.*?)</ETag>", listing, re.DOTALL))
+
+    def close(self) -> None:
+        self.wake.set()
+        for server in self.servers:
+            server.shutdown()

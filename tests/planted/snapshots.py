@@ -1,0 +1,80 @@
+"""Bugs that let a snapshot mix steps, or a restore show or keep what it must not."""
+
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
+
+STEPS = "crates/protocol/src/snapshot.rs"
+RESTORE = "crates/export/src/restore.rs"
+POSITIONS = "crates/export/src/positions.rs"
+AS_THEY_WERE = RustTest("crates/table/tests/frozen.rs", "frozen_rows_are_read_as_they_were", "have changed")
+AT_ONCE = "staged_tables_are_hidden_until_all_take_their_places_at_once"
+
+BUGS = [
+    Bug(
+        "cut-misses-deletions",
+        "A row that is deleted after a cut is not put aside.",
+        [Edit("crates/table/src/pass.rs", "section.action != Action::Keep", "@ && section.dim > 0")],
+        AS_THEY_WERE,
+    ),
+    Bug(
+        "cut-misses-expiry",
+        "A row that expires after a cut is not put aside.",
+        [Edit("crates/table/src/store/removal.rs", "preserve(run.iter()", "@.take(0)")],
+        AS_THEY_WERE,
+    ),
+    Bug(
+        "cut-while-replaying",
+        "A replica takes a cut while it replays its log over newer pieces.",
+        [Edit(f"{GROUP}/cuts.rs", "matches!(self.stage, Stage::Joined { .. })", "@ || true")],
+        story("snapshots", "a_cut_is_the_same_on_every_replica_that_serves_it", "served wrongly"),
+    ),
+    Bug(
+        "snapshot-returns-early",
+        "`snapshot` returns before the shards are cut.",
+        [Edit("python/embedps/_snapshots.py", "transfer.wait_for_cut()", "pass")],
+        PythonTest(
+            "tests/test_snapshots.py",
+            "test_workers_that_meet_at_a_barrier_share_the_writing_of_exactly_that_step",
+            "another step",
+        ),
+    ),
+    Bug(
+        "parts-of-two-snapshots",
+        "Parts with different metadata are restored as one snapshot.",
+        [Edit(RESTORE, "part.about.notes == first.about.notes", "@ || true")],
+        RustTest(RESTORE, "parts_with_different_notes_are_not_one_snapshot", "taken for one"),
+    ),
+    Bug(
+        "positions-of-any-shard",
+        "Rows are dealt out anew though their shards hold different batches.",
+        [Edit(POSITIONS, "if find(one) != find(other)", "@ && false")],
+        RustTest(POSITIONS, "positions_that_differ_go_back_only_to_their_own_shards", "pass for agreeing"),
+    ),
+    Bug(
+        "staged-table-shows",
+        "A table that a restore is still loading can be opened.",
+        [Edit("crates/table/src/spec.rs", "table.staged.is_none()", "@ || true")],
+        RustTest(STEPS, AT_ONCE, "a staged table shows"),
+    ),
+    Bug(
+        "replaced-table-stays",
+        "A table that a restore has replaced still takes pushes.",
+        [Edit(STEPS, "!replaced.contains(&table.id)", "@ || true")],
+        RustTest(STEPS, AT_ONCE, "an old table stays"),
+    ),
+    Bug(
+        "late-restore-step",
+        "A late copy of a restore's first step empties what a later restore has loaded.",
+        [Edit(STEPS, "if tables_version == set.version", "if tables_version <= set.version")],
+        RustTest(STEPS, "a_late_step_changes_nothing", "a late step has changed"),
+    ),
+    Bug(
+        "restore-returns-early",
+        "A shard confirms a restore of which it has not heard.",
+        [Edit(f"{REPLICA}/node/requests.rs", "if tables_version > map.tables.version", "@ && false")],
+        story(
+            "snapshots",
+            "no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore",
+            "tables that it lacks",
+        ),
+    ),
+]

@@ -154,3 +154,11 @@ def test_workers_clip_alike(
     torch.multiprocessing.spawn(_clip_one_step, (cluster.address, name, tmp_path / "meeting"), nprocs=2)
     eventually(lambda: counter.table.pull([0, 1]).all(), "both workers' pushes")
     assert counter.table.pull([0, 1]).ravel().tolist() == pytest.approx([-1 / 6, -5 / 6], rel=1e-5)
+
+
+def test_the_norm_of_a_large_step_is_exact(client: embedps.Client, name: str, device: str) -> None:
+    module = Embedding(client.table(name, 256)).to(device)
+    optimizer = attach(torch.optim.SGD(module.parameters(), 1.0))
+    module(torch.arange(40_000)).backward(torch.full((40_000, 256), 0.1, device=device))
+    assert nn.utils.clip_grad_norm_(module.parameters(), 1.0).item() == pytest.approx(320, rel=1e-4)
+    optimizer.zero_grad()

@@ -34,8 +34,9 @@ class Held:
 
     def add(self, gradients: list[Gradient], grad: Tensor) -> None:
         self._gradients = merge([*self._gradients, *gradients])
-        norms = [torch.linalg.vector_norm(gradient.values).to(grad.device) for gradient in self._gradients]
-        grad.copy_(torch.linalg.vector_norm(torch.stack(norms)))
+        # Row by row first. A CPU takes a whole tensor's norm on one thread, and loses digits.
+        norms = [torch.linalg.vector_norm(each.values, dim=1).to(grad.device) for each in self._gradients]
+        grad.copy_(torch.cat(norms).square().sum().sqrt())
         self.after_pass(grad)
 
     def after_pass(self, grad: Tensor) -> None:

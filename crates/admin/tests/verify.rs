@@ -59,9 +59,7 @@ async fn serve(
             let accepted = embedps_net::accept(stream, own, &Credentials::default()).await;
             let Ok((_, Connection { mut reader, mut writer, .. })) = accepted else { return };
             while let Ok(Request { id, op, .. }) = reader.read().await {
-                let _ = writer
-                    .write(Response { id, leader: None, map_version: 0, map_claim: None, result: answer(op) })
-                    .await;
+                let _ = writer.write(Response::bare(id, answer(op))).await;
             }
         });
     }

@@ -11,6 +11,8 @@ pub struct Limits {
     pub resend: Duration,
     /// A node that leaves a probe unanswered for this long is steered round.
     pub silence: Duration,
+    /// All the clients of a node together probe it at most once in this time.
+    pub probe_spacing: Duration,
     /// An answer within this time earns retries back. With a laxer measure, clients fill their link's queue until it
     /// drops packets, and connections with them.
     pub prompt: Duration,
@@ -52,6 +54,7 @@ impl Default for Limits {
             max_backoff: Duration::from_millis(200),
             resend: Duration::from_secs(1),
             silence: Duration::from_millis(30),
+            probe_spacing: Duration::from_millis(2),
             prompt: Duration::from_millis(200),
             outage: Duration::from_secs(2),
             map_period: Duration::from_millis(250),

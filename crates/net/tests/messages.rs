@@ -15,6 +15,7 @@ fn rows(size: usize) -> Response {
         leader: None,
         map_version: 1,
         map_claim: None,
+        clients: 0,
         result: Ok(Answer::Rows(rows)),
     }
 }

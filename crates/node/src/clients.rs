@@ -34,6 +34,8 @@ const OVERHEAD_BYTES: usize = 256;
 /// Where the responses go.
 pub(crate) struct Clients {
     outlets: BTreeMap<ConnectionId, Outlet>,
+    /// How many of them each role has.
+    of_role: [u32; 3],
     /// For answers that have not been written yet.
     room: Pool,
     /// The part of it that read tokens cannot take.
@@ -85,15 +87,19 @@ impl Outlet {
 
 impl Clients {
     pub(crate) fn new(bound_bytes: usize) -> Self {
-        Self { outlets: BTreeMap::new(), room: Pool::new(bound_bytes), kept_bytes: bound_bytes / 2 }
+        let room = Pool::new(bound_bytes);
+        Self { outlets: BTreeMap::new(), of_role: [0; 3], room, kept_bytes: bound_bytes / 2 }
     }
 
     pub(crate) fn open(&mut self, id: ConnectionId, outlet: Outlet) {
+        self.of_role[outlet.role as usize] += 1;
         self.outlets.insert(id, outlet);
     }
 
     pub(crate) fn close(&mut self, id: ConnectionId) {
-        self.outlets.remove(&id);
+        if let Some(outlet) = self.outlets.remove(&id) {
+            self.of_role[outlet.role as usize] -= 1;
+        }
     }
 
     pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {
@@ -103,10 +109,10 @@ impl Clients {
     /// A client asks again for what it does not get.
     pub(crate) fn respond(&mut self, id: ConnectionId, response: Response) {
         let Some(outlet) = self.outlets.get(&id) else { return };
-        let Response { id, map_version, .. } = response;
-        let instead = |result| {
-            _ = outlet.outbox.send(Response { id, leader: None, map_version, map_claim: None, result })
-        };
+        let response = Response { clients: self.of_role[outlet.role as usize..].iter().sum(), ..response };
+        let Response { id, map_version, clients, .. } = response;
+        let instead =
+            |result| _ = outlet.outbox.send(Response { map_version, clients, ..Response::bare(id, result) });
         let encoded = encode(response);
         let bytes = encoded.byte_len();
         if !encoded.is_sendable() {
@@ -189,13 +195,7 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
             }
             let why = format!("this needs {needed}, and the client has {}", guest.role);
             let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-            let _ = open.outlet.outbox.send(Response {
-                id: request.id,
-                leader: None,
-                map_version: 0,
-                map_claim: None,
-                result,
-            });
+            let _ = open.outlet.outbox.send(Response::bare(request.id, result));
         }
     }
 }
@@ -205,13 +205,7 @@ mod tests {
     use super::*;
 
     fn rows() -> Response {
-        Response {
-            id: 0,
-            leader: None,
-            map_version: 0,
-            map_claim: None,
-            result: Ok(Answer::Rows(vec![0; 4000].into())),
-        }
+        Response::bare(0, Ok(Answer::Rows(vec![0; 4000].into())))
     }
 
     fn open(clients: &mut Clients, id: u64, role: Role, reserve: &Pool) -> Outlet {

@@ -30,8 +30,8 @@ pub struct Request {
     pub cluster: Option<ClusterId>,
     /// The client's choice; the response repeats it.
     pub id: u64,
-    /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. The follower may hold the
-    /// acknowledgement of a push for the client's next pull.
+    /// Asks a follower to pass it on, if it is [`Op::relayable_to`] a leader. Pushes that come together in this
+    /// way are acknowledged together.
     pub relay: bool,
     /// What is asked.
     pub op: Op,
@@ -156,8 +156,17 @@ pub struct Response {
     pub map_version: u64,
     /// Beside an [`Answer::Map`] or an [`Answer::Table`], for the map that it comes from.
     pub map_claim: Option<Box<SignedClaim>>,
+    /// How many clients the node has, not counting those with a lesser role. They share its time for probes.
+    pub clients: u32,
     /// The answer, or why this node gives none now.
     pub result: Result<Answer, Decline>,
+}
+
+impl Response {
+    /// One that says nothing but its result.
+    pub fn bare(id: u64, result: Result<Answer, Decline>) -> Self {
+        Self { id, leader: None, map_version: 0, map_claim: None, clients: 0, result }
+    }
 }
 
 /// Of two hints, the one with the greater term is the newer.

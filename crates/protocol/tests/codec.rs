@@ -92,7 +92,7 @@ fn a_message_decodes_from_exactly_its_own_bytes() {
     });
     for result in [Ok(Answer::Rows("rows".into())), Ok(Answer::Done), Err(Decline::Redirect("host:2".into()))]
     {
-        check(Response { id: u64::MAX, leader: None, map_version: 3, map_claim: None, result });
+        check(Response { map_version: 3, clients: 300, ..Response::bare(u64::MAX, result) });
     }
 }
 

@@ -43,6 +43,8 @@ pub struct Limits {
     pub turn: Duration,
     /// Or sooner, once this much waits in entries.
     pub turn_bytes: usize,
+    /// How long an acknowledgement may wait for those of the pushes that were relayed with it.
+    pub bundle_patience: Duration,
     /// How long a leader keeps room for a push that it has granted.
     pub grant_lifetime: Duration,
     /// The time over which the rate of confirmations is counted. At most this time's worth of entries is under way.
@@ -179,6 +181,7 @@ impl Default for Limits {
             slow_memory: Duration::from_secs(30),
             turn: Duration::from_millis(15),
             turn_bytes: 1 << 20,
+            bundle_patience: Duration::from_millis(110),
             grant_lifetime: Duration::from_millis(500),
             rate_period: Duration::from_millis(200),
             congestion_period: Duration::from_secs(2),

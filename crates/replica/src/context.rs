@@ -16,6 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
+use crate::push::Bundles;
 use crate::reserve::Reserve;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
@@ -40,7 +41,7 @@ pub(crate) struct Asker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
     Direct,
-    /// The client uses this node as a relay, and will most likely soon pull from it.
+    /// The client uses this node as a relay.
     Gathered,
     /// The connection is one of that process's.
     Relay {
@@ -82,6 +83,7 @@ pub(crate) struct Context {
     pub(crate) links: Links,
     /// For each node that has relayed a push, its process.
     pub(crate) relays: BTreeMap<u64, Address>,
+    pub(crate) bundles: Bundles,
     /// The connections that have brought an offer, and are still open.
     pub(crate) offerers: BTreeSet<ConnectionId>,
     /// Applied by the node's replica of the catalog, and not yet by the node.
@@ -129,6 +131,7 @@ impl Context {
             outputs: Vec::new(),
             notes: Vec::new(),
             relays: BTreeMap::new(),
+            bundles: Bundles::new(config.limits.turn, config.limits.bundle_patience),
             offerers: BTreeSet::new(),
             deltas: Vec::new(),
             last_ticket: 0,
@@ -216,7 +219,8 @@ impl Context {
         map_claim: Option<Box<SignedClaim>>,
         result: Result<Answer, Decline>,
     ) {
-        let response = Response { id: to.id, leader, map_version: self.map_version(), map_claim, result };
+        let response =
+            Response { leader, map_version: self.map_version(), map_claim, ..Response::bare(to.id, result) };
         match to.route {
             Route::Relay { process } => {
                 if let Some(node) = self.relays.get(&process).cloned() {
@@ -224,7 +228,11 @@ impl Context {
                     self.send(&node, Note::Relayed { process, connection: to.connection.0, response });
                 }
             }
-            Route::Direct | Route::Gathered => self.outputs.push(Output::Response(to.connection, response)),
+            Route::Direct => self.outputs.push(Output::Response(to.connection, response)),
+            Route::Gathered => {
+                let send = |response| self.outputs.push(Output::Response(to.connection, response));
+                self.bundles.answer(to.connection, response, send);
+            }
         }
     }
 

@@ -302,6 +302,7 @@ impl World {
     }
 
     fn respond(&mut self, node: usize, to: Host, response: Response) {
+        let response = Response { clients: self.plan.workload.workers as u32, ..response };
         self.witness.saw_response(self.now, node, to, &response);
         self.transmit((Host::Node(node), to, Lane::Control), response, |response| match to {
             Host::Worker(worker) => Event::Worker(worker, WorkerEvent::Response(node, response)),

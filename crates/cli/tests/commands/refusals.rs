@@ -37,8 +37,7 @@ fn garbage_ends_its_connection_and_nothing_else() {
             embedps_net::connect(address, Callee::Seed, Purpose::Client, &Credentials::from_env().unwrap())
                 .await
                 .unwrap();
-        let no_request =
-            Response { id: 99, leader: None, map_version: 0, map_claim: None, result: Ok(Answer::Done) };
+        let no_request = Response::bare(99, Ok(Answer::Done));
         connection.writer.write(no_request).await.unwrap();
         assert!(connection.reader.read::<Response>().await.is_err());
     });

@@ -225,7 +225,7 @@ impl Core {
         }
         let cx = &mut self.cx;
         cx.now = now;
-        if cx.nodes.heard(from) {
+        if cx.nodes.heard(from, response.clients) {
             cx.wake_all();
         }
         if let Ok(Answer::Rows(rows)) = &response.result {

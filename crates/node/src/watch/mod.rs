@@ -237,6 +237,7 @@ mod tests {
                 leader: None,
                 map_version: 0,
                 map_claim: None,
+                clients: 0,
                 result: Ok(Answer::Rows("".into())),
             };
             watch.output(at(100 * id + 7), &Output::Response(client, rows));

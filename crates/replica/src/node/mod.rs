@@ -330,6 +330,8 @@ impl Node {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);
         }
+        let Context { bundles, outputs, now, .. } = &mut self.cx;
+        outputs.extend(bundles.tick(*now).map(|(to, response)| Output::Response(to, response)));
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.tend_cluster();

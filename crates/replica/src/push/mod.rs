@@ -3,6 +3,7 @@
 //! [`unanswered`], and [`aging`] keeps its rows from expiring.
 
 mod aging;
+mod bundles;
 mod journal;
 mod proposal;
 mod refusals;
@@ -12,6 +13,7 @@ mod unanswered;
 pub(crate) mod writers;
 
 pub(crate) use self::aging::Aging;
+pub(crate) use self::bundles::Bundles;
 pub(crate) use self::journal::Journal;
 pub(crate) use self::proposal::Proposal;
 pub(crate) use self::unanswered::{Outcome, Pending, Unanswered};

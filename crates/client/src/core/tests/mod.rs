@@ -58,6 +58,7 @@ struct Story {
     /// What the nodes say beside their answers.
     leader: LeaderHint,
     map: ClusterMap,
+    clients: u32,
     maps_sent: usize,
     /// All other requests, and all other outputs, since they were last taken.
     sent: Vec<Sent>,
@@ -73,6 +74,7 @@ impl Story {
             swallowed: Vec::new(),
             leader: LeaderHint { term: 1, node: "a".into() },
             map: map(shards),
+            clients: 1,
             maps_sent: 0,
             sent: Vec::new(),
             ended: Vec::new(),
@@ -115,7 +117,7 @@ impl Story {
         self.core.handle_response(
             self.now,
             node,
-            Response { id: request.id, leader, map_version, map_claim: None, result },
+            Response { id: request.id, leader, map_version, map_claim: None, clients: self.clients, result },
         );
         self.settle();
     }

@@ -34,7 +34,7 @@ const MAX_RETRANSMIT_MS: libc::c_int = 2000;
 const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// An idle connection is probed after this long. That only clears away dead ones that nobody uses, and a node
 /// may have thousands.
-const PROBE_AFTER: Duration = Duration::from_secs(15);
+const PROBE_AFTER: Duration = Duration::from_secs(60);
 /// For each address of a host. The kernel tries again after a second; later tries come too rarely to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

@@ -102,8 +102,7 @@ impl Client {
         };
         client.driver().wait_until(timeout, check).await?;
 
-        let (sender, verdict) = oneshot::channel();
-        client.driver().spawn(seeds::compare(client.driver().clone(), seeds, client.map().cluster, sender));
+        let verdict = seeds::start(client.driver(), seeds, &client.map());
         match tokio::time::timeout(timeout.saturating_sub(started.elapsed()), verdict).await {
             Ok(Ok(error)) => Err(Error::Connect(error.to_string())),
             _ => Ok(client),

@@ -2,12 +2,14 @@
 //!
 //! The first node to send a map decides which cluster a client uses. If the list spans two, that is chance, and the
 //! workers of one job would train different tables. So every seed is asked for its cluster until it has named one.
+//! Those that the map names as members will hardly name another, and thousands of workers may be calling them just now,
+//! so they are asked later.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Purpose, TwoClusters};
-use embedps_protocol::{Address, ClusterId};
+use embedps_protocol::{Address, ClusterId, ClusterMap};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -16,15 +18,34 @@ use super::driver::Driver;
 /// How long a seed that hangs holds up `connect`. It doubles with each later try, and so does the pause.
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const MAX_PATIENCE: Duration = Duration::from_secs(32);
+/// Members are asked at a random time within this.
+const MEMBERS_SPREAD: Duration = Duration::from_secs(60);
 
-/// `first_verdict` gets what the first try shows, or is dropped if that is nothing wrong.
-pub(super) async fn compare(
+/// Starts the comparison. The result gets what the first try shows, or is dropped if that is nothing wrong.
+pub(super) fn start(
+    driver: &Arc<Driver>,
+    seeds: Vec<Address>,
+    map: &ClusterMap,
+) -> oneshot::Receiver<TwoClusters> {
+    let (members, strangers): (Vec<_>, _) = seeds.into_iter().partition(|seed| map.nodes.contains_key(seed));
+    let (sender, verdict) = oneshot::channel();
+    driver.spawn(compare(driver.clone(), strangers, map.cluster, Some(sender)));
+    let delay = Duration::from_millis(embedps_net::random() % MEMBERS_SPREAD.as_millis() as u64);
+    let later = compare(driver.clone(), members, map.cluster, None);
+    driver.spawn(async move {
+        sleep(delay).await;
+        later.await;
+    });
+    verdict
+}
+
+async fn compare(
     driver: Arc<Driver>,
     mut seeds: Vec<Address>,
     ours: ClusterId,
-    first_verdict: oneshot::Sender<TwoClusters>,
+    mut first_verdict: Option<oneshot::Sender<TwoClusters>>,
 ) {
-    let (mut first_verdict, mut patience) = (Some(first_verdict), FIRST_PATIENCE);
+    let mut patience = FIRST_PATIENCE;
     while !seeds.is_empty() {
         let met = embedps_net::meet(seeds.clone(), Purpose::Client, &driver.credentials, patience).await;
         let waiter = first_verdict.take();

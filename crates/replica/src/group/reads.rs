@@ -139,8 +139,8 @@ impl Replica {
         self.respond(cx, asker, Err(decline));
     }
 
-    pub(crate) fn handle_barrier(&mut self, cx: &mut Context, asker: Asker) {
-        let barrier = Barrier { asker, round: cx.links.rounds.next(), arrived: cx.now };
+    pub(crate) fn handle_barrier(&mut self, cx: &mut Context, asker: Asker, have: u64) {
+        let barrier = Barrier { asker, round: cx.links.rounds.next(), arrived: cx.now, have };
         let decline = if self.leader.is_none() {
             self.why_not(cx, Decline::NotLeader)
         } else if cx.stopping {
@@ -154,7 +154,7 @@ impl Replica {
     }
 
     pub(super) fn serve_barriers(&mut self, cx: &mut Context) {
-        while let Some(Barrier { asker, round, arrived }) = self.barriers.oldest() {
+        while let Some(Barrier { asker, round, arrived, have }) = self.barriers.oldest() {
             // One round serves all who wait, and the next is begun only when that is over.
             if !self.proofs.has_begun(round) && !self.proofs.has_proven(round) && self.can_prove(cx) {
                 cx.links.rounds.begin();
@@ -166,6 +166,7 @@ impl Replica {
                 Err(Decline::NotLeader)
             } else if self.proofs.has_proven(round) {
                 Ok(match &self.state.map {
+                    Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),
                     Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),
                     None => Answer::Saved {
                         claim: cx.sign(self.shard, self.claim_at(self.applied_position())),

@@ -120,10 +120,10 @@ impl Node {
                     .hand_to(shard, |replica, cx| replica.read_cut_writers(cx, asker, (key, index), skip));
             }
             Op::Barrier { shard } => {
-                return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker));
+                return self.hand_to(shard, |replica, cx| replica.handle_barrier(cx, asker, 0));
             }
-            Op::LatestMap { .. } => {
-                return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker));
+            Op::LatestMap { have } => {
+                return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker, have));
             }
             Op::Recover { .. } if self.cx.stopping => return Some(Err(Decline::Stopping)),
             Op::Map { have, claims } => {

@@ -19,6 +19,8 @@ pub(crate) struct Barrier {
     /// The first round that begins after its arrival.
     pub(crate) round: u64,
     pub(crate) arrived: Time,
+    /// The version of the asker's map, which need not be sent again. Thousands of workers open their tables at once.
+    pub(crate) have: u64,
 }
 
 impl Barriers {

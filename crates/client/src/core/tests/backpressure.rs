@@ -75,6 +75,15 @@ fn leaders_that_all_hold_a_push_are_asked_little_and_sent_no_copy() {
 }
 
 #[test]
+fn thousands_of_clients_together_probe_a_node_at_a_bounded_rate_even_if_it_tells_of_no_backlog() {
+    let mut overload = Overload::new();
+    (overload.has_backlog, overload.story.clients) = (false, 3000);
+    overload.run(12_000, false);
+    assert!(overload.questions <= 2 * 3 * SHARDS as usize, "{} questions", overload.questions);
+    assert!(overload.fail_over_ms() <= 6000);
+}
+
+#[test]
 fn a_push_that_was_lost_meanwhile_is_sent_again_in_the_end() {
     let mut overload = Overload::new();
     overload.run(30_000, false);

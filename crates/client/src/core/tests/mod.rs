@@ -5,6 +5,7 @@ mod catalog;
 mod detour;
 mod entry;
 mod many_faults;
+mod precedence;
 mod pulls;
 mod pushes;
 mod slow_link;

@@ -15,7 +15,6 @@ use std::time::Duration;
 use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, ClusterMap, Decline};
 use embedps_table::{Table, TableSpec};
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};

@@ -31,6 +31,7 @@ nav:
       - python.md
       - inference.md
       - snapshots.md
+      - following.md
       - export.md
   - Operate:
       - operations.md

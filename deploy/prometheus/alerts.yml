@@ -31,6 +31,21 @@ groups:
         annotations:
           summary: "No node of {{ $labels.job }} answers"
 
+      - alert: EmbedpsFollowerBehind
+        expr: embedps_follow_lag_seconds > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The copy of table {{ $labels.table }} is {{ $value | humanize }} s behind; see the log of {{ $labels.instance }}"
+
+      # A follower that is gone reports no lag.
+      - alert: EmbedpsFollowerDown
+        expr: max by (job) (up{job=~"follow.*"}) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "No follower of {{ $labels.job }} answers, so its copies grow old"
+
       - alert: EmbedpsOutOfMemory
         expr: embedps_out_of_memory == 1
         for: 30s

@@ -120,3 +120,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="EmbedpsCertificateExpiresSoon", instance="a"}', value: 1}
           - {labels: '{alertname="EmbedpsCredentialsRejected", instance="a"}', value: 1}
+
+  - name: one table's follower is stuck, another rides out a failover, and a third follower is gone
+    interval: 30s
+    input_series:
+      - {series: 'embedps_follow_lag_seconds{job="follow", table="stuck"}', values: 0.3+30x6}
+      - {series: 'embedps_follow_lag_seconds{job="follow", table="well"}', values: 0.3 0.3 0.3 0.3 0.3 0.3 12}
+      - {series: 'up{job="follow", instance="a"}', values: 1x6}
+      - {series: 'up{job="follow", instance="fenced"}', values: 0x6}
+      - {series: 'up{job="follow-gone", instance="b"}', values: 1 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, job, table) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsFollowerBehind", job="follow", table="stuck"}', value: 1}
+          - {labels: '{alertname="EmbedpsFollowerDown", job="follow-gone"}', value: 1}

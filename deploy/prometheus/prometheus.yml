@@ -7,3 +7,7 @@ scrape_configs:
   - job_name: embedps
     static_configs:
       - targets: ["host-a:7480", "host-b:7480", "host-c:7480"]
+  # One job for each `embedps follow --http`, with a name that starts with "follow".
+  # - job_name: follow
+  #   static_configs:
+  #     - targets: ["host-d:7481"]

@@ -7,6 +7,7 @@ that must then fail, and the words with which it must. A build error or any othe
 from planted import (
     data,
     early_commit,
+    following,
     identities,
     pushes,
     reads,
@@ -32,6 +33,7 @@ BUGS = [
         data,
         identities,
         snapshots,
+        following,
     )
     for bug in kind.BUGS
 ]

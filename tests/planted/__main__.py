@@ -54,9 +54,15 @@ class Copy:
                 file.parent.mkdir(parents=True, exist_ok=True)
                 file.write_bytes(content)
 
-    def run(self, check: Seeds | RustTest | PythonTest) -> tuple[str, str | None]:
-        """What the check printed, and the line in which it failed as it should, if it did."""
-        match check:
+    def build_command(self) -> str:
+        build = ["cargo", "build", "--quiet", "--release", "--locked", "-p", "embedps-cli"]
+        subprocess.run(build, cwd=self.folder, env=self.environment, check=True)
+        return str(self.folder.parent / "release/embedps")
+
+    def run(self, bug: Bug) -> tuple[str, str | None]:
+        """What its check printed, and the line in which it failed as it should, if it did."""
+        environment = self.environment
+        match bug.caught_by:
             case Seeds(says, mode):
                 command = ["cargo", "run", "--release", "--locked", "-p", "embedps-sim", "--"]
                 command += [f"--seeds={SEEDS}", f"--threads={self.cores}", f"--stop-at={says}"]
@@ -68,12 +74,14 @@ class Copy:
                 command += ["--lib" if folder == "src" else f"--test={target}", name]
                 failure = rf"^thread '\S*{name}'.* panicked at .*\n(.*(?:{says}).*)"
             case PythonTest(file, name, says):
+                if any(edit.path.endswith(".rs") for edit in bug.edits):
+                    environment = {**environment, "EMBEDPS_PROGRAM": self.build_command()}
                 command = [sys.executable, "-m", "pytest", f"{file}::{name}"]
                 failure = rf"^E +(.*(?:{says}).*)"
         done = subprocess.run(
             command,
             cwd=self.folder,
-            env=self.environment,
+            env=environment,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
@@ -104,7 +112,7 @@ def main() -> int:
         copy, began = copies.get(), time.monotonic()
         try:
             copy.plant(bug)
-            output, evidence = copy.run(bug.caught_by)
+            output, evidence = copy.run(bug)
         finally:
             copies.put(copy)
         log = SCRATCH / f"{bug.name}.log"

@@ -45,7 +45,7 @@ class RustTest:
 
 @dataclass(frozen=True)
 class PythonTest:
-    """The same for pytest. It runs the unchanged server and native module, so the bug must be in Python."""
+    """The same for pytest. It runs the unchanged native module, so the bug must not be in that."""
 
     file: str
     name: str

@@ -1,10 +1,12 @@
 //! One request to one node, with a short timeout, over a connection that is kept for the next.
 
-use std::sync::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Error, Purpose};
 use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
+use tokio::sync::Semaphore;
 
 /// For what a node answers from memory.
 pub(crate) const QUICK: Duration = Duration::from_secs(2);
@@ -12,6 +14,8 @@ pub(crate) const QUICK: Duration = Duration::from_secs(2);
 pub(crate) const SLOW: Duration = Duration::from_secs(5);
 /// With those in use, this stays under the usual limit of 1,024 descriptors.
 const MAX_IDLE_CONNECTIONS: usize = 256;
+/// For [`Links::ask_in_turn`]. Each takes a connection, of which a node allows a read token few.
+const MAX_TURNS_PER_NODE: usize = 8;
 
 /// The node's answer, why it gave none, or why it was not heard.
 type Reply = Result<Result<Answer, Decline>, Error>;
@@ -19,11 +23,12 @@ type Reply = Result<Result<Answer, Decline>, Error>;
 pub(crate) struct Links {
     credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
+    turns: Mutex<BTreeMap<Address, Arc<Semaphore>>>,
 }
 
 impl Links {
     pub(crate) fn new(credentials: Credentials) -> Self {
-        Self { credentials, idle: Mutex::default() }
+        Self { credentials, idle: Mutex::default(), turns: Mutex::default() }
     }
 
     /// Asks the node of exactly this name.
@@ -35,6 +40,25 @@ impl Links {
         timeout: Duration,
     ) -> Reply {
         self.call(node, Callee::Member(cluster), op, timeout).await
+    }
+
+    /// As [`Links::ask`], for a caller that may have any number of requests at once. The wait counts towards the timeout.
+    pub(crate) async fn ask_in_turn(
+        &self,
+        node: &Address,
+        cluster: ClusterId,
+        op: Op,
+        timeout: Duration,
+    ) -> Reply {
+        let turns = {
+            let mut all = self.turns.lock().expect("nothing panics under this lock");
+            all.entry(node.clone()).or_insert_with(|| Semaphore::new(MAX_TURNS_PER_NODE).into()).clone()
+        };
+        let asking = async {
+            let _turn = turns.acquire().await;
+            self.ask(node, Some(cluster), op, timeout).await
+        };
+        tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))
     }
 
     /// Who is at each of these addresses, as far as that shows quickly.

@@ -87,7 +87,7 @@ impl Feed {
                 let node = &voters[(shard.0 as usize + usize::from(self.turn)) % voters.len()];
                 let (claims, query) = (self.seen.into_iter().chain(barrier).collect(), self.query(request));
                 let op = Op::Changes { shard, claims, query: query.into() };
-                match admin.links.ask(node, Some(map.cluster), op, timeout).await {
+                match admin.links.ask_in_turn(node, map.cluster, op, timeout).await {
                     Ok(Ok(Answer::Changes { claim, page: Some(page) })) => {
                         let begins = self.bookmark.is_none();
                         if begins || self.reads.is_multiple_of(READS_PER_REMINDER) {
@@ -146,11 +146,11 @@ async fn barrier_of(
     if voters.is_empty() {
         return Err("it has no voter".into());
     }
-    let ask = async |node| match admin.links.ask(node, Some(map.cluster), Op::Barrier { shard }, QUICK).await
-    {
-        Ok(Ok(Answer::Saved { claim, .. })) => Ok(claim),
-        other => Err(excuse(node, other)),
-    };
+    let ask =
+        async |node| match admin.links.ask_in_turn(node, map.cluster, Op::Barrier { shard }, QUICK).await {
+            Ok(Ok(Answer::Saved { claim, .. })) => Ok(claim),
+            other => Err(excuse(node, other)),
+        };
     select_ok(voters.iter().map(|node| Box::pin(ask(node)))).await.map(|(claim, _)| claim)
 }
 
@@ -165,6 +165,6 @@ fn remind<'a>(
         let query = ChangeQuery { table, after: None, wire, max_bytes: 0, to_check: Bytes::new() };
         let op = Op::Changes { shard, claims: Arc::default(), query: query.into() };
         let (admin, node, cluster) = (admin.clone(), node.clone(), map.cluster);
-        tokio::spawn(async move { drop(admin.links.ask(&node, Some(cluster), op, SLOW).await) });
+        tokio::spawn(async move { drop(admin.links.ask_in_turn(&node, cluster, op, SLOW).await) });
     }
 }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Answer, ClusterMap, CutStep, Op, ShardId, SignedClaim, WriterPage, WriterState};
+use embedps_protocol::{
+    Answer, ClusterMap, CutStep, HistoryId, Op, ShardId, SignedClaim, WriterPage, WriterState,
+};
 use embedps_table::{Cursor, TableId};
 
 use crate::caller::Caller;
@@ -94,6 +96,11 @@ impl<'a> Scan<'a> {
     /// Whose rows it reads.
     pub fn shard(&self) -> ShardId {
         self.caller.shard
+    }
+
+    /// That of the leader which let it begin. After a `recover`, the map may take a moment longer to say so.
+    pub fn history(&self) -> HistoryId {
+        self.claim.claim.history
     }
 
     /// The bytes of the [`embedps_table::batch::Page`] that starts here.

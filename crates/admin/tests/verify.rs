@@ -1,12 +1,13 @@
 //! `verify` against scripted nodes, because real replicas cannot be made to differ.
 
 mod fixtures;
+mod scripted;
 
 use std::time::Duration;
 
 use embedps_admin::{Admin, Verdict};
-use embedps_net::{Connection, Credentials};
-use embedps_protocol::{Answer, Decline, Identity, MapUpdate, Op, Request, Response};
+use embedps_net::Credentials;
+use embedps_protocol::{Answer, Decline, MapUpdate, Op};
 use embedps_table::{Cursor, Digest, TableId};
 use tokio::net::TcpListener;
 
@@ -26,7 +27,7 @@ async fn verdict_with(third_node: Script) -> Verdict {
 
     for ((listener, name), script) in listeners.into_iter().zip(nodes).zip([FAITHFUL, FAITHFUL, third_node]) {
         let (map, report) = (fixtures::map(nodes), fixtures::well(nodes).remove(&name.into()).unwrap());
-        tokio::spawn(serve(listener, move |op| match op {
+        tokio::spawn(scripted::serve(listener, move |op| match op {
             Op::Map { .. } => Ok(Answer::Map(MapUpdate::Whole(map.clone().into()))),
             Op::Inspect => Ok(Answer::Report(report.clone().into())),
             Op::StartDigest { from, .. } => {
@@ -45,24 +46,6 @@ async fn verdict_with(third_node: Script) -> Verdict {
     let mut verification = admin.verify(Duration::ZERO).await.unwrap();
     assert_eq!(verification.is_identical(), matches!(verification.shards[..], [Verdict::Identical { .. }]));
     verification.shards.remove(0)
-}
-
-async fn serve(
-    listener: TcpListener,
-    answer: impl Fn(Op) -> Result<Answer, Decline> + Clone + Send + 'static,
-) {
-    while let Ok((stream, _)) = listener.accept().await {
-        let answer = answer.clone();
-        let own =
-            Identity { name: listener.local_addr().unwrap().to_string().as_str().into(), cluster: None };
-        tokio::spawn(async move {
-            let accepted = embedps_net::accept(stream, own, &Credentials::default()).await;
-            let Ok((_, Connection { mut reader, mut writer, .. })) = accepted else { return };
-            while let Ok(Request { id, op, .. }) = reader.read().await {
-                let _ = writer.write(Response::bare(id, answer(op))).await;
-            }
-        });
-    }
 }
 
 #[tokio::test]

@@ -87,6 +87,12 @@ pub(crate) enum Command {
     ///
     /// Rows made since are gone, and other tables stay. A restore that fails or is interrupted changes nothing.
     Restore(crate::transfer::Restore),
+    /// Keep tables of a second cluster level with those of the first, until Ctrl-C
+    ///
+    /// It sends changed rows and deletions, without optimizer state, and deletes rows at --to that --from lacks.
+    /// Its place is kept at --to, so it can be killed and started again anywhere. A second follower of the same
+    /// table ends the first.
+    Follow(crate::follow::Follow),
     /// Print a token that can only train, or only read, for a client's $EMBEDPS_TOKEN
     ///
     /// It is derived from the cluster's secret, and lasts as long as that does. With several secrets it prints
@@ -300,7 +306,7 @@ pub(crate) struct Token {
 pub(crate) enum TokenRole {
     /// Read, create tables, and change their rows and learning rates
     Train,
-    /// Pull, export and see the status
+    /// Pull, export, read changes and see the status
     Read,
 }
 
@@ -344,7 +350,7 @@ fn forced(text: &str) -> Result<Force, String> {
     }
 }
 
-fn address(text: &str) -> Result<Address, &'static str> {
+pub(crate) fn address(text: &str) -> Result<Address, &'static str> {
     match text.trim().rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.trim().into()),
         _ => Err("expected HOST:PORT, such as 10.0.0.1:7400"),

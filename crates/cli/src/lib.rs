@@ -5,6 +5,7 @@
 
 mod admin;
 mod args;
+mod follow;
 mod serve;
 mod transfer;
 mod up;
@@ -51,6 +52,7 @@ pub fn run(this: Vec<OsString>, args: impl IntoIterator<Item = OsString>) -> i32
         Command::Import(args) => block_on(transfer::import(args)),
         Command::Snapshot(args) => block_on(transfer::snapshot(args)),
         Command::Restore(args) => block_on(transfer::restore(args)),
+        Command::Follow(args) => block_on(follow::run(args)),
         Command::Token(args) => admin::token(args),
         Command::Demo => passed(embedps_bench::demo(&this)),
         Command::Bench(args) => passed(embedps_bench::bench(&args, &this)),

@@ -41,6 +41,7 @@ use tokio::task::LocalSet;
 use crate::clients::Clients;
 use crate::driver::{Driver, Signals};
 use crate::express::Express;
+pub use crate::http::serve_metrics;
 use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;

@@ -94,6 +94,25 @@ pub(crate) fn spawn(
         .route("/healthz", get(health))
         .route("/readyz", get(ready))
         .with_state(Arc::new(site));
+    serve(listener, connections, credentials, routes)
+}
+
+/// Serves `/metrics` alone, without TLS, until the process ends. It is for a command that runs long and is no node.
+pub fn serve_metrics(
+    listener: TcpListener,
+    text: impl Fn() -> String + Clone + Send + Sync + 'static,
+) -> io::Result<()> {
+    const CONNECTIONS: usize = 64;
+    let metrics = get(move || std::future::ready(([(CONTENT_TYPE, OPEN_METRICS)], text())));
+    serve(listener, CONNECTIONS, Credentials::default(), Router::new().route("/metrics", metrics))
+}
+
+fn serve(
+    listener: TcpListener,
+    connections: usize,
+    credentials: Credentials,
+    routes: Router,
+) -> io::Result<()> {
     lobby::spawn("http", listener, connections, move |stream, _, _| {
         let answering = answer(stream, credentials.clone(), routes.clone());
         // Anybody may ask here, so an answer shows nothing about the caller.

@@ -1,0 +1,76 @@
+//! `follow`: its arguments, whose comments are its `--help`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use embedps_client::{Config, Sources};
+use embedps_follow::{Metrics, Options};
+use embedps_protocol::Address;
+use embedps_table::{Storage, Wire};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::Outcome;
+use crate::args::{address, duration};
+
+#[derive(Args)]
+pub(crate) struct Follow {
+    /// The tables to follow [default: all, and those that are created later]
+    #[arg(value_name = "TABLE")]
+    tables: Vec<String>,
+    /// Any nodes of the cluster that is trained, separated by commas
+    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    from: Vec<Address>,
+    /// Any nodes of the cluster that gets the rows
+    #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    to: Vec<Address>,
+    /// A file with a token for --from; a read token is enough [default: $EMBEDPS_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    from_token_file: Option<PathBuf>,
+    /// A file with a token for --to; a train token is enough [default: $EMBEDPS_TOKEN]
+    #[arg(long, value_name = "FILE")]
+    to_token_file: Option<PathBuf>,
+    /// How the rows travel from --from: float32, bfloat16 or int8
+    #[arg(long, default_value_t)]
+    wire: Wire,
+    /// How the tables at --to hold their rows: float32 or float16 [default: as at --from]
+    #[arg(long)]
+    storage: Option<Storage>,
+    /// How often to ask for changes; a row is sent once for all its pushes in between
+    #[arg(long, value_name = "TIME", default_value = "400ms", value_parser = interval)]
+    interval: Duration,
+    /// Serve /metrics here, the lag among them
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    http: Option<Address>,
+}
+
+pub(crate) async fn run(args: Follow) -> Outcome {
+    let Follow { tables, from, to, from_token_file, to_token_file, wire, storage, interval, http } = args;
+    let (from, to) = (config(from, from_token_file), config(to, to_token_file));
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let metrics = Metrics::default();
+    if let Some(address) = http {
+        let listener = tokio::net::TcpListener::bind(address.as_str()).await;
+        let listener = listener.map_err(|error| format!("cannot listen on {address}: {error}"))?;
+        let metrics = metrics.clone();
+        embedps_node::serve_metrics(listener, move || metrics.text())?;
+    }
+    // It may be ended at any moment, so there is nothing to finish.
+    tokio::select! {
+        Err(error) = embedps_follow::follow(Options { from, to, tables, interval, wire, storage }, &metrics) => Err(error.into()),
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn config(addresses: Vec<Address>, token_file: Option<PathBuf>) -> Config {
+    let mut config = Config::new(addresses);
+    if token_file.is_some() {
+        config.credentials = Sources { token: None, token_file, ..config.credentials };
+    }
+    config
+}
+
+fn interval(text: &str) -> Result<Duration, &'static str> {
+    Some(duration(text)?).filter(|it| *it >= Duration::from_millis(10)).ok_or("it must be at least 10ms")
+}

@@ -1,0 +1,281 @@
+//! Keeps one table level with its source, in rounds, for as long as both remain the tables that they were.
+//!
+//! No row is put over a newer one, because of three rules.
+//!
+//! - A shard's pages follow each other in the order of its log ([`Feed`]), and each is saved before the next is asked for.
+//! - The claim of a page is saved before its rows are sent. So whoever takes over reads nothing older than they are.
+//! - Whoever takes over has fenced this process on every shard before it reads those claims.
+//!
+//! No change is missed, because a bookmark is saved only after the rows up to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use embedps_admin::{Feed, FeedPage, FeedRequest};
+use embedps_client::{Client, Edit, Keys};
+use embedps_protocol::{ClusterMap, MAX_STALENESS, Refusal, ShardId};
+use embedps_table::{Changes, Table, mix};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::follower::Ends;
+use crate::leftovers::Search;
+use crate::metrics::Meter;
+use crate::record::{self, Record};
+use crate::writer::histories;
+use crate::{Error, PATIENCE, page_bytes};
+
+/// A record is saved this often even if nothing changes, which is how an idle follower learns that it is fenced.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// How often it looks whether more of the copy's IDs have been listed.
+const LISTING_PERIOD: Duration = Duration::from_millis(10);
+/// In one push, so that any node takes it.
+const MAX_EDIT_BYTES: usize = 8 << 20;
+
+pub(crate) struct Copy<'a> {
+    ends: &'a Arc<Ends>,
+    /// The writer of this table.
+    client: &'a Client,
+    meter: &'a Meter,
+    original: Table,
+    table: Table,
+    records: Table,
+    /// What all shards' records have in common.
+    blank: Record,
+    shards: Vec<Shard>,
+    reads: JoinSet<Read>,
+    search: Option<Search>,
+    saved_at: Instant,
+}
+
+/// One of the source's.
+struct Shard {
+    feed: Feed,
+    /// Its record as it was last saved.
+    saved: Option<Record>,
+    leftovers: Leftovers,
+    is_reading: bool,
+    has_more: bool,
+    /// The copy has all that the shard had at this time.
+    level_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Leftovers {
+    None,
+    Possible,
+    Sought,
+}
+
+struct Read {
+    shard: usize,
+    began: Instant,
+    checked: Bytes,
+    result: Result<FeedPage, embedps_admin::Error>,
+}
+
+impl<'a> Copy<'a> {
+    /// Finds out where the last follower of this table has got to. `client` must have fenced it.
+    pub(crate) async fn resume(
+        ends: &'a Arc<Ends>,
+        client: &'a Client,
+        meter: &'a Meter,
+        name: &str,
+    ) -> Result<Self, Error> {
+        // Pushes of an attempt that has failed must not land after anything that this one reads.
+        client.flush(PATIENCE).await?;
+        // A record that was acknowledged to another client may take this long to show.
+        sleep(MAX_STALENESS).await;
+        let original = ends.source.open_table(name, PATIENCE).await?;
+        let table = ends.open_copy(client, &original).await?;
+        let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
+
+        let source = ends.source.map();
+        let ids: Vec<_> = (0..source.settings.shards).map(|shard| Record::id(name, shard)).collect();
+        let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
+        let found: Vec<_> = rows.chunks(record::FLOATS).map(Record::decode).collect();
+        let blank = Record {
+            generation: embedps_net::random() | 1,
+            source: source.cluster,
+            fingerprint: fingerprint(ends, &original, &table, &client.map()),
+            seen: None,
+            bookmark: None,
+            has_leftovers: true,
+        };
+        let usable = record::usable(&found, blank);
+        let shard = |record: &Record| Shard {
+            feed: Feed::at(record.seen, record.bookmark),
+            saved: None,
+            leftovers: if record.has_leftovers { Leftovers::Possible } else { Leftovers::None },
+            is_reading: false,
+            has_more: true,
+            level_at: meter.level_at(),
+        };
+        let (shards, blank) = (usable.iter().map(shard).collect(), usable[0]);
+        let (reads, search, saved_at) = (JoinSet::new(), None, Instant::now());
+        Ok(Self { ends, client, meter, original, table, records, blank, shards, reads, search, saved_at })
+    }
+
+    /// Returns once a restore or a `recover` calls for starting over.
+    pub(crate) async fn run(mut self) -> Result<(), Error> {
+        let mut due = Instant::now();
+        while self.is_current() {
+            let now = Instant::now();
+            let is_due = now >= due;
+            if is_due {
+                due = now + self.ends.options.interval;
+            }
+            self.seek_leftovers()?;
+            let reads = self.read(is_due).await;
+            self.write(reads).await?;
+            self.meter.set_level_at(self.shards.iter().map(|shard| shard.level_at).min().flatten());
+            if !self.has_more() {
+                let pause = if self.search.is_some() { LISTING_PERIOD } else { HEARTBEAT };
+                sleep_until(due.min(Instant::now() + pause)).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_more(&self) -> bool {
+        self.shards.iter().any(|shard| shard.has_more && !shard.is_reading)
+    }
+
+    fn is_current(&self) -> bool {
+        let (source, destination) = (self.ends.source.map(), self.client.map());
+        let is_gone = |map: &ClusterMap, table: &Table| {
+            map.tables.version >= table.id.0 && map.tables.get(table.id).is_none()
+        };
+        !is_gone(&source, &self.original)
+            && !is_gone(&destination, &self.table)
+            && fingerprint(self.ends, &self.original, &self.table, &destination) == self.blank.fingerprint
+    }
+
+    /// One search at a time, for all shards that have started over before it.
+    fn seek_leftovers(&mut self) -> Result<(), Error> {
+        if self.search.take_if(|search| search.is_done()).is_some() {
+            let sought = self.shards.iter_mut().filter(|shard| shard.leftovers == Leftovers::Sought);
+            sought.for_each(|shard| shard.leftovers = Leftovers::None);
+        }
+        let is_ready =
+            |shard: &Shard| shard.leftovers == Leftovers::Possible && shard.feed.bookmark.is_some();
+        if self.search.is_none() && self.shards.iter().any(is_ready) {
+            self.shards.iter_mut().filter(|it| is_ready(it)).for_each(|it| it.leftovers = Leftovers::Sought);
+            let copy = (self.ends.destination_admin.clone(), self.client.map(), self.table.id);
+            let wanted = self.shards.iter().map(|shard| shard.leftovers == Leftovers::Sought);
+            self.search = Some(Search::begin(copy, self.ends.source.map(), wanted));
+        }
+        self.search.as_mut().map_or(Ok(()), Search::advance)
+    }
+
+    /// A shard that is late holds up one round. What it sends is left for a later one.
+    async fn read(&mut self, is_due: bool) -> Vec<Read> {
+        let (began, max_bytes, mut awaited) = (Instant::now(), page_bytes(self.shards.len() as u32), 0);
+        for (nth, shard) in self.shards.iter_mut().enumerate().filter(|(_, shard)| !shard.is_reading) {
+            let to_check = self.search.as_ref().map(|search| search.to_check(nth)).unwrap_or_default();
+            if !is_due && !shard.has_more && to_check.is_empty() {
+                continue;
+            }
+            let (ends, feed, table) = (self.ends.clone(), shard.feed, self.original.id);
+            self.reads.spawn(async move {
+                let (shard, wire) = (ShardId(nth as u32), ends.options.wire);
+                let request = FeedRequest { shard, table, wire, max_bytes, to_check, is_exact: false };
+                let result = feed.read(&ends.source_admin, || ends.source.map(), &request, PATIENCE).await;
+                Read { shard: nth, began, checked: request.to_check, result }
+            });
+            shard.is_reading = true;
+            awaited += 1;
+        }
+        let (mut reads, deadline) = (Vec::new(), began + self.ends.options.interval.min(HEARTBEAT));
+        let unwrap = |read: Result<Read, _>| read.expect("a read neither panics nor is cancelled");
+        while awaited > 0
+            && let Ok(Some(read)) = timeout_at(deadline, self.reads.join_next()).await
+        {
+            let read = unwrap(read);
+            awaited -= usize::from(read.began == began);
+            reads.push(read);
+        }
+        reads.extend(std::iter::from_fn(|| self.reads.try_join_next()).map(unwrap));
+        reads
+    }
+
+    async fn write(&mut self, reads: Vec<Read>) -> Result<(), Error> {
+        let (mut changes, mut pages) = (Changes::default(), Vec::new());
+        for Read { shard: nth, began, checked, result } in reads {
+            let shard = &mut self.shards[nth];
+            (shard.is_reading, shard.has_more) = (false, false);
+            let FeedPage { page, begins, feed } = match result {
+                Ok(page) => page,
+                // The map will soon say so too.
+                Err(embedps_admin::Error::Refused(Refusal::TableDropped(_))) => continue,
+                Err(error) => {
+                    self.meter.complain(error);
+                    continue;
+                }
+            };
+            changes.extend(&page, self.original.spec.dim, self.ends.options.wire)?;
+            self.meter.count_page(page.batch.len(), begins);
+            (shard.feed.seen, shard.has_more) = (feed.seen, page.more);
+            if begins {
+                (shard.feed.bookmark, shard.leftovers) = (None, Leftovers::Possible);
+            }
+            pages.push((nth, began, checked, feed));
+        }
+        let has_changes = changes != Changes::default();
+        if has_changes || self.saved_at.elapsed() >= HEARTBEAT {
+            self.save_records().await?;
+            self.save_rows(&changes).await?;
+        }
+        for (nth, began, checked, feed) in pages {
+            let shard = &mut self.shards[nth];
+            shard.feed = feed;
+            self.search.iter_mut().for_each(|search| search.handle_checked(nth, &checked));
+            if !shard.has_more && shard.leftovers == Leftovers::None {
+                shard.level_at = Some(began);
+            }
+        }
+        // With more to come, the next round saves the bookmarks at once.
+        if has_changes && !self.has_more() {
+            self.save_records().await?;
+        }
+        Ok(())
+    }
+
+    async fn save_records(&mut self) -> Result<(), Error> {
+        let (mut ids, mut rows) = (Vec::new(), Vec::new());
+        for (nth, shard) in (0..).zip(&mut self.shards) {
+            let (Feed { seen, bookmark, .. }, has_leftovers) =
+                (shard.feed, shard.leftovers != Leftovers::None);
+            let record = Record { seen, bookmark, has_leftovers, ..self.blank };
+            if shard.saved.replace(record) != Some(record) || nth == 0 {
+                ids.push(Record::id(&self.table.name, nth));
+                rows.extend(record.encode());
+            }
+        }
+        self.saved_at = Instant::now();
+        self.client.edit(&self.records, &ids, Edit::Weights(&rows), PATIENCE).await?;
+        Ok(self.client.flush(PATIENCE).await?)
+    }
+
+    async fn save_rows(&self, Changes { ids, weights, deleted }: &Changes) -> Result<(), Error> {
+        // First, because a destination that is full still accepts them.
+        for ids in deleted.chunks(MAX_EDIT_BYTES / size_of::<u64>()) {
+            self.client.edit(&self.table, ids, Edit::Delete, PATIENCE).await?;
+        }
+        let dim = self.table.spec.dim as usize;
+        let rows = MAX_EDIT_BYTES / (size_of::<u64>() + dim * size_of::<f32>());
+        for (ids, weights) in ids.chunks(rows).zip(weights.chunks(rows * dim)) {
+            self.client.edit(&self.table, ids, Edit::Weights(weights), PATIENCE).await?;
+        }
+        self.client.flush(PATIENCE).await?;
+        self.meter.count_rows(ids.len(), deleted.len());
+        Ok(())
+    }
+}
+
+/// A bookmark is of no use once either table has been replaced, or `recover` may have cost the destination some rows.
+fn fingerprint(ends: &Ends, original: &Table, copy: &Table, destination: &ClusterMap) -> u64 {
+    let words = [original.id.0, copy.id.0, ends.options.wire as u64, histories(destination)];
+    words.into_iter().fold(0, |hash, word| mix(mix(hash) ^ word))
+}

@@ -1,0 +1,108 @@
+//! Finds the rows that a copy has and its source has not, after a shard's feed has started over.
+//!
+//! The two clusters order their rows differently, so no range of one can be compared with the other. Instead the copy's IDs
+//! are listed, and each goes to its source shard along with a request for changes. The answer deletes those that have no row,
+//! in their right place among the shard's other changes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use embedps_admin::Admin;
+use embedps_protocol::{ClusterMap, ShardId};
+use embedps_table::batch::Page;
+use embedps_table::{Cursor, TableId};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc::{self, error::TryRecvError};
+use tokio::task::JoinSet;
+
+use crate::{Error, PATIENCE};
+
+/// In one request, and about as many wait for each shard.
+const MAX_CHECKED_IDS: usize = 16 << 10;
+const PARALLEL_SCANS: usize = 4;
+const MAX_LISTED_PAGES: usize = 16;
+
+type Ids = Vec<[u8; 8]>;
+
+/// One pass over a copy.
+pub(crate) struct Search {
+    source: Arc<ClusterMap>,
+    /// For each source shard that the pass is for, the IDs that have yet to be checked.
+    queues: Vec<Option<Ids>>,
+    pages: mpsc::Receiver<Result<Ids, Error>>,
+    is_listed: bool,
+    /// Dropping it ends the listing.
+    _listing: JoinSet<()>,
+}
+
+impl Search {
+    /// It covers the rows that are in the copy by now, of those source shards for which `wanted` is true.
+    pub(crate) fn begin(
+        (admin, map, table): (Arc<Admin>, Arc<ClusterMap>, TableId),
+        source: Arc<ClusterMap>,
+        wanted: impl Iterator<Item = bool>,
+    ) -> Self {
+        let ((sender, pages), mut listing) = (mpsc::channel(MAX_LISTED_PAGES), JoinSet::new());
+        listing.spawn(async move {
+            let shards = stream::iter(0..map.settings.shards).map(Ok);
+            let list = |shard| list(&admin, map.clone(), ShardId(shard), table, &sender);
+            if let Err(error) = shards.try_for_each_concurrent(PARALLEL_SCANS, list).await {
+                let _ = sender.send(Err(error)).await;
+            }
+        });
+        let queues = wanted.map(|is_wanted| is_wanted.then(Vec::new)).collect();
+        Self { source, queues, pages, is_listed: false, _listing: listing }
+    }
+
+    /// Takes in what has been listed, as far as there is room.
+    pub(crate) fn advance(&mut self) -> Result<(), Error> {
+        while self.queues.iter().flatten().all(|queue| queue.len() < MAX_CHECKED_IDS) {
+            match self.pages.try_recv() {
+                Ok(page) => {
+                    for id in page? {
+                        let shard = self.source.shard_of(u64::from_le_bytes(id));
+                        self.queues[shard.0 as usize].iter_mut().for_each(|queue| queue.push(id));
+                    }
+                }
+                Err(error) => {
+                    self.is_listed = error == TryRecvError::Disconnected;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The next IDs for this shard to check. They count as unchecked until [`Search::handle_checked`].
+    pub(crate) fn to_check(&self, shard: usize) -> Bytes {
+        let queue = self.queues[shard].as_deref().unwrap_or_default();
+        Bytes::copy_from_slice(queue[..queue.len().min(MAX_CHECKED_IDS)].as_flattened())
+    }
+
+    /// Those of them that the shard lacks are gone from the copy.
+    pub(crate) fn handle_checked(&mut self, shard: usize, checked: &Bytes) {
+        self.queues[shard].iter_mut().for_each(|queue| drop(queue.drain(..checked.len() / size_of::<u64>())));
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.is_listed && self.queues.iter().flatten().all(Vec::is_empty)
+    }
+}
+
+async fn list(
+    admin: &Admin,
+    map: Arc<ClusterMap>,
+    shard: ShardId,
+    table: TableId,
+    pages: &mpsc::Sender<Result<Ids, Error>>,
+) -> Result<(), Error> {
+    let (mut scan, mut next_hash) = (admin.scan(map, shard, PATIENCE).await?, Some(0));
+    while let Some(hash) = next_hash {
+        let bytes = scan.page(Cursor { table, hash }).await?;
+        let page = Page::parse(&bytes)?;
+        next_hash = page.next_hash;
+        // It fails only when this task is about to be ended.
+        let _ = pages.send(Ok(page.rows.ids.to_vec())).await;
+    }
+    Ok(())
+}

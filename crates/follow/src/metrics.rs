@@ -1,0 +1,107 @@
+//! What a follower says about itself: metrics for each table, in Prometheus's text format, and complaints in its log.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::time::Instant;
+
+/// Between two complaints about one table.
+const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+
+/// Of all tables. Clones share them.
+#[derive(Clone, Default)]
+pub struct Metrics(Arc<Mutex<BTreeMap<String, Arc<Meter>>>>);
+
+/// Of one table.
+pub(crate) struct Meter {
+    table: String,
+    readings: Mutex<Readings>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Readings {
+    /// The copy has all that the source had then. Of what an earlier process has left, the age is not known.
+    level_at: Option<Instant>,
+    complained_at: Option<Instant>,
+    rows: u64,
+    deleted_rows: u64,
+    read_bytes: u64,
+    shard_copies: u64,
+}
+
+impl Metrics {
+    pub(crate) fn meter(&self, table: &str) -> Arc<Meter> {
+        let meter = Arc::new(Meter { table: table.into(), readings: Mutex::default() });
+        lock(&self.0).insert(table.into(), meter.clone());
+        meter
+    }
+
+    pub(crate) fn forget(&self, table: &str) {
+        lock(&self.0).remove(table);
+    }
+
+    /// The lag is worked out now, so it grows even if the follower is stuck.
+    #[rustfmt::skip]
+    pub fn text(&self) -> String {
+        let label = |table: &str| [("table", table.replace('\\', "\\\\").replace('"', "\\\""))];
+        let tables: Vec<_> = lock(&self.0).values().map(|it| (label(&it.table), *lock(&it.readings))).collect();
+        let (mut registry, lag) = (Registry::with_prefix("embedps_follow"), Family::<_, Gauge<f64, AtomicU64>>::default());
+        for (label, readings) in &tables {
+            lag.get_or_create(label).set(readings.level_at.map_or(f64::INFINITY, |at| at.elapsed().as_secs_f64()));
+        }
+        registry.register("lag_seconds", "Since the last moment of which the copy has every change", lag);
+        let mut count = |name, help, value: fn(&Readings) -> u64| {
+            let family = Family::<_, Counter>::default();
+            tables.iter().for_each(|(label, readings)| _ = family.get_or_create(label).inc_by(value(readings)));
+            registry.register(name, help, family);
+        };
+        count("rows", "Written to the copy", |it| it.rows);
+        count("deleted_rows", "IDs deleted from the copy", |it| it.deleted_rows);
+        count("read_bytes", "Of the IDs and rows that the source has sent", |it| it.read_bytes);
+        count("shard_copies", "Times that a shard of the source began to send all its rows", |it| it.shard_copies);
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a String accepts everything");
+        text
+    }
+}
+
+impl Meter {
+    pub(crate) fn level_at(&self) -> Option<Instant> {
+        lock(&self.readings).level_at
+    }
+
+    pub(crate) fn set_level_at(&self, time: Option<Instant>) {
+        lock(&self.readings).level_at = time;
+    }
+
+    pub(crate) fn count_page(&self, bytes: usize, begins: bool) {
+        let mut readings = lock(&self.readings);
+        readings.read_bytes += bytes as u64;
+        readings.shard_copies += u64::from(begins);
+    }
+
+    pub(crate) fn count_rows(&self, assigned: usize, deleted: usize) {
+        let mut readings = lock(&self.readings);
+        readings.rows += assigned as u64;
+        readings.deleted_rows += deleted as u64;
+    }
+
+    pub(crate) fn complain(&self, error: impl Display) {
+        let mut readings = lock(&self.readings);
+        if readings.complained_at.is_none_or(|last| last.elapsed() >= COMPLAINT_PERIOD) {
+            readings.complained_at = Some(Instant::now());
+            tracing::warn!("table {:?} falls behind, and is tried again: {error}", self.table);
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}

@@ -1,0 +1,97 @@
+//! Where a follower has got to, kept in the cluster that it writes to. So it needs no disk, and any machine can take over.
+//!
+//! There is a record for each table and source shard. It is a row of [`TABLE`], and so is saved and fenced as the rows are.
+
+use embedps_protocol::{ClusterId, SignedClaim};
+use embedps_table::{Bookmark, Init, Optimizer, TableSpec, mix};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const TABLE: &str = "_follow";
+pub(crate) const SPEC: TableSpec = TableSpec::new(FLOATS as u32, Optimizer::Sgd { lr: 0.0 }, Init::Zeros, 0);
+/// Each holds two bytes, as a whole number.
+pub(crate) const FLOATS: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// Drawn whenever all of a table's records start anew. They count only if they all agree in it. Never 0.
+    pub(crate) generation: u64,
+    pub(crate) source: ClusterId,
+    /// Of all else that `bookmark` depends on.
+    pub(crate) fingerprint: u64,
+    /// No row that has been sent is newer than this. It is saved before they are sent.
+    pub(crate) seen: Option<SignedClaim>,
+    /// Everything up to here has arrived. It is saved only afterwards.
+    pub(crate) bookmark: Option<Bookmark>,
+    /// Whether the copy may have rows that the shard lacks, and of which the changes will not tell.
+    pub(crate) has_leftovers: bool,
+}
+
+impl Record {
+    pub(crate) fn id(table: &str, shard: u32) -> u64 {
+        mix(name_hash(table) ^ u64::from(shard))
+    }
+
+    pub(crate) fn encode(&self) -> [f32; FLOATS] {
+        let mut bytes = [[0; 2]; FLOATS];
+        postcard::to_slice(self, bytes.as_flattened_mut()).expect("the largest record fits");
+        bytes.map(|pair| u16::from_le_bytes(pair).into())
+    }
+
+    /// `None` for a row that was never written.
+    pub(crate) fn decode(row: &[f32]) -> Option<Self> {
+        let bytes: Vec<_> = row.iter().flat_map(|float| (*float as u16).to_le_bytes()).collect();
+        postcard::from_bytes::<Self>(&bytes).ok().filter(|record| record.generation != 0)
+    }
+}
+
+pub(crate) fn name_hash(name: &str) -> u64 {
+    name.bytes().fold(0, |hash, byte| mix(hash ^ u64::from(byte) ^ 0x100))
+}
+
+/// The records of a table to go on from. Those that are of no use give way to `blank`.
+pub(crate) fn usable(found: &[Option<Record>], blank: Record) -> Vec<Record> {
+    let generation = found.first().copied().flatten().map(|first| first.generation);
+    let fits = |it: &Record| {
+        (Some(it.generation), it.source, it.fingerprint) == (generation, blank.source, blank.fingerprint)
+    };
+    let whole: Option<Vec<_>> = found.iter().map(|record| record.filter(fits)).collect();
+    // Starting over, too, must put no older row over a newer one.
+    let seen = |record: &Option<Record>| record.filter(|it| it.source == blank.source)?.seen;
+    whole.unwrap_or_else(|| found.iter().map(|record| Record { seen: seen(record), ..blank }).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{Claim, HistoryId, Position, Reign};
+
+    use super::*;
+
+    fn largest() -> Record {
+        let (most, position) =
+            (u64::MAX, Position { term: u64::MAX, index: u64::MAX, reign: Reign(u32::MAX) });
+        let seen = SignedClaim { claim: Claim { history: HistoryId(most), position }, signature: [255; 16] };
+        let bookmark =
+            postcard::from_bytes(&postcard::to_stdvec(&(most, most, Some(u32::MAX))).unwrap()).ok();
+        let (source, seen) = (ClusterId(most), Some(seen));
+        Record { generation: most, source, fingerprint: most, seen, bookmark, has_leftovers: false }
+    }
+
+    #[test]
+    fn the_largest_record_fits_in_a_row_and_a_new_row_is_none() {
+        assert!(largest().bookmark.is_some());
+        assert_eq!(Record::decode(&largest().encode()), Some(largest()));
+        assert_eq!(Record::decode(&[0.0; FLOATS]), None);
+    }
+
+    #[test]
+    fn records_count_only_if_all_belong_together() {
+        let old = largest();
+        let blank = Record { generation: 1, seen: None, bookmark: None, has_leftovers: true, ..old };
+        let anew = Record { seen: old.seen, ..blank };
+        assert_eq!(usable(&[Some(old); 2], blank), [old; 2]);
+        assert_eq!(usable(&[Some(old), None], blank), [anew, blank]);
+        assert_eq!(usable(&[Some(old), Some(Record { generation: 2, ..old })], blank), [anew; 2]);
+        assert_eq!(usable(&[Some(Record { fingerprint: 2, ..old })], blank), [anew]);
+        assert_eq!(usable(&[Some(Record { source: ClusterId(2), ..old })], blank), [blank]);
+    }
+}

@@ -1,0 +1,81 @@
+"""Bugs by which a copy misses a change, keeps a row that is gone, or goes back."""
+
+from planted.bug import Bug, Edit, PythonTest, RustTest
+
+FEED = "crates/admin/src/feed.rs"
+COPY = "crates/follow/src/copy.rs"
+DIFFERS = "the copy differs"
+MODEL = RustTest("crates/table/tests/changes.rs", "a_reader_ends_with_the_rows_of_the_shard", DIFFERS)
+ORDER = "test_its_place_is_saved_after_the_rows_and_what_it_has_seen_before"
+
+
+def scripted(name: str, says: str) -> RustTest:
+    return RustTest("crates/admin/tests/feed.rs", name, says)
+
+
+def real(name: str, says: str) -> PythonTest:
+    return PythonTest("tests/test_follow.py", name, says)
+
+
+BUGS = [
+    Bug(
+        "expiry-is-no-change",
+        "Readers of changes are not told of rows that expire.",
+        [
+            Edit(
+                "crates/table/src/rows.rs",
+                "note(index, *table, &expired)",
+                "note(index, *table, &expired[..0])",
+            )
+        ],
+        MODEL,
+    ),
+    Bug(
+        "forgotten-changes-pass",
+        "A replica answers a bookmark though it has forgotten some changes since.",
+        [Edit("crates/table/src/changes.rs", "*from = run.index + 1", "*from = run.index")],
+        MODEL,
+    ),
+    Bug(
+        "feed-shows-no-claim",
+        "A reader that turns to another replica may get older rows than it has.",
+        [Edit(FEED, "self.seen.into_iter()", "@.take(0)")],
+        scripted("no_page_is_older_than_one_that_was_seen", "an older page"),
+    ),
+    Bug(
+        "feed-outlives-its-history",
+        "A reader keeps its bookmark though `recover` has lost what it has read.",
+        [Edit(FEED, "ClaimFate::Lost | ClaimFate::Unknown =>", "ClaimFate::Lost => self.seen = None, _ =>")],
+        scripted("it_starts_over_when_what_it_has_seen_is_lost", "a lost history"),
+    ),
+    Bug(
+        "bookmark-before-rows",
+        "A follower saves its bookmark before the rows up to it.",
+        [Edit(COPY, "pages.push((nth, began, checked, feed));", "shard.feed = feed; @")],
+        real(ORDER, DIFFERS),
+    ),
+    Bug(
+        "rows-before-claim",
+        "A follower sends rows before it has saved how new they are.",
+        [Edit(COPY, ">= HEARTBEAT {", "@ self.save_rows(&changes).await?;")],
+        real(ORDER, "before their claim"),
+    ),
+    Bug(
+        "leftovers-stay",
+        "A follower that starts over does not look for rows that have vanished.",
+        [Edit(COPY, "(None, Leftovers::Possible)", "(None, Leftovers::None)")],
+        real("test_it_starts_over_on_a_new_table_without_emptying_the_copy", DIFFERS),
+    ),
+    Bug(
+        "follower-takes-no-name",
+        "A second follower does not fence the first.",
+        [Edit("crates/follow/src/writer.rs", "client.take_name(&self.name, PATIENCE).await?;", "")],
+        real("test_a_second_follower_fences_the_first", "to be fenced|has gone back"),
+    ),
+    Bug(
+        "copy-loss-unnoticed",
+        "A follower goes on from its bookmarks though `recover` has cost the copy some rows.",
+        [Edit(COPY, "histories(destination)", "@ & 0")],
+        real("test_it_starts_over_when_a_shard_of_the_copy_is_lost", DIFFERS),
+    ),
+]

@@ -99,3 +99,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
 - [085: Writers, and batches that count once](085-writers.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
+- [103: The training thread's wait, measured](103-pytorch-measured.md)

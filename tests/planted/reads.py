@@ -132,12 +132,40 @@ BUGS = [
     Bug(
         "two-marks-of-five-vouch",
         "Two stale marks from just before a fourth voter's promotion are a majority of the three.",
-        [Edit(f"{GROUP}/recovery.rs", "!is_granted", "true || @")],
+        [Edit(f"{GROUP}/consensus.rs", "self.recount(cx);\n        self.stage", "self.stage")],
         story(
             "regrowth",
             "two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody",
             "an old disk elects itself|two entries are committed",
         ),
+    ),
+    Bug(
+        "two-commit-past-the-fourth",
+        "Two voters of five commit entries beyond the promotion of a fourth.",
+        [Edit(f"{GROUP}/consensus.rs", "next_change(self.log()) != pending", "@ && false")],
+        story("regrowth", "two_voters_commit_nothing_beyond_the_promotion_of_a_fourth", "two of five commit"),
+    ),
+    Bug(
+        "new-leader-commits-with-two",
+        "So does a new leader, since only an entry of its own can commit its predecessor's promotion.",
+        [
+            Edit(
+                f"{GROUP}/consensus.rs",
+                "self.election_timer.note_leader(term);",
+                "@ self.engine.count_among(&self.state.members);",
+            )
+        ],
+        story(
+            "regrowth",
+            "two_voters_commit_nothing_beyond_the_promotion_of_a_fourth_from_an_earlier_term",
+            "two of five commit",
+        ),
+    ),
+    Bug(
+        "fourth-compares-logs",
+        "A fourth voter that cannot stand votes for no log shorter than its own.",
+        [Edit(f"{GROUP}/consensus.rs", "&& self.may_be_fourth(cx)", "@ && false")],
+        story("regrowth", "a_fourth_voter_with_the_longest_log_helps_to_elect_another", "no service"),
     ),
     Bug(
         "absent-third-vouches",
@@ -158,7 +186,7 @@ BUGS = [
     Bug(
         "votes-below-floor",
         "A recovering replica votes for a log shorter than one that it has heard of.",
-        [Edit(f"{GROUP}/consensus.rs", "message.position < floor", "@ && false")],
+        [Edit(f"{GROUP}/consensus.rs", "position < floor", "@ && false")],
         story("restarts", "hearing_of_a_push_is_not_holding_it", FORGOTTEN),
     ),
     Bug(

@@ -5,6 +5,8 @@
 //!
 //! The library does nothing by itself. After telling it anything, call [`Engine::take_decisions`] and carry them out.
 
+use std::collections::BTreeSet;
+
 use embedps_protocol::peer::RaftMessage;
 use embedps_protocol::{Member, Membership, Position, ReplicaId};
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, Message, MessageType};
@@ -177,21 +179,26 @@ impl Engine {
         Some(raft.raft_log.committed)
     }
 
-    /// Tells Raft that an applied entry has changed the members from `old` to `new`.
-    pub(crate) fn change_members(&mut self, old: &Membership, new: &Membership) {
+    /// Has Raft count among these members from now on. They differ from the last in one voter at most.
+    pub(crate) fn count_among(&mut self, new: &Membership) {
         let Some(raft) = self.raft_mut() else { return };
-        let promoted = new.voters.iter().filter(|member| !old.is_voter(member.id));
-        let added = new.learners.iter().filter(|member| !old.contains(member.id));
-        let removed = old.members().filter(|member| !new.contains(member.id));
-        let steps = (promoted.map(|member| (member, ConfChangeType::AddNode)))
-            .chain(added.map(|member| (member, ConfChangeType::AddLearnerNode)))
-            .chain(removed.map(|member| (member, ConfChangeType::RemoveNode)));
-        for (member, change_type) in steps {
-            let step = ConfChangeSingle { change_type, node_id: member.id.0, ..Default::default() };
+        let old = raft.prs().conf().to_conf_state();
+        let lacking = |ids: &[u64], members: &[Member]| {
+            members.iter().map(|member| member.id.0).filter(|id| !ids.contains(id)).collect::<BTreeSet<_>>()
+        };
+        let removed = old.voters.iter().chain(&old.learners).filter(|id| !new.contains(ReplicaId(**id)));
+        let steps = [
+            (lacking(&old.voters, &new.voters), ConfChangeType::AddNode),
+            (lacking(&old.learners, &new.learners), ConfChangeType::AddLearnerNode),
+            (removed.copied().collect(), ConfChangeType::RemoveNode),
+        ];
+        let steps = steps.into_iter().flat_map(|(ids, change)| ids.into_iter().map(move |id| (id, change)));
+        for (node_id, change_type) in steps {
+            let step = ConfChangeSingle { change_type, node_id, ..Default::default() };
             if let Err(error) =
                 raft.apply_conf_change(&ConfChangeV2 { changes: vec![step].into(), ..Default::default() })
             {
-                tracing::error!(%error, "Raft rejected a committed change of members");
+                tracing::error!(%error, "Raft rejected a change of members");
             }
         }
     }
@@ -342,8 +349,7 @@ impl Engine {
 
 /// Whether the members could be a group's: at least one voter, and no replica twice.
 pub(crate) fn is_sound(Membership { voters, learners, .. }: &Membership) -> bool {
-    let ids: std::collections::BTreeSet<_> =
-        voters.iter().chain(learners).map(|member| member.id.0).collect();
+    let ids: BTreeSet<_> = voters.iter().chain(learners).map(|member| member.id.0).collect();
     !voters.is_empty() && ids.len() == voters.len() + learners.len() && !ids.contains(&raft::INVALID_ID)
 }
 

@@ -1,13 +1,13 @@
 //! Drives Raft: its messages, its timers, and who may vote or stand.
 
 use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
-use embedps_protocol::{Command, Entry, LeaderHint, Position, Reign, ReplicaId};
+use embedps_protocol::{Command, Entry, LeaderHint, Membership, Position, Reign, ReplicaId};
 use embedps_table::mix;
 use rand::Rng;
 
 use super::leader::Leader;
 use super::{Replica, Stage};
-use crate::consensus::{Decisions, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, timeout};
+use crate::consensus::{Decisions, Log, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
 use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
@@ -23,6 +23,7 @@ impl Replica {
         if !self.engine.enter(&self.meta, &self.state.members, &cx.limits) {
             return self.give_up(cx, "its members make no sense");
         }
+        self.recount(cx);
         self.stage = Stage::Joined { started_at: last };
         self.meta.origin = Origin::Checkpoint(self.meta.origin.position());
         self.save_meta(cx);
@@ -87,14 +88,14 @@ impl Replica {
         if self.end_at_promotion(cx, &mut message) && message.entries.is_empty() {
             return cx.cover("append dropped until the promotion is committed");
         }
-        if self.hold_lone_vote(cx, from, &message) {
-            return;
+        let position = message.position;
+        if matches!(message.kind, RaftKind::PreVote | RaftKind::Vote) && self.may_be_fourth(cx) {
+            // It cannot stand, so its log must not count against one who can.
+            message.position = position.max(self.log().last());
         }
         let Some(checked) = self.engine.check(from, &message) else { return };
         match message.kind {
-            RaftKind::PreVote | RaftKind::Vote
-                if self.floor().is_none_or(|floor| message.position < floor) =>
-            {
+            RaftKind::PreVote | RaftKind::Vote if self.floor().is_none_or(|floor| position < floor) => {
                 return cx.cover("vote withheld below the floor");
             }
             RaftKind::TimeoutNow if !self.is_eligible(cx) => return,
@@ -188,6 +189,8 @@ impl Replica {
             if first <= self.log().last().index {
                 cx.cover("uncommitted entries replaced");
             }
+            let next_change = |log: &Log| log.memberships.front().map(Membership::position);
+            let pending = next_change(self.log());
             entries
                 .into_iter()
                 .filter(|entry| entry.position.index >= first)
@@ -198,6 +201,9 @@ impl Replica {
                 self.append(cx, Entry { position, command: Command::Noop, payload: Default::default() });
             }
             self.engine.confirm_appended(appended);
+            if next_change(self.log()) != pending {
+                self.recount(cx);
+            }
         }
         if leads != self.leader.as_ref().map(|leader| leader.term) {
             self.end_leadership(cx);
@@ -210,10 +216,6 @@ impl Replica {
         }
         for message in messages {
             if let Some((to, ours)) = self.engine.translate(&message) {
-                if let (RaftKind::PreVote | RaftKind::Vote, Some(fourth)) = (ours.kind, self.fourth_voter(cx))
-                {
-                    self.send_raft(cx, fourth, ours.clone());
-                }
                 self.send_raft(cx, to, ours);
             }
         }

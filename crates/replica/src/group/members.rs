@@ -110,21 +110,18 @@ impl Replica {
         self.is_meta_synced(cx) && members.is_majority(knows)
     }
 
-    /// Takes no entry beyond a promotion until that is known to be committed. Returns whether entries were cut off.
+    /// A learner takes no entry beyond its promotion until it knows that to be committed. So whenever an entry is
+    /// committed with its help, it can stand for election, and a recovery that needs its log comes to an end.
+    /// Returns whether entries were cut off.
     ///
-    /// - A learner waits for its own. So whenever an entry is committed with its help, it can stand for election, and
-    ///   a recovery that needs its log comes to an end.
-    /// - A voter waits for one that ends a bare majority, or two would commit entries that both may then forget
-    ///   (`trust/regrowth.rs`). It cannot wait for one of an earlier term, which only a later entry can commit.
+    /// The fourth voter of five cannot wait, since it is needed to commit its own promotion (`trust/regrowth.rs`).
     pub(super) fn end_at_promotion(&self, cx: &Context, message: &mut RaftMessage) -> bool {
-        let (id, members, term) = (self.meta.id, &self.state.members, message.term);
-        let is_awaited = |voters: &[Member], at: Position| {
-            if members.is_voter(id) {
-                let count = members.voters.len();
-                at.term == term && voters.len() > count && is_bare_majority(cx.settings(), count)
-            } else {
-                voters.iter().any(|voter| voter.id == id)
-            }
+        let id = self.meta.id;
+        if self.state.members.is_voter(id) {
+            return false;
+        }
+        let is_awaited = |voters: &[Member]| {
+            voters.iter().any(|voter| voter.id == id) && !is_bare_majority(cx.settings(), voters.len() - 1)
         };
         let held = self.log().memberships.iter().map(|it| (&it.voters, it.position()));
         let sent = message.entries.iter().filter_map(|entry| match &entry.command {
@@ -132,7 +129,7 @@ impl Replica {
             _ => None,
         });
         let known = self.meta.commit.max(message.commit.index);
-        let awaited = held.chain(sent).filter(|(voters, at)| at.index > known && is_awaited(voters, *at));
+        let awaited = held.chain(sent).filter(|(voters, at)| at.index > known && is_awaited(voters));
         let Some(promotion) = awaited.map(|(_, at)| at.index).min() else { return false };
         let count = message.entries.len();
         message.entries.retain(|entry| entry.position.index <= promotion);

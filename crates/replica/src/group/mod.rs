@@ -42,7 +42,7 @@ mod vetting;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use embedps_protocol::peer::{Body, Lives, Note, RaftKind, RaftMessage};
+use embedps_protocol::peer::{Body, Lives, Note, RaftKind};
 use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, Membership, Position, ReplicaId, ShardId, Time,
 };
@@ -105,8 +105,6 @@ pub(crate) struct Replica {
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
     former_life: Option<u64>,
-    /// See [`Self::hold_lone_vote`].
-    lone_vote: Option<(ReplicaId, RaftMessage)>,
     /// The sender of the last heartbeat.
     last_leader: Option<ReplicaId>,
 }
@@ -191,7 +189,6 @@ impl Replica {
             complaints: Complaints::default(),
             stand_in_term: None,
             former_life: None,
-            lone_vote: None,
             last_leader: None,
         }
     }

@@ -1,10 +1,10 @@
-//! Both ends of a [recovery](crate::trust::Recovery), and the extra care in elections while a group regrows.
+//! Both ends of a [recovery](crate::trust::Recovery), and the extra care while a group regrows.
 
-use embedps_protocol::peer::{Body, RaftKind, RaftMessage, Testimony};
-use embedps_protocol::{Address, Holder, Member, Position, ReplicaId};
+use embedps_protocol::peer::{Body, Testimony};
+use embedps_protocol::{Address, Holder, Member, Membership, Position, ReplicaId};
 
 use super::{Replica, Stage};
-use crate::consensus::{MAX_INDEX, Role};
+use crate::consensus::{MAX_INDEX, Role, is_sound};
 use crate::context::Context;
 use crate::disk::Trust;
 use crate::trust::{Own, Recovery, is_bare_majority};
@@ -111,41 +111,28 @@ impl Replica {
         }
     }
 
-    /// The learner whose promotion, in this log and not yet applied, ends a bare majority. It is asked for its vote too.
-    pub(super) fn fourth_voter(&self, cx: &Context) -> Option<ReplicaId> {
-        let members = &self.state.members;
-        let next = self
-            .log()
-            .memberships
-            .front()
-            .filter(|_| is_bare_majority(cx.settings(), members.voters.len()))?;
-        next.voters.iter().map(|voter| voter.id).find(|id| !members.is_voter(*id))
+    /// The members that the next change in the log makes, if it ends a bare majority. See `trust/regrowth.rs`.
+    fn fourth_promotion(&self, cx: &Context) -> Option<&Membership> {
+        let voters = self.state.members.voters.len();
+        let next = self.log().memberships.front().filter(|next| next.voters.len() > voters && is_sound(next));
+        next.filter(|_| is_bare_majority(cx.settings(), voters))
+    }
+
+    /// Tells Raft whose votes and confirmations count. Call it when the changes in the log are no longer the same.
+    pub(super) fn recount(&mut self, cx: &Context) {
+        let members = self.fourth_promotion(cx).unwrap_or(&self.state.members).clone();
+        self.engine.count_among(&members);
     }
 
     /// Two that cannot elect must not serve pulls either, or `recover` would take the group for alive.
     pub(super) fn awaits_three_votes(&self, cx: &Context) -> bool {
-        self.fourth_voter(cx).is_some() && self.leader_hint(cx).is_none()
+        self.fourth_promotion(cx).is_some() && self.leader_hint(cx).is_none()
     }
 
-    /// Keeps a vote from Raft until a second one has come, where Raft would be content with one. Returns whether it has.
-    pub(super) fn hold_lone_vote(&mut self, cx: &mut Context, from: ReplicaId, vote: &RaftMessage) -> bool {
-        let is_granted =
-            matches!(vote.kind, RaftKind::PreVoteResponse | RaftKind::VoteResponse) && !vote.reject;
-        if !is_granted || self.fourth_voter(cx).is_none() {
-            return false;
-        }
-        let is_its_peer = |(voter, held): &mut (ReplicaId, RaftMessage)| {
-            *voter != from && (held.kind, held.term) == (vote.kind, vote.term)
-        };
-        let Some((voter, held)) = self.lone_vote.take_if(is_its_peer) else {
-            cx.cover("vote held for a second one");
-            self.lone_vote = Some((from, vote.clone()));
-            return true;
-        };
-        if let Some(checked) = self.engine.check(voter, &held) {
-            self.engine.receive(checked);
-            self.absorb(cx, Vec::new());
-        }
-        false
+    /// Whether this replica may be the fourth voter by another's log, and does not know that to be committed.
+    pub(super) fn may_be_fourth(&self, cx: &Context) -> bool {
+        is_bare_majority(cx.settings(), self.state.members.voters.len())
+            && !self.state.members.is_voter(self.meta.id)
+            && self.log().memberships.front().is_none_or(|next| next.index > self.meta.commit)
     }
 }

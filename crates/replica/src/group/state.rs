@@ -198,14 +198,14 @@ impl Replica {
         if !is_sound(&members) {
             return;
         }
-        let old = std::mem::replace(&mut self.state.members, members.clone());
+        self.state.members = members.clone();
         self.peers.meet_all(&members);
         if let Some((role, term)) = self.engine.role().zip(self.engine.term()) {
             if !members.is_voter(self.meta.id) && role != Role::Follower {
                 cx.cover("leader or candidate removed");
                 self.engine.step_down(term);
             }
-            self.engine.change_members(&old, &members);
+            self.recount(cx);
             self.absorb(cx, Vec::new());
         }
         self.adopt_members(cx, members);

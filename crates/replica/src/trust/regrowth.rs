@@ -8,8 +8,12 @@
 //! - **Three of five.** Two of them can go on without the third, which then knows nothing of it. So they recover only
 //!   one at a time. Of two stale marks, one then knows the other's later life (`group/lives.rs`).
 //! - **Three, and a fourth on the way.** Once any replica knows that promotion to be committed, two may recover together.
-//!   So two must not elect a leader by themselves either, in a term that both could forget, nor commit
-//!   entries beyond the promotion.
+//!   So from the moment that it is in a log, it takes three of the four to elect a leader or to commit an entry, and
+//!   whatever follows is on a sound disk. Other changes of members count only once they are applied.
+//!
+//!   Until the fourth knows its promotion to be committed, it does not stand, because a voter that recovers may not
+//!   know of it, and so not ask it. And it votes for any log, or it could hold up every election. That is safe since
+//!   any three of the four include two of the three.
 
 use embedps_protocol::peer::Testimony;
 use embedps_protocol::{ReplicaId, Settings};

@@ -343,27 +343,88 @@ fn two_that_wait_for_a_third_vote_refuse_until_recover() {
     });
 }
 
-/// Two voters could commit those entries by themselves. If both forgot them, the fourth would never know.
+/// Grows the shard to three voters, cuts one of them off, and returns when another has the promotion of a fourth in its log.
+/// Returns the leader, that follower, the promotion's index and the cut.
+fn promote_without_the_third(world: &mut World) -> ([usize; 2], u64, Cut) {
+    regrow_on(world, 3);
+    let leader = world.leader(SHARD).unwrap();
+    let follower = (leader + 1) % 3;
+    let away = world.isolate(&[(leader + 2) % 3]);
+    world.start(3);
+    await_promotion(world);
+    let promotion = last_index(world, leader);
+    assert!(world.run_until(ms(1000), |world| last_index(world, follower) >= promotion));
+    ([leader, follower], promotion, away)
+}
+
+fn last_index(world: &World, node: usize) -> u64 {
+    world.replica(node, SHARD).unwrap().last.index
+}
+
+/// If both forgot such entries, they would recover together, and nobody would know.
+fn assert_two_commit_nothing_beyond(world: &mut World, promotion: u64, pair: [usize; 2]) {
+    let apart = world.isolate(&[3]);
+    assert!(last_index(world, 3) <= promotion, "the fourth is cut off too late for this story");
+    pair.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+    let has_gone_on =
+        |world: &World| pair.iter().any(|node| world.replica(*node, SHARD).unwrap().applied > promotion);
+    assert!(!world.run_until(ms(2000), has_gone_on), "two of five commit beyond the promotion");
+    assert!(pair.iter().any(|node| last_index(world, *node) > promotion));
+    world.mend(apart);
+}
+
 #[test]
-fn a_voter_takes_no_entry_beyond_the_promotion_of_a_fourth_until_that_is_committed() {
+fn two_voters_commit_nothing_beyond_the_promotion_of_a_fourth() {
     tell(five_replicas, |world| {
-        regrow_on(world, 3);
-        let leader = world.leader(SHARD).unwrap();
-        let follower = (leader + 1) % 3;
-        let away = world.isolate(&[(leader + 2) % 3]);
-        world.start(3);
-        await_promotion(world);
-        let last = |world: &World, node| world.replica(node, SHARD).unwrap().last;
-        let promotion = last(world, leader);
-        assert!(world.run_until(ms(1000), |world| last(world, follower) >= promotion));
+        let (pair @ [leader, follower], promotion, away) = promote_without_the_third(world);
+        let apart = world.isolate(&[3]);
         world.set_disk(follower, DiskHealth::Hung);
-        assert!(world.run_until(ms(1000), |world| last(world, leader) > promotion));
+        assert!(world.run_until(ms(1000), |world| last_index(world, leader) > promotion));
         world.run_for(ms(50));
         assert_eq!(world.voters(SHARD).len(), 3, "the promotion is committed too soon for this story");
-        assert_eq!(last(world, follower), promotion);
+        assert_two_commit_nothing_beyond(world, promotion, pair);
 
-        world.set_disk(follower, DiskHealth::Sound);
+        [apart, away].into_iter().for_each(|cut| world.mend(cut));
+        grow_to_five(world);
+    });
+}
+
+/// Dies before it hears that anybody has the promotion, and returns. Then runs until one of the two is elected.
+fn elect_again_with_the_promotion_pending(world: &mut World, pair @ [leader, _]: [usize; 2]) -> usize {
+    world.crash(leader);
+    world.start(leader);
+    let leads = |world: &World| world.leader(SHARD).filter(|node| pair.contains(node));
+    assert!(world.run_until(ms(5000), |world| leads(world).is_some()));
+    leads(world).unwrap()
+}
+
+/// Only an entry of the new leader's own can commit the promotion.
+#[test]
+fn two_voters_commit_nothing_beyond_the_promotion_of_a_fourth_from_an_earlier_term() {
+    tell(five_replicas, |world| {
+        let (pair @ [leader, _], _, away) = promote_without_the_third(world);
+        let end = last_index(world, leader);
+        elect_again_with_the_promotion_pending(world, pair);
+        assert_two_commit_nothing_beyond(world, end, pair);
+
+        world.await_service(&[SHARD]);
         world.mend(away);
         grow_to_five(world);
+    });
+}
+
+/// The fourth cannot stand, as it does not know that it votes. So its longer log must not keep the others from being elected.
+#[test]
+fn a_fourth_voter_with_the_longest_log_helps_to_elect_another() {
+    tell(five_replicas, |world| {
+        let (pair, _, away) = promote_without_the_third(world);
+        let leader = elect_again_with_the_promotion_pending(world, pair);
+        let opening = last_index(world, leader);
+        let others = (0..3).filter(|node| *node != leader).map(Host::Node).collect::<Vec<_>>();
+        world.cut(&[Host::Node(leader)], &others, true, None);
+        assert!(world.run_until(ms(1000), |world| last_index(world, 3) >= opening));
+        world.crash(leader);
+        world.mend(away);
+        world.await_service(&[SHARD]);
     });
 }

@@ -296,6 +296,7 @@ impl<'a> Attack<'a> {
                 cluster: None,
                 map_version: 0,
                 out_of_memory: false,
+                has_just_started: false,
                 delay: Default::default(),
                 link: Default::default(),
                 notes,

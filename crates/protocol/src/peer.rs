@@ -43,6 +43,8 @@ pub struct Frame {
     pub map_version: u64,
     /// Whether the sender is at its memory limit.
     pub out_of_memory: bool,
+    /// Whether it has run too briefly to have heard of a catalog that its map does not name.
+    pub has_just_started: bool,
     /// How the sender is.
     pub delay: Delay,
     /// What concerns the two nodes, and no one shard.

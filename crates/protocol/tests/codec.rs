@@ -63,6 +63,7 @@ fn frame() -> Frame {
         cluster: None,
         map_version: 4,
         out_of_memory: true,
+        has_just_started: true,
         delay: Default::default(),
         link: Default::default(),
         notes,

@@ -160,8 +160,8 @@ impl Limits {
         self.peer_patience
     }
 
-    /// For how long after its start a node compares its map with those of its peers, to find a catalog that went back.
-    pub(crate) fn map_comparison_period(&self) -> Duration {
+    /// For how long after its start a node listens for a catalog that has moved. See [`crate::trust::Arrival`].
+    pub(crate) fn arrival_time(&self) -> Duration {
         self.peer_patience
     }
 }

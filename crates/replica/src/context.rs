@@ -13,11 +13,12 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::disk::{CheckpointOp, LogOp, Record, Ticket};
+use crate::disk::{CheckpointOp, Found, LogOp, Record, Ticket};
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::push::Bundles;
 use crate::reserve::Reserve;
+use crate::trust::Arrival;
 use crate::{Config, ConnectionId, Limits, Output, RowJob};
 
 /// What a queued request is charged besides its bytes, so that empty ones are bounded too.
@@ -57,6 +58,7 @@ pub(crate) struct Context {
     pub(crate) rng: Xoshiro256PlusPlus,
     pub(crate) map: Option<Arc<ClusterMap>>,
     pub(crate) claim_keys: ClaimKeys,
+    pub(crate) arrival: Arrival,
     pub(crate) stopping: bool,
     /// The stop has got as far as writing the replicas that are in memory to the disk.
     pub(crate) saving: bool,
@@ -103,7 +105,7 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub(crate) fn new(config: &Config, seed: u64, log_bytes: u64, now: Time) -> Self {
+    pub(crate) fn new(config: &Config, seed: u64, found: &Found, now: Time) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
             links: Links::new(&config.limits, rng.random()),
@@ -114,6 +116,7 @@ impl Context {
             rng,
             map: None,
             claim_keys: ClaimKeys::default(),
+            arrival: Arrival::new(now, config.limits.arrival_time(), found.map.is_some()),
             stopping: false,
             saving: false,
             out_of_memory: false,
@@ -140,7 +143,7 @@ impl Context {
             unsynced: VecDeque::new(),
             synced: Ticket(0),
             sync_time: Duration::ZERO,
-            log_offset: log_bytes,
+            log_offset: found.log_bytes,
         }
     }
 

@@ -345,6 +345,10 @@ impl Replica {
 
     /// The library restarts the count of ticks, and the [`crate::consensus::ElectionTimer`] says when it is up.
     fn await_leader(&mut self, cx: &mut Context, voters: &Voters) {
+        // Or all ranks would be overdue at once.
+        if cx.arrival.forbids_standing() && self.followed().is_none() {
+            return;
+        }
         let situation = Situation {
             term: self.meta.term,
             has_leader: self.followed().is_some(),
@@ -376,7 +380,7 @@ impl Replica {
     }
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
-    pub(super) fn stand_if_wanted(&mut self, cx: &mut Context) {
+    pub(crate) fn stand_if_wanted(&mut self, cx: &mut Context) {
         let wanted = self.target(cx).first() == Some(&cx.address) || self.state.members.voters.len() == 1;
         if wanted && self.may_stand(cx) && self.leader_hint(cx).is_none() {
             self.engine.stand();
@@ -385,7 +389,7 @@ impl Replica {
     }
 
     pub(super) fn may_stand(&self, cx: &Context) -> bool {
-        self.is_eligible(cx) && self.log().synced == self.log().last().index
+        self.is_eligible(cx) && self.log().synced == self.log().last().index && !cx.arrival.forbids_standing()
     }
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.

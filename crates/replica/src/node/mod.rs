@@ -68,7 +68,7 @@ pub struct Node {
 impl Node {
     /// Starts from what is on the disk. `seed` must be new at each start.
     pub fn new(config: Config, found: Found, seed: u64, now: Time) -> Self {
-        let mut cx = Context::new(&config, seed, found.log_bytes, now);
+        let mut cx = Context::new(&config, seed, &found, now);
         cx.map = found.map;
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
@@ -103,7 +103,7 @@ impl Node {
         self.set_time(now);
         if self.screen(&frame) {
             self.ask_for_newer_map(&frame);
-            self.note_map_version(&frame);
+            self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
             self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory, echo };
@@ -326,6 +326,7 @@ impl Node {
     fn tick(&mut self) {
         self.cx.ticks += 1;
         self.cx.links.tick(self.cx.ticks);
+        self.end_arrival(false);
         for (shard, replica) in &mut self.replicas {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);
@@ -337,6 +338,13 @@ impl Node {
         self.tend_cluster();
         let has_announced = self.announce();
         self.report_to_catalog(has_announced);
+    }
+
+    fn end_arrival(&mut self, is_vouched_for: bool) {
+        if self.cx.arrival.advance(self.cx.now, is_vouched_for) {
+            self.replicas.values_mut().for_each(|replica| replica.stand_if_wanted(&mut self.cx));
+            self.touched.extend(self.replicas.keys());
+        }
     }
 
     fn advance(&mut self, shard: ShardId) {
@@ -369,7 +377,8 @@ impl Node {
         let cx = &mut self.cx;
         let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
         let (map_version, delay) = (cx.map_version(), cx.delays.stamp(cx.now, &to));
-        let frame = Frame { from, cluster, map_version, out_of_memory: cx.out_of_memory, delay, link, notes };
+        let (out_of_memory, has_just_started) = (cx.out_of_memory, cx.arrival.is_recent());
+        let frame = Frame { from, cluster, map_version, out_of_memory, has_just_started, delay, link, notes };
         cx.outputs.push(Output::Frame(to, lane, frame));
     }
 

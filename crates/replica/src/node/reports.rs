@@ -3,9 +3,7 @@
 //! A map is a claim too, and the catalog is held to it like any group: a node that has a newer map than the catalog
 //! shows that the catalog was rolled back.
 
-use std::collections::BTreeSet;
-
-use embedps_protocol::peer::{Frame, Note};
+use embedps_protocol::peer::Note;
 use embedps_protocol::{
     Address, Claim, ClusterMap, Holder, Loss, Progress, ShardId, SignedClaim, Time, Verdict,
 };
@@ -20,8 +18,6 @@ pub(super) struct Reports {
     last_sent: Option<Time>,
     /// From a client, for a map that this node's own has not come from.
     shown_map: Option<Claim>,
-    /// Just after its start: the nodes that have shown that they have no newer map.
-    level_nodes: BTreeSet<Address>,
 }
 
 impl Node {
@@ -47,24 +43,6 @@ impl Node {
         self.reports.last_sent = Some(self.cx.now);
     }
 
-    fn has_just_started(&self) -> bool {
-        self.cx.now - self.started < self.cx.limits.map_comparison_period()
-    }
-
-    pub(super) fn note_map_version(&mut self, frame: &Frame) {
-        if self.has_just_started() && frame.map_version <= self.cx.map_version() {
-            self.reports.level_nodes.insert(frame.from.clone());
-        }
-    }
-
-    /// The catalog may have moved since this node's disk was written, and then only its seeds may know.
-    fn awaits_seeds(&self) -> bool {
-        let (seeds, cluster) = (&self.discovery.seeds, self.cx.map.as_ref().map(|map| map.cluster));
-        let is_level = |seed| self.reports.level_nodes.contains(seed);
-        self.has_just_started()
-            && !(seeds.to_meet(false).next().is_none() && seeds.names(cluster).all(is_level))
-    }
-
     pub(super) fn handle_map_claims(&mut self, map: &ClusterMap, claims: &[SignedClaim]) {
         let open =
             claims.iter().find(|it| matches!(map.judge(&it.claim), Verdict::Ahead | Verdict::Contradicted));
@@ -83,7 +61,7 @@ impl Node {
         self.with(ShardId::CATALOG, |catalog, cx| {
             maps.into_iter().for_each(|map| catalog.challenge(cx, map))
         });
-        let catalog = self.replicas.get(&ShardId::CATALOG).filter(|_| !self.awaits_seeds());
+        let catalog = self.replicas.get(&ShardId::CATALOG);
         let Some(records) = catalog.and_then(|catalog| catalog.records(&self.cx)) else { return };
         let count = self.cx.map.as_ref().map_or(0, |map| map.shards.len());
         let shards = shards.into_iter().filter(|(shard, _)| (shard.0 as usize) < count);

@@ -250,12 +250,13 @@ impl Node {
             steward.since = cx.now;
         }
         if let Some(map) = catalog.settled_map() {
-            // An idle node may know only of a catalog that has since been recovered elsewhere.
+            // A silent node may know only of a catalog that has since moved, or been recovered elsewhere. It may have
+            // returned with that one, and then listens only for a moment: see `trust/arrival.rs`.
             if cx.now >= steward.next_call {
-                steward.next_call = cx.now + cx.announce_period(map.nodes.len());
-                let (now, grace) = (cx.now, grace(cx, map));
+                let (now, period) = (cx.now, cx.announce_period(map.nodes.len()));
+                steward.next_call = now + period;
                 let is_unheard =
-                    |node: &&Address| steward.heard.get(node).is_none_or(|it| now - it.at > grace);
+                    |node: &&Address| steward.heard.get(node).is_none_or(|it| now - it.at > period * 2);
                 let unheard = map.nodes.keys().filter(is_unheard);
                 unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             }

@@ -5,11 +5,13 @@
 //! ([`crate::catalog::Records`]). A replica that has restarted asks for it, and serves nothing until it holds it ([`Probation`]).
 //! A leader is told it with each answer, so a shard that had to start without the catalog is checked later.
 
+mod arrival;
 mod early_commit;
 mod probation;
 mod recovery;
 mod regrowth;
 
+pub(crate) use self::arrival::Arrival;
 pub(crate) use self::early_commit::{Accepted, EarlyCommit};
 pub(crate) use self::probation::Probation;
 pub(crate) use self::recovery::{Own, Recovery};

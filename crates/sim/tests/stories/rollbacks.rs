@@ -242,3 +242,32 @@ fn former_members_hear_their_seeds_before_they_serve() {
         },
     );
 }
+
+/// The same, but all have moved, and their `--join` names only each other. Nothing is lost, so nothing may halt.
+#[test]
+fn former_members_that_know_only_each_other_are_found_before_they_serve() {
+    for has_marks in [false, true] {
+        tell(
+            |plan| plan.settings.shards = 1,
+            |world| {
+                let left = [0, 1, 2].map(|node| world.save_with_mark(node));
+                let disks = save(world, &[0, 1, 2]);
+                (0..3).for_each(|_| _ = world.add_node());
+                world.settle();
+                (0..3).for_each(|node| world.drain(node));
+                world.settle();
+                world.await_service(&[SHARD]);
+                (0..3).for_each(|node| world.crash(node));
+                if has_marks {
+                    (0..3).for_each(|node| world.move_back(node, &left[node]));
+                } else {
+                    reboot_onto(world, disks);
+                }
+                for _ in 0..250 {
+                    world.run_for(ms(20));
+                    assert!((0..3).all(|node| !world.read_from(node, SHARD)), "an old state is served");
+                }
+            },
+        );
+    }
+}

@@ -29,7 +29,11 @@ def prove(connection: socket.socket, secret: str, claim: int) -> bool:
     with connection.makefile("rb") as replies:
         theirs = replies.read(44)[12:]
         connection.sendall(hmac.digest(secret.encode(), b"caller" + ours + theirs + bytes([claim]), "sha256"))
-        return any(replies.read(32))
+        if not any(replies.read(32)):
+            return False
+        # The node then says who it is, which may come later than its proof.
+        replies.read(int.from_bytes(replies.read(11)[9:], "little"))
+        return True
 
 
 def is_closed(connection: socket.socket) -> bool:

@@ -20,7 +20,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tempfile::TempDir;
 
-pub use ports::are_free;
+use self::ports::Reservation;
+pub use self::ports::are_free;
 
 /// A node checks its whole log before it listens.
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -78,6 +79,7 @@ impl Launch {
 pub struct LocalCluster {
     launch: Launch,
     addresses: Vec<Address>,
+    reservations: Vec<Reservation>,
     join: String,
     processes: Vec<Option<Child>>,
     root: PathBuf,
@@ -95,10 +97,12 @@ impl LocalCluster {
         };
         fs::create_dir_all(&root)
             .map_err(|error| io::Error::other(format!("cannot create {}: {error}", root.display())))?;
-        let addresses = ports::choose(launch.first_port, launch.nodes, &[])?;
+        let reservations = ports::reserve(launch.first_port, launch.nodes)?;
+        let addresses: Vec<_> = reservations.iter().map(|it| it.address.clone()).collect();
         let join = addresses.iter().take(JOIN_NODES).map(Address::as_str).collect::<Vec<_>>().join(",");
         let processes = addresses.iter().map(|_| None).collect();
-        let mut cluster = Self { launch, addresses, join, processes, root, _temporary: temporary };
+        let mut cluster =
+            Self { launch, addresses, reservations, join, processes, root, _temporary: temporary };
         (0..cluster.addresses.len()).try_for_each(|node| cluster.spawn(node))?;
         (0..cluster.addresses.len()).try_for_each(|node| cluster.wait_until_listening(node))?;
         Ok(cluster)
@@ -192,7 +196,8 @@ impl LocalCluster {
     /// Starts one more node, on a free port, and returns its number.
     pub fn add_node(&mut self) -> io::Result<usize> {
         let node = self.addresses.len();
-        self.addresses.extend(ports::choose(None, 1, &self.addresses)?);
+        self.reservations.extend(ports::reserve(None, 1)?);
+        self.addresses.push(self.reservations[node].address.clone());
         self.processes.push(None);
         self.restart(node).map(|()| node)
     }

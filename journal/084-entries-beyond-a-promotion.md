@@ -11,3 +11,4 @@ The gap is probably as old as that rule, and the link's turns made it wider: the
 
 **Left open.** A new leader can commit its predecessor's promotion only through an entry of its own, so voters cannot wait for that one. Two replicas may then commit
 beyond it. If both forget before the fourth has those entries, the result should be the same halt. No seed has shown that, and the rule was not tried in the exhaustive model.
+[092](092-the-fourth-voter-counts-at-once.md) closes that, and replaces this rule.

@@ -241,3 +241,27 @@ def test_recover_keeps_the_replica_that_has_the_pushes(start_cluster: StartClust
     assert f"from the replica on {third}" in cluster.run("recover", "--yes").stdout
     with cluster.connect() as client:
         assert counter(client)[0].pull(ids, timeout=PATIENCE_S).item() == 25
+
+
+def test_former_members_that_know_only_each_other_serve_nothing_and_halt_nothing(
+    start_cluster: StartCluster,
+) -> None:
+    cluster = start_cluster(shards=1)
+    former = list(cluster.nodes)
+    with cluster.connect() as client:
+        table, ids = counter(client)
+        add(table, ids, 1)
+        disks = save(former)
+        present = [cluster.add_node() for _ in former]
+        eventually(lambda: len(cluster.status()["nodes"]) == 6, "the new nodes")
+        for node in former:
+            cluster.run("drain", node.address)
+        add(table, ids, 1)
+        reboot_onto(disks)
+
+        # It is given only the former nodes, and reads until they have been told.
+        with cluster.connect() as newcomer:
+            assert counter(newcomer)[0].pull(ids, timeout=PATIENCE_S) == 2
+        cluster.wait_settled(away_from=former)
+        add(table, ids, 1)
+    assert not any("MAY BE LOST" in node.log.read_text() for node in present)

@@ -1,11 +1,13 @@
 """Bugs in how a rollback is noticed, and in what may pass for one."""
 
-from planted.bug import GROUP, Bug, Edit, RustTest, Seeds, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
 ROLLBACKS = f"{GROUP}/rollbacks.rs"
 HISTORY = "crates/protocol/src/history.rs"
 OWN_PUSHES = "a worker misses its own pushes after a rollback"
 OLD_STATE = "an old state is served|takes itself for fresh"
+FORMER_MEMBERS = "former_members_that_know_only_each_other_are_found_before_they_serve"
+FORMER_GROUP_LIVES = f"{OLD_STATE}|a term has two leaders|two entries are committed|a false alarm"
 
 BUGS = [
     Bug(
@@ -37,6 +39,18 @@ BUGS = [
         "A replica that has restarted serves before the catalog has answered.",
         [Edit(f"{GROUP}/load.rs", "replica.probation = Probation::START;", "")],
         story("rollbacks", "a_shard_serves_nothing_older_than_the_catalog_has_recorded", OLD_STATE),
+    ),
+    Bug(
+        "stands-on-arrival",
+        "Nodes that start together elect their leaders at once, though they may be former members.",
+        [Edit(f"{REPLICA}/trust/arrival.rs", "self.is_recent() && self.has_past", "@ && false")],
+        story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
+    ),
+    Bug(
+        "silent-nodes-not-called",
+        "The catalog calls on a silent node only after the grace period.",
+        [Edit(f"{REPLICA}/node/steward.rs", "now - it.at > period * 2", "now - it.at > grace(cx, map)")],
+        story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
     ),
     Bug(
         "unchecked-helps-a-proof",

@@ -4,6 +4,7 @@
 //! Leaders report a claim with each announcement, and the catalog keeps one for each shard in its own log
 //! ([`crate::catalog::Records`]). A replica that has restarted asks for it, and serves nothing until it holds it ([`Probation`]).
 //! A leader is told it with each answer, so a shard that had to start without the catalog is checked later.
+//! Where the catalog itself may be a former one, its nodes give the present one time to speak ([`Arrival`]).
 
 mod arrival;
 mod early_commit;

@@ -99,4 +99,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
 - [085: Writers, and batches that count once](085-writers.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
+- [091: A silence is bounded, and leaves a trace](091-silences.md)
+- [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
+- [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
 - [103: The training thread's wait, measured](103-pytorch-measured.md)

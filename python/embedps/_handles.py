@@ -57,4 +57,5 @@ class Handle(Generic[T]):
 
     def _wait(self, timeout: float | None) -> None:
         if not self._native.wait(math.inf if timeout is None else timeout):
-            raise TimeoutError(f"not done after {timeout} s; the client keeps trying")
+            why = self._connection.native.unanswered() if isinstance(self._native, _native.Ack) else ""
+            raise TimeoutError(f"not done after {timeout} s; the client keeps trying{why and ': '}{why}")

@@ -176,7 +176,8 @@ fn differences(existing: &TableSpec, asked: &TableSpec) -> String {
     told.join(", and ")
 }
 
-fn abridge(items: &[impl fmt::Display]) -> String {
+/// The first few, and how many more there are.
+pub fn abridge(items: &[impl fmt::Display]) -> String {
     let mut explained: Vec<_> = items.iter().take(MAX_EXPLAINED).map(ToString::to_string).collect();
     if items.len() > MAX_EXPLAINED {
         explained.push(format!("and {} more", items.len() - MAX_EXPLAINED));

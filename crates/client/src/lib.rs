@@ -15,7 +15,7 @@ mod socket;
 
 pub use self::core::{CallId, Core, Output, Pace, Positions, Skip, Stats, TableCall, WriterCall};
 pub use embedps_net::Sources;
-pub use error::{Error, Outage, Outcome, PushReport};
+pub use error::{Error, Outage, Outcome, PushReport, abridge};
 pub use limits::Limits;
 pub use plan::{Edit, Gradients, Keys, PullPlan, Pulled, PushPlan, Rows};
 pub use socket::{Ack, Client, Config, Losses, Prefetch};

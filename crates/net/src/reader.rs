@@ -29,6 +29,11 @@ impl Reader {
         Self { stream: Box::new(stream), buffer: BytesMut::new(), partial: None, meter: Meter::receiving() }
     }
 
+    /// All that has arrived, whether or not its messages are whole.
+    pub fn arrived_bytes(&self) -> u64 {
+        self.meter.bytes
+    }
+
     /// The next message, or [`Error::Closed`]. Cancelling the call loses nothing.
     pub async fn read<M: Message>(&mut self) -> Result<M, Error> {
         Ok(codec::decode(self.read_bytes().await?)?)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use embedps_client::{Config, Edit, Gradients, Keys, PushPlan, Skip};
+use embedps_client::{Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
 use embedps_follow::Reader;
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
 use pyo3::exceptions::PyValueError;
@@ -235,6 +235,11 @@ impl Client {
 
     fn restore(&self, location: String, timeout: f64) -> PyResult<Transfer> {
         Transfer::restore(self.config.clone(), location, seconds(timeout))
+    }
+
+    /// What the pushes that are unanswered wait for.
+    fn unanswered(&self) -> PyResult<String> {
+        Ok(abridge(&self.client.get()?.unanswered()))
     }
 
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {

@@ -4,6 +4,7 @@
 //! calls give the same run. Every oracle is an assertion: a broken promise is a panic.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embedps_protocol::codec::{self, Message};
@@ -146,6 +147,11 @@ impl World {
         self.machines.iter().flat_map(Machine::coverage).for_each(&mut add);
         self.workers.iter().flatten().flat_map(|worker| worker.coverage()).for_each(&mut add);
         coverage
+    }
+
+    /// A span of the seed's choice.
+    pub fn draw_span(&mut self, range: RangeInclusive<Duration>) -> Duration {
+        self.dice.span(range)
     }
 
     /// Lets time pass.

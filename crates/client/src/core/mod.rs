@@ -283,6 +283,11 @@ impl Core {
         }
     }
 
+    /// Whether the node has been probed, and has said nothing since.
+    pub fn awaits_probe(&self, node: &Address) -> bool {
+        self.cx.nodes.is_doubted(node)
+    }
+
     /// Runs the tasks that are due.
     pub fn poll(&mut self, now: Time) -> impl Iterator<Item = Output> + '_ {
         let cx = &mut self.cx;

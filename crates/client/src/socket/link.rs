@@ -2,17 +2,27 @@
 //!
 //! The core paces the attempts: a node whose connection has failed gets only probes, ever more rarely. A
 //! member's name that leads to another node is such a failure, so the name is looked up again.
+//!
+//! The kernel ends a connection whose bytes go unconfirmed. But they may be confirmed and never read, as by a proxy
+//! that is stuck, and the core sends nothing more until its probe is answered. So that silence is a failure too.
 
+use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Error, Outbox, Purpose, Reader};
 use embedps_protocol::Address;
+use tokio::time::{MissedTickBehavior, interval};
 
 use super::driver::Driver;
 
 const MAX_BATCH_RESPONSES: usize = 64;
+/// A connection is given up after so many looks in a row have found a probe unanswered, and no byte on its way.
+/// Looks are counted, and not time, so that a worker that was paused does not blame its nodes.
+const MAX_SILENT_LOOKS: u32 = 5;
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outbox: Outbox) {
     loop {
@@ -20,7 +30,7 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outb
         let error = match embedps_net::connect(&node, callee, Purpose::Client, &driver.credentials).await {
             Ok(Connection { reader, mut writer, .. }) => tokio::select! {
                 result = writer.drain(&outbox) => result.err().unwrap_or(Error::Closed),
-                error = receive(&driver, &node, reader) => error,
+                error = receive(&driver, &node, reader, &outbox) => error,
             },
             Err(error) => error,
         };
@@ -29,10 +39,24 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outb
 }
 
 /// The answers to one message come together, and the core takes them in together: under one lock, and before it acts.
-async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader) -> Error {
-    let mut responses = Vec::new();
+async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader, outbox: &Outbox) -> Error {
+    let (mut responses, mut looks) = (Vec::new(), interval(LOOK_PERIOD));
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut arrived_bytes, mut silent_looks) = (0, 0);
     loop {
-        let mut next = Some(reader.read().await);
+        let mut next = tokio::select! {
+            biased;
+            next = reader.read() => Some(next),
+            _ = looks.tick() => {
+                let is_still = replace(&mut arrived_bytes, reader.arrived_bytes()) == arrived_bytes;
+                let is_silent = is_still && outbox.queued_bytes() == 0 && driver.lock().core.awaits_probe(node);
+                silent_looks = if is_silent { silent_looks + 1 } else { 0 };
+                if silent_looks == MAX_SILENT_LOOKS {
+                    return Error::TimedOut;
+                }
+                continue;
+            }
+        };
         while let Some(Ok(response)) = next.take_if(|next| next.is_ok()) {
             responses.push(response);
             if responses.len() < MAX_BATCH_RESPONSES {

@@ -118,6 +118,12 @@ impl Client {
         self.driver().lock().core.stats()
     }
 
+    /// The shards that owe the answer to a push, and what each of their nodes last said or did.
+    pub fn unanswered(&self) -> Vec<Outage> {
+        let state = self.driver().lock();
+        state.core.unanswered(state.last_push)
+    }
+
     /// Where the client notes the shards that have lost its pushes.
     pub fn losses(&self) -> Losses {
         self.driver().losses.clone()

@@ -31,6 +31,25 @@ impl Replica {
         voters.iter().filter(|voter| !is_there(voter.id)).map(|voter| voter.node.clone()).collect()
     }
 
+    /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.
+    pub(crate) fn hold_up(&self, cx: &Context) -> Option<&'static str> {
+        let oldest = self.leader.as_ref().and_then(|leader| leader.oldest_unanswered());
+        let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.peer_patience);
+        Some(match self.leader {
+            _ if !self.engine.is_in_group() => return None,
+            _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",
+            None if self.followed().is_none() => "it knows no leader",
+            None => return None,
+            Some(_) if self.durable && cx.log_full => "its log is full",
+            Some(_) if !self.is_in_office() => "it leads, but takes no pushes yet",
+            Some(_) if is_late && self.has_entries_under_way() => {
+                "its pushes wait for a majority to confirm them"
+            }
+            Some(_) if is_late => "its pushes wait for their turn",
+            Some(_) => return None,
+        })
+    }
+
     pub(crate) fn report(&self, cx: &Context) -> ReplicaReport {
         let phase = match self.stage {
             Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,

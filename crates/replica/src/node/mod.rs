@@ -1,6 +1,7 @@
 //! One node: its replicas, its copy of the map, and the traffic to and from them.
 
 mod discovery;
+mod hold_ups;
 mod init;
 mod lobby;
 mod maps;
@@ -22,6 +23,7 @@ use embedps_protocol::{
 };
 
 use self::discovery::Discovery;
+use self::hold_ups::{HoldUps, News};
 use self::maps::Maps;
 use self::reports::Reports;
 use self::roll_call::RollCall;
@@ -57,6 +59,7 @@ pub struct Node {
     /// The finished checkpoints on the disk, whether or not a replica still goes with them.
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     discovery: Discovery,
+    hold_ups: HoldUps,
     maps: Maps,
     reports: Reports,
     /// For the orders to recover that have yet to be carried out or refused.
@@ -91,6 +94,7 @@ impl Node {
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
+            hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),
             roll_calls: BTreeMap::new(),
@@ -335,9 +339,30 @@ impl Node {
         outputs.extend(bundles.tick(*now).map(|(to, response)| Output::Response(to, response)));
         self.keep_within_bounds();
         self.wait_for_stragglers();
+        self.tell_of_hold_ups();
         self.tend_cluster();
         let has_announced = self.announce();
         self.report_to_catalog(has_announced);
+    }
+
+    fn tell_of_hold_ups(&mut self) {
+        let (cx, replicas) = (&self.cx, &self.replicas);
+        if !cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
+            return;
+        }
+        let held_up = replicas.iter().filter(|(_, it)| it.hold_up(cx).is_some()).map(|(shard, _)| *shard);
+        match self.hold_ups.observe(cx.now, held_up) {
+            Some(News::Lasting { shards, shard, span }) => {
+                let (why, it) =
+                    (replicas[&shard].hold_up(cx).unwrap_or_default(), replicas[&shard].report(cx));
+                tracing::warn!(
+                    %shard, shards, term = it.term, last = it.last.index, applied = it.applied, silent = ?it.missing,
+                    "held up for {span:.0?}: {why}; see `embedps status`"
+                );
+            }
+            Some(News::Over) => tracing::info!("no shard is held up any more"),
+            None => {}
+        }
     }
 
     fn end_arrival(&mut self, is_vouched_for: bool) {

@@ -109,6 +109,23 @@ impl World {
         number
     }
 
+    /// Has the first worker push once, and all of them rest from then on.
+    pub fn begin_lone_push(&mut self) {
+        self.workers.iter_mut().flatten().for_each(|worker| worker.resting = true);
+        let mut worker = self.workers[0].take().expect("the first worker runs");
+        self.push(&mut worker);
+        self.poll_worker(&mut worker);
+        self.workers[0] = Some(worker);
+    }
+
+    /// The same, and requires that all its pushes are answered within `patience`.
+    pub fn push_alone(&mut self, patience: Duration) {
+        self.begin_lone_push();
+        let is_answered =
+            self.run_until(patience, |world| world.workers.iter().flatten().all(|it| it.open_pushes() == 0));
+        assert!(is_answered, "a lone push gets no answer\n{}", self.picture());
+    }
+
     /// Has the training process close its client and end.
     pub fn close_worker(&mut self, number: usize) {
         self.run_worker(number, WorkerEvent::Close);

@@ -164,7 +164,7 @@ impl World {
         }
     }
 
-    fn push(&mut self, worker: &mut Worker) {
+    pub(super) fn push(&mut self, worker: &mut Worker) {
         let oracle_rows = self.pick_oracle_rows();
         let oracle_ids: Vec<_> = oracle_rows.iter().map(|(_, id)| *id).collect();
         let weight = oracle::weight(worker.number, worker.pushes_made);

@@ -10,6 +10,7 @@ mod expiry;
 mod failover;
 mod freezes;
 mod lagging;
+mod lulls;
 mod members;
 mod memory;
 mod old_disks;

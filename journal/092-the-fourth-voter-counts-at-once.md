@@ -17,7 +17,7 @@ The model, a throwaway program, got a new part: three voters, a learner, its pro
 That replaces two special cases, the vote that was held for a second one and 084's wait, by telling the Raft library who counts. It also mends an outage that the model found in the old rule:
 with one voter dead, a fourth that had a newer leader's entry refused the only candidate.
 
-The rule holds in every state with one election, a push and two old disks (18 million states)TWOELECTIONS. With one old disk, or one node dead, a commit can always be reached (1.8 million).
+The rule holds in every state with one election, a push and two old disks (18 million states), and with two elections and no push (126 million). With one old disk, or one node dead, a commit can always be reached (1.8 million).
 
 **Changed test.** `a_voter_takes_no_entry_beyond_the_promotion_of_a_fourth_until_that_is_committed` named the mechanism. It keeps its faults, and now requires that the two commit nothing beyond the promotion.
 

@@ -16,7 +16,7 @@ MINUS_ONES = np.full((100, 2), -1, dtype=np.float32)
 
 
 class Proxy:
-    """Stands at a node's address. It can get stuck: it then confirms what its connections send, and passes nothing on."""
+    """Stands at a node's address. Once stuck, it confirms what its connections send and passes nothing on."""
 
     def __init__(self) -> None:
         self.closing = contextlib.ExitStack()

@@ -6,12 +6,14 @@
 //! ```
 //!
 //! A frame's checksums are seeded by the frame before it, and the first by the shard. So a piece is sound only in
-//! its own place in its own checkpoint. A draft gets its final name after its sync.
+//! its own place in its own checkpoint, and a draft can overwrite a [spare](crate::spare) file. It gets its final name
+//! after its sync.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Instant;
 
 use bytes::Bytes;
 use embedps_protocol::ShardId;
@@ -23,6 +25,7 @@ use serde::de::DeserializeOwned;
 use crate::checksum::{decode_body, decode_words, encode_body, encode_words};
 use crate::files::{Buffer, Disk, File, Result, Window, whole_blocks};
 use crate::outbox::Outbox;
+use crate::spare::{self, Spare};
 
 const HEADER_BYTES: u64 = 24;
 /// The most of a draft that is not synced. One flush of gigabytes would hold up the log's syncs.
@@ -75,6 +78,7 @@ pub(crate) struct Checkpoints {
     folder: PathBuf,
     buffer: Buffer,
     drafts: BTreeMap<ShardId, Draft>,
+    spare: Spare,
     /// Where the last read of each finished checkpoint ended, which is where the next one usually starts.
     bookmarks: BTreeMap<ShardId, Place>,
 }
@@ -85,8 +89,8 @@ impl Checkpoints {
         let folder = data.join("checkpoints");
         disk.create_folder(&folder)?;
         let names = disk.list(&folder)?;
-        let (drafts, bookmarks) = Default::default();
-        let mut this = Self { disk: disk.clone(), folder, buffer: Buffer::default(), drafts, bookmarks };
+        let ((buffer, drafts, bookmarks), spare) = (Default::default(), Spare::new(disk, &folder));
+        let mut this = Self { disk: disk.clone(), folder, buffer, drafts, spare, bookmarks };
         let mut heads = BTreeMap::new();
         for name in names {
             let path = this.folder.join(&name);
@@ -105,7 +109,14 @@ impl Checkpoints {
     }
 
     pub(crate) fn serve(mut self, ops: &Receiver<(ShardId, CheckpointOp)>, outbox: &Outbox) -> Result<()> {
-        for (shard, op) in ops.iter().take_while(|_| !outbox.has_failed()) {
+        loop {
+            self.spare.expire(Instant::now())?;
+            let (shard, op) = match ops.recv_timeout(spare::PATIENCE) {
+                _ if outbox.has_failed() => return Ok(()),
+                Ok(request) => request,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return self.spare.delete(),
+            };
             match op {
                 CheckpointOp::Begin(head) => {
                     self.discard(shard)?;
@@ -125,6 +136,8 @@ impl Checkpoints {
                     let ok = self.settle(shard, renamed, outbox)?;
                     if ok {
                         self.disk.sync(&self.folder)?;
+                        // Until that sync, a power cut could have brought the old one back.
+                        self.spare.keep(&self.path(shard, "draft"), Instant::now())?;
                     }
                     outbox.send(DiskEvent::Written { shard, ticket, ok });
                 }
@@ -143,7 +156,6 @@ impl Checkpoints {
                 }
             }
         }
-        Ok(())
     }
 
     fn path(&self, shard: ShardId, extension: &str) -> PathBuf {
@@ -151,7 +163,9 @@ impl Checkpoints {
     }
 
     fn begin(&mut self, shard: ShardId, head: &CheckpointHead) -> Result<bool> {
-        let file = self.disk.edit(&self.path(shard, "draft"))?;
+        let path = self.path(shard, "draft");
+        self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
+        let file = self.disk.edit(&path)?;
         let mut draft = Draft { file, end: Place::first(shard), synced_bytes: 0 };
         draft.add(&mut self.buffer, head, &[])?;
         self.drafts.insert(shard, draft);
@@ -159,9 +173,10 @@ impl Checkpoints {
     }
 
     fn finish(&mut self, shard: ShardId) -> Result<bool> {
-        let Some(draft) = self.drafts.remove(&shard) else { return Ok(false) };
+        let Some(mut draft) = self.drafts.remove(&shard) else { return Ok(false) };
+        draft.file.truncate(draft.end.offset)?;
         draft.file.sync()?;
-        self.disk.rename(&self.path(shard, "draft"), &self.path(shard, "checkpoint"))?;
+        self.disk.exchange(&self.path(shard, "draft"), &self.path(shard, "checkpoint"))?;
         self.bookmarks.remove(&shard);
         Ok(true)
     }
@@ -177,6 +192,7 @@ impl Checkpoints {
             Err(error) if error.is_full() => {
                 tracing::warn!(%shard, "a checkpoint was given up: {error}");
                 outbox.room_wanted.store(true, Ordering::Relaxed);
+                self.spare.delete()?;
                 self.discard(shard).map(|()| false)
             }
             step => step,

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use rustix::fs::{Advice, OFlags};
+use rustix::fs::{Advice, CWD, OFlags, RenameFlags};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
 
@@ -129,6 +129,15 @@ impl Disk {
         self.step(Action::Rename, from, || fs::rename(from, to))
     }
 
+    /// Renames a file in one step. The one that it replaces gets its name, if the filesystem can do that.
+    pub(crate) fn exchange(&self, from: &Path, to: &Path) -> Result<()> {
+        let exchange = || rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::EXCHANGE);
+        self.step(Action::Rename, from, || match exchange() {
+            Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => fs::rename(from, to),
+            result => Ok(result?),
+        })
+    }
+
     /// Removes a file, and says whether there was one.
     pub(crate) fn remove(&self, path: &Path) -> Result<bool> {
         match self.step(Action::Remove, path, || fs::remove_file(path)) {
@@ -203,6 +212,15 @@ impl File {
             self.disk.written_bytes.fetch_add(end - left as u64 - offset, Ordering::Relaxed);
             offset = end - left as u64;
             self.byte_len = self.byte_len.max(offset);
+        }
+        Ok(())
+    }
+
+    /// Cuts off whatever comes after so many bytes.
+    pub(crate) fn truncate(&mut self, bytes: u64) -> Result<()> {
+        if self.byte_len > bytes {
+            self.disk.step(Action::Write, &self.path, || self.file.set_len(bytes))?;
+            self.byte_len = bytes;
         }
         Ok(())
     }

@@ -20,6 +20,7 @@ mod folder;
 mod log;
 mod mark;
 mod outbox;
+mod spare;
 #[cfg(test)]
 mod tests;
 

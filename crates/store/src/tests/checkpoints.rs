@@ -1,6 +1,8 @@
 //! A shard has its old checkpoint or its new one, and a piece comes back as written or as damage.
 
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use embedps_protocol::disk::{CheckpointHead, CheckpointOp};
 use embedps_table::{Cursor, Piece};
@@ -78,6 +80,92 @@ fn only_a_finished_draft_replaces_the_checkpoint() {
         assert_eq!(running.piece(ShardId::CATALOG, number), Ok(piece(20, number)));
     }
     assert!([(A, 4), (A, u64::MAX), (B, 0)].iter().all(|&(shard, n)| running.piece(shard, n).is_err()));
+}
+
+#[test]
+fn a_draft_overwrites_the_checkpoint_that_was_replaced_last_and_keeps_nothing_of_it() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    for (shard, index) in [(A, 10), (B, 20)] {
+        running.draft(shard, index);
+        assert!(running.finish(shard));
+    }
+    let folder = machine.data().join("checkpoints");
+    let replaced = fs::File::open(folder.join("0.checkpoint")).unwrap();
+    running.draft(A, 11);
+    running.store.checkpoint(A, CheckpointOp::Finish { ticket: Ticket(0) });
+    running.store.checkpoint(B, CheckpointOp::Begin(head(21)));
+    running.next();
+    assert!(running.add(B, 21, 0) && running.finish(B));
+
+    let (old, new) = (replaced.metadata().unwrap(), folder.join("1.checkpoint").metadata().unwrap());
+    assert_eq!((new.ino(), new.len()), (old.ino(), 4 * crate::BLOCK_BYTES));
+    assert_eq!((running.piece(B, 0), running.piece(B, 1)), (Ok(piece(21, 0)), Err(Damaged)));
+    assert!((0..4).all(|number| running.piece(A, number) == Ok(piece(11, number))));
+}
+
+#[test]
+fn a_crash_at_any_step_leaves_each_shard_a_whole_checkpoint() {
+    for step in 0.. {
+        let machine = Machine::new();
+        let (running, _) = machine.open();
+        for shard in [A, B] {
+            running.draft(shard, 10);
+            assert!(running.finish(shard));
+        }
+        let steps = AtomicUsize::new(0);
+        machine.break_disk(move |_, _| {
+            if steps.fetch_add(1, Ordering::SeqCst) < step { Ok(()) } else { Err(ErrorKind::Other.into()) }
+        });
+        let rounds = [(A, 11), (B, 12), (A, 13)];
+        for (shard, index) in rounds {
+            let pieces =
+                (0..4).map(|number| CheckpointOp::Add { ticket: Ticket(0), piece: piece(index, number) });
+            let ops = [CheckpointOp::Begin(head(index))].into_iter().chain(pieces);
+            ops.chain([CheckpointOp::Finish { ticket: Ticket(index) }])
+                .for_each(|op| running.store.checkpoint(shard, op));
+        }
+        drop(running.store);
+        let mut confirmed = BTreeMap::from([(A, 10), (B, 10)]);
+        for event in running.events {
+            if let StoreEvent::Disk(DiskEvent::Written { shard, ticket: Ticket(index @ 1..), ok: true }) =
+                event
+            {
+                confirmed.insert(shard, index);
+            }
+        }
+
+        machine.mend_disk();
+        let (running, found) = machine.open();
+        for (&shard, &least) in &confirmed {
+            let index = found.checkpoints[&shard].position.index;
+            assert!(index >= least, "at step {step}");
+            assert!((0..4).all(|n| running.piece(shard, n) == Ok(piece(index, n))), "at step {step}");
+        }
+        assert_eq!(image(&machine.data().join("checkpoints")).len(), 2);
+        if confirmed[&A] == 13 {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_is_overwritten_only_once_its_replacement_is_durable() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    running.draft(A, 10);
+    assert!(running.finish(A));
+    let (sender, steps) = mpsc::channel();
+    machine.break_disk(move |action, path| {
+        let _ = sender.send((action, path.ends_with("checkpoints")));
+        Ok(())
+    });
+    running.draft(A, 11);
+    assert!(running.finish(A));
+    running.draft(A, 12);
+    let after_rename = steps.try_iter().skip_while(|(action, _)| *action != Action::Rename);
+    let mut before_write = after_rename.take_while(|(action, _)| *action != Action::Write);
+    assert!(before_write.any(|step| step == (Action::Sync, true)));
 }
 
 #[test]

@@ -30,8 +30,9 @@ const BATCH_ROWS: usize = 4096;
 const PREFETCH_AHEAD: usize = 16;
 const MESSAGE_BYTES: usize = 256 << 10;
 const APPEND_BYTES: usize = 1 << 20;
-/// The file is then written again from its start, as the log reuses its files.
-const MAX_FILE_BYTES: u64 = 4_000_000_000;
+/// The file grows as the logs of a new cluster do, to this fraction of the disk's room, and is then written again from
+/// its start. A small file would flatter a disk that is slow to allocate, or that has a cache.
+const ROOM_DIVISOR: u64 = 2;
 
 const ID_BYTES: f64 = 8.0;
 
@@ -272,10 +273,12 @@ fn measure_disk(folder: &Path, length: Duration) -> io::Result<Vec<Written>> {
     std::fs::create_dir_all(folder)?;
     let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::DIRECT | OFlags::DSYNC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR)?);
+    let filesystem = rustix::fs::fstatvfs(&file)?;
+    let max_file_bytes = filesystem.f_bavail.saturating_mul(filesystem.f_frsize) / ROOM_DIVISOR;
     let (block, mut offset) = (memory(APPEND_BYTES)?, 0);
     let mut append = |block: &[u8]| {
         file.write_all_at(block, offset)?;
-        offset = Some(offset + block.len() as u64).filter(|next| *next < MAX_FILE_BYTES).unwrap_or(0);
+        offset = Some(offset + block.len() as u64).filter(|next| *next < max_file_bytes).unwrap_or(0);
         Ok(())
     };
     let slices = length.div_duration_f64(SPAN).ceil() as u32;

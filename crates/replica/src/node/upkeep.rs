@@ -162,17 +162,18 @@ impl Node {
     fn pace_checkpoints(&mut self, span_bytes: u64) {
         let (cx, replicas) = (&self.cx, self.replicas.values());
         let logged_bytes = cx.log_offset - self.log_offset_at_tick;
-        let is_disk_busy =
-            logged_bytes > cx.limits.piece_bytes as u64 / 4 && cx.sync_time > cx.limits.tick / 3;
+        // Nothing is logged in a tick in which all pushes wait for the disk.
+        let is_in_use = logged_bytes > cx.limits.piece_bytes as u64 / 4 || cx.disk_wait() > cx.limits.tick;
+        let strain = if is_in_use { cx.sync_time.div_duration_f64(cx.limits.tick / 3) } else { 0.0 };
         let debts = replicas.map(|replica| Debt {
             log_bytes: replica.uncovered_log_bytes(cx),
             row_bytes: replica.unwritten_row_bytes(),
         });
-        let by_log = logged_bytes as f64 * pace(debts.collect(), span_bytes, is_disk_busy);
+        let by_log = logged_bytes as f64 * pace(debts.collect(), span_bytes, strain);
         // With a log, the period only shortens a restart. That is not worth making pushes wait for the disk.
         let share = cx.limits.tick.div_duration_f64(cx.limits.checkpoint_period);
         let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
-        let earned_bytes = if is_disk_busy { by_log } else { by_log.max(by_time) } as i64;
+        let earned_bytes = if strain > 1.0 { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
         self.cx.checkpoint_credit_bytes = if cx.log_full || cx.saving {
             i64::MAX

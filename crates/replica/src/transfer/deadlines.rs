@@ -3,9 +3,11 @@
 //! A shard holds on to the log from where its last checkpoint began until its next one is finished. So each has
 //! a deadline, in bytes of log, and they are served in that order at the slowest even pace that misses none.
 
-/// As multiples of the pace that writes all rows once in a span: the most, and the most that is put off for.
+/// As multiples of the pace that writes all rows once in a span: the most, and the most that is put off for, on a
+/// disk that is only just busy and on any. The rest is for a checkpoint that frees less than planned, having paused.
 const MAX_HURRY: f64 = 4.0;
 const CATCH_UP: f64 = 1.5;
+const MAX_CATCH_UP: f64 = 3.0;
 /// On a busy disk, the log may pass its span by this fraction. That is half way to its bound.
 const OVERDRAFT: u64 = 14;
 
@@ -18,8 +20,11 @@ pub(crate) struct Debt {
     pub(crate) row_bytes: u64,
 }
 
-/// A busy disk is left to the log, which pushes wait for, as long as the delay can be made up without a burst.
-pub(crate) fn pace(mut debts: Vec<Debt>, span_bytes: u64, is_disk_busy: bool) -> f64 {
+/// A busy disk is left to the log, which pushes wait for, as long as the delay can be made up. `strain` is above 1 on
+/// a busy disk. The more pushes wait now, the greater the hurry that is risked later; a disk that is always a little
+/// slow is better off with an even pace.
+pub(crate) fn pace(mut debts: Vec<Debt>, span_bytes: u64, strain: f64) -> f64 {
+    let is_disk_busy = strain > 1.0;
     debts.retain(|debt| debt.log_bytes > 0);
     debts.sort_unstable();
     let deadline_bytes = span_bytes + if is_disk_busy { span_bytes / OVERDRAFT } else { 0 };
@@ -29,7 +34,8 @@ pub(crate) fn pace(mut debts: Vec<Debt>, span_bytes: u64, is_disk_busy: bool) ->
         needed = needed.max(owed_bytes as f64 / deadline_bytes.saturating_sub(debt.log_bytes).max(1) as f64);
     }
     let usual = owed_bytes as f64 / span_bytes.max(1) as f64;
-    if is_disk_busy && needed < CATCH_UP * usual { 0.0 } else { needed.min(MAX_HURRY * usual) }
+    let can_wait = needed < (CATCH_UP * strain).min(MAX_CATCH_UP) * usual;
+    if is_disk_busy && can_wait { 0.0 } else { needed.min(MAX_HURRY * usual) }
 }
 
 #[cfg(test)]
@@ -39,9 +45,10 @@ mod tests {
     const SPAN: u64 = 120_000;
     const ROWS: u64 = 6000;
     const STEP: u64 = 20;
+    const JUST_BUSY: f64 = 1.001;
 
     /// Six shards through ten spans of log. Returns the longest uncovered log, and the pace at each step.
-    fn run(is_disk_busy: impl Fn(u64) -> bool) -> (u64, Vec<f64>) {
+    fn run(strain: impl Fn(u64) -> f64) -> (u64, Vec<f64>) {
         // For each shard, where the log stood when its finished checkpoint was begun.
         let (mut covered, mut longest, mut paces) = ([0; 6], 0, Vec::new());
         let (mut shard, mut begun, mut written) = (0, 0, 0.0);
@@ -50,7 +57,7 @@ mod tests {
                 log_bytes: logged - covered[at],
                 row_bytes: ROWS - if at == shard { written as u64 } else { 0 },
             };
-            paces.push(pace((0..6).map(debt).collect(), SPAN, is_disk_busy(logged)));
+            paces.push(pace((0..6).map(debt).collect(), SPAN, strain(logged)));
             longest = longest.max(debt(shard).log_bytes);
             written += paces[paces.len() - 1] * STEP as f64;
             if written >= ROWS as f64 {
@@ -63,7 +70,7 @@ mod tests {
 
     #[test]
     fn the_log_keeps_to_its_span_at_an_even_pace_from_the_first_round_on() {
-        let (longest, paces) = run(|_| false);
+        let (longest, paces) = run(|_| 0.0);
         assert!(longest <= SPAN + SPAN / 100, "{longest}");
         assert!(paces.iter().filter(|pace| (0.25..0.4).contains(*pace)).count() > paces.len() * 99 / 100);
     }
@@ -71,7 +78,7 @@ mod tests {
     #[test]
     fn a_disk_that_is_busy_for_a_while_is_left_to_the_log() {
         let is_busy = |logged| logged % (SPAN / 3) < SPAN / 20;
-        let (longest, paces) = run(is_busy);
+        let (longest, paces) = run(|logged| if is_busy(logged) { JUST_BUSY } else { 0.0 });
         assert!(longest <= SPAN + SPAN / OVERDRAFT, "{longest}");
         let while_busy = (1..).zip(paces).filter(|(step, _)| is_busy(step * STEP)).map(|(_, pace)| pace);
         assert_eq!(while_busy.sum::<f64>(), 0.0);
@@ -79,8 +86,17 @@ mod tests {
 
     #[test]
     fn a_disk_that_is_always_busy_gets_no_more_to_write_and_the_log_stays_short_of_its_bound() {
-        let ((longest, busy), (_, idle)) = (run(|_| true), run(|_| false));
+        let ((longest, busy), (_, idle)) = (run(|_| JUST_BUSY), run(|_| 0.0));
         assert!(longest < SPAN + SPAN / 10, "{longest}");
         assert!(busy.iter().sum::<f64>() <= idle.iter().sum());
+        assert!(busy.iter().filter(|pace| **pace > 0.6).count() < busy.len() / 50, "it gets bursts");
+    }
+
+    #[test]
+    fn a_disk_that_holds_pushes_up_is_left_to_the_log_for_as_long_as_the_bound_allows() {
+        let (longest, paces) = run(|logged| if logged < SPAN * 2 / 3 { 10.0 } else { 0.0 });
+        assert!(longest < SPAN + SPAN / 10, "{longest}");
+        assert_eq!(paces[..(SPAN * 2 / 3 / STEP) as usize - 1].iter().sum::<f64>(), 0.0);
+        assert!(run(|_| 10.0).0 < SPAN + SPAN / 10);
     }
 }

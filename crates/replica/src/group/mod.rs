@@ -37,6 +37,7 @@ mod state;
 mod status;
 mod stop;
 mod stragglers;
+pub(crate) mod trial;
 mod vetting;
 
 use std::collections::VecDeque;
@@ -68,6 +69,7 @@ pub(crate) struct Replica {
     shard: ShardId,
     /// Whether it keeps its log on the disk. In memory mode it does from a [`stop`] until it is back in its group.
     durable: bool,
+    logging: trial::Logging,
     meta: Meta,
     stage: Stage,
     engine: Engine,
@@ -158,6 +160,7 @@ impl Replica {
         peers.meet_all(&meta.members);
         Self {
             shard,
+            logging: trial::Logging::Whole,
             durable: !stop::is_in_memory(cx, shard),
             recovery: (meta.trust != Trust::Current && meta.halted.is_none())
                 .then(|| Recovery::new(cx.now, cx.nonce())),
@@ -237,6 +240,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
+        self.choose_logging(cx);
         self.watch_leader(cx);
         self.tick_raft(cx);
         self.tick_halted(cx);

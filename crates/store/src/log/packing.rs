@@ -10,7 +10,7 @@
 //! A packed block is seven rows of eight words. The spare four bits of each hold a seventh of the word in its column
 //! of the eighth row. So no bit leaves its lane, and the compiler makes vector instructions of it all.
 
-use embedps_table::cpu::vectorized;
+use embedps_table::cpu::{Spot, prefetch_near, vectorized};
 
 const LANES: usize = 8;
 const ROW_BYTES: usize = 4 * LANES;
@@ -21,6 +21,8 @@ const KEPT_BITS: u32 = 28;
 const RANGE: u32 = 15;
 /// No packed block starts with it, since its least exponent leaves room for the range.
 const WHOLE: u8 = u8::MAX;
+/// A payload has left the nearer caches by the time of its turn, and waiting for it is most of the cost.
+const AHEAD_BYTES: usize = 2 << 10;
 
 type Row = [u32; LANES];
 
@@ -41,6 +43,7 @@ pub(super) fn pack(bytes: &[u8], room: &mut [u8]) -> usize {
         #[inline(always)]
         || {
             for block in blocks {
+                prefetch_near(Spot::of(block, AHEAD_BYTES), BLOCK_BYTES);
                 used += pack_block(block, room[used..].first_chunk_mut().expect("there is room"));
             }
         },

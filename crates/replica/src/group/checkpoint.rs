@@ -61,7 +61,7 @@ impl Replica {
         secured
     }
 
-    pub(super) fn begin_checkpoint(&mut self, cx: &mut Context, paced: bool) {
+    fn begin_checkpoint(&mut self, cx: &mut Context, paced: bool) {
         let head = CheckpointHead {
             replica: self.meta.id,
             position: self.applied_position(),
@@ -86,15 +86,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, mut piece: Piece) {
+    pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, piece: Piece) {
         if self.checkpoints.draft_index().is_some_and(|index| piece.stamp > index) {
             cx.cover("checkpoint taken under writes");
         }
         let ticket = cx.ticket();
         cx.checkpoint_credit_bytes -= self.checkpoints.add(ticket, &piece);
-        if self.skips_checkpoint(cx) {
-            piece.rows = Default::default();
-        }
         cx.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
     }
 

@@ -148,7 +148,6 @@ impl Replica {
     fn note_append(&mut self, cx: &Context, append: Accepted) {
         let is_accepted = append.term == self.meta.term && self.log().holds(append.end);
         if is_accepted
-            && self.logging == super::trial::Logging::Whole
             && self.recovery.is_none()
             && !is_bare_majority(cx.settings(), self.state.members.voters.len())
         {
@@ -396,7 +395,6 @@ impl Replica {
     /// A candidate must have reached its floor, and must count votes under the newest committed members.
     pub(super) fn is_eligible(&self, cx: &Context) -> bool {
         self.state.members.is_voter(self.meta.id)
-            && self.logging == super::trial::Logging::Whole
             && self.recovery.is_none()
             && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
             && self.is_able(cx)

@@ -44,11 +44,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn write_entry(&mut self, cx: &mut Context, mut entry: Entry) {
-        if self.logging == super::trial::Logging::Skipping {
-            // Checkpoints keep their pace.
-            cx.log_offset += std::mem::take(&mut entry.payload).len() as u64;
-        }
+    fn write_entry(&mut self, cx: &mut Context, entry: Entry) {
         let index = entry.position.index;
         // The commit index goes into the same write. With it, a log never holds two changes of members
         // without knowing that the first is committed.
@@ -141,14 +137,6 @@ impl Replica {
     /// Sends a message that has nothing more to wait for.
     pub(super) fn release(&mut self, cx: &mut Context, to: ReplicaId, mut body: Body) {
         match &mut body {
-            Body::Raft(message)
-                if message.kind == RaftKind::AppendResponse
-                    && !message.reject
-                    && self.logging != super::trial::Logging::Whole =>
-            {
-                message.position.index = message.position.index.min(self.meta.commit);
-                message.commit = Default::default();
-            }
             Body::Raft(message) if message.kind == RaftKind::Append => {
                 self.peers
                     .get_mut(to)

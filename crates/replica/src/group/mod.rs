@@ -37,7 +37,6 @@ mod state;
 mod status;
 mod stop;
 mod stragglers;
-pub(crate) mod trial;
 mod vetting;
 
 use std::collections::VecDeque;
@@ -69,7 +68,6 @@ pub(crate) struct Replica {
     shard: ShardId,
     /// Whether it keeps its log on the disk. In memory mode it does from a [`stop`] until it is back in its group.
     durable: bool,
-    logging: trial::Logging,
     meta: Meta,
     stage: Stage,
     engine: Engine,
@@ -160,7 +158,6 @@ impl Replica {
         peers.meet_all(&meta.members);
         Self {
             shard,
-            logging: trial::Logging::Whole,
             durable: !stop::is_in_memory(cx, shard),
             recovery: (meta.trust != Trust::Current && meta.halted.is_none())
                 .then(|| Recovery::new(cx.now, cx.nonce())),
@@ -240,7 +237,6 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.tick(cx);
         }
-        self.choose_logging(cx);
         self.watch_leader(cx);
         self.tick_raft(cx);
         self.tick_halted(cx);

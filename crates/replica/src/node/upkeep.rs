@@ -102,10 +102,8 @@ impl Node {
                 tracing::info!(memory_bytes, "below the memory limit again");
             }
         }
-        let rarity = if *crate::group::trial::TRY == "rarer" { 3 } else { 1 };
-        let span_bytes = (row_bytes * LOG_PER_ROW_BYTE * rarity)
-            .max(2 * limits.min_checkpoint_log_bytes)
-            .min(room_bytes / 8 * 7);
+        let span_bytes =
+            (row_bytes * LOG_PER_ROW_BYTE).max(2 * limits.min_checkpoint_log_bytes).min(room_bytes / 8 * 7);
         let keep_log_bytes = (2 * span_bytes).min(room_bytes / 16 * 15);
         self.keep_cuts_within(row_bytes, limits.row_bytes.saturating_sub(memory_bytes));
         self.give_up_whole_caches(keep_log_bytes);

@@ -40,7 +40,7 @@ def test_batches_count_once_from_backward(
             assert worker.resume(module.table) == batches.stop, "the batches have lost their numbers"
     time.sleep(1.5 * STALENESS_S)
     with cluster.connect() as client:
-        assert client.table(name).pull([7]).item() == -11111
+        assert client.table(name).pull([7]).item() == -11111, "a batch does not count once"
 
 
 def test_a_loop_that_never_flushes_learns_that_it_is_fenced(cluster: Cluster, name: str) -> None:

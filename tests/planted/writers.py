@@ -51,7 +51,7 @@ BUGS = [
         PythonTest(
             "tests/test_torch_writers.py",
             "test_batches_count_once_from_backward",
-            "must rise|lost their numbers",
+            "must rise|lost their numbers|does not count once",
         ),
     ),
 ]

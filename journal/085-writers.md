@@ -20,6 +20,3 @@ So it needed no new kind of violation.
 
 **Wrong guess.** Taking a name again with the same key in a second round looked harmless. It lets two rivals each end with some shards, since the
 argument for an order needs every success to follow that round's own look. Each round now draws a new key.
-
-**Found and left.** One of the first 1,800 runs with `--writers` failed to heal, a minute after its writers had ended. Its nodes had logs of 27 KB and slow disks, so
-the ordinary workers kept every log full. A follower with a full log takes no entries, and stayed a few hundred behind for as long as the load lasted. No answer was wrong.

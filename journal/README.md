@@ -98,6 +98,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
 - [085: Writers, and batches that count once](085-writers.md)
+- [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
 - [091: A silence is bounded, and leaves a trace](091-silences.md)
 - [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)

@@ -226,7 +226,7 @@ impl Replica {
     /// Frees the entries that nobody needs. Those that only a lagging replica needs stay within these
     /// bounds; beyond them it will have to take a copy.
     ///
-    /// The newest stay in any case for a replica that answers. Otherwise small bounds could send it from
+    /// The newest stay in memory in any case, for a replica that answers. Otherwise small bounds could send it from
     /// one copy into the next for ever, though it is fast enough to keep up.
     pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
         let done = self.applied.min(self.log().synced);
@@ -257,7 +257,8 @@ impl Replica {
         if !self.journal.is_open() {
             return log.compact(log.cached_from() - 1);
         }
-        let unneeded = if self.pinned_log_bytes(cx) > keep_log_bytes { not_new } else { all_have };
+        // Not even the newest stay on the disk: a log that they filled would take no entries at all.
+        let unneeded = if self.pinned_log_bytes(cx) > keep_log_bytes { done } else { all_have };
         self.trim_disk(cx, self.checkpoints.covered().min(unneeded));
         // A small disk is no reason to send a replica into a copy while the entries that it lacks fit in memory.
         let log = self.engine.log_mut();

@@ -98,3 +98,26 @@ fn a_cache_that_overflows_sends_only_some_shards_into_a_copy() {
         },
     );
 }
+
+/// The log holds less than an election timeout of pushes, and the far follower lacks most of them.
+#[test]
+fn no_log_stays_full_for_a_follower_that_lags() {
+    tell(
+        |plan| {
+            short_log(plan);
+            (plan.settings.shards, plan.workload.step) = (1, ms(5));
+        },
+        |world| {
+            let [leader, _, far] = cast(world);
+            let saved = |world: &mut World| {
+                let since = world.now();
+                world.run_for(ms(4000));
+                world.service(SHARD, since).pushes_saved
+            };
+            let usual = saved(world);
+            world.delay(leader, far, ms(140));
+            let meanwhile = saved(world);
+            assert!(meanwhile > usual * 9 / 10, "one follower holds pushes up: {meanwhile} for {usual}");
+        },
+    );
+}

@@ -29,6 +29,7 @@ nav:
       - pytorch.md
       - tables.md
       - python.md
+      - life.md
       - inference.md
       - snapshots.md
       - following.md

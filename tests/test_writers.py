@@ -242,3 +242,24 @@ def test_a_writer_needs_every_shard_to_take_its_name(start_cluster: StartCluster
     with pytest.raises(embedps.ShardUnavailable) as raised:
         embedps.connect(cluster.address, 3.0, writer="w")
     assert 1 in raised.value.shards
+
+
+@pytest.mark.filterwarnings("ignore::embedps.PushesLost")
+def test_a_replay_gives_a_recovered_shard_what_it_lost(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(3, shards=3, replicas=1)
+    with writer(cluster, "w") as worker:
+        table = worker.table("t", 1)
+        for batch in range(3):
+            table.push(IDS, ONES, batch=batch)
+    victim = cluster.leader(1)
+    victim.wipe()
+    victim.start()
+    eventually(lambda: cluster.run("recover", "--yes", check=False).returncode == 0, "recover")
+    cluster.wait_healthy()
+    with writer(cluster, "w") as worker:
+        table = worker.table("t")
+        assert counts(table) == [0, 3] and worker.resume(table) == 0
+        for batch in range(4):
+            table.push(IDS, ONES, batch=batch)
+        worker.flush()
+        assert counts(table) == [4]

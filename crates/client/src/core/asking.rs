@@ -42,7 +42,7 @@ impl Asking {
             cx.send_to_leader(&way, topic, self.attempt, op);
             self.sent = Some((way, connection, cx.now + cx.limits.resend));
         }
-        let late_at = self.started + cx.limits.push_late;
+        let late_at = self.started + cx.crowd.push_late(&cx.limits);
         if cx.now < late_at { late_at } else { cx.search_leader(self.shard, self.started) }
     }
 

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use super::budget::{Budget, Retry};
+use super::crowd::Crowd;
 use super::entry::Entries;
 use super::map::MapState;
 use super::nodes::Nodes;
@@ -31,6 +32,7 @@ pub(super) struct Context {
     pub routes: BTreeMap<ShardId, Route>,
     pub entries: Entries,
     pub budget: Budget,
+    pub crowd: Crowd,
     last_serial: u64,
     next_wake_all: Time,
 }
@@ -50,6 +52,7 @@ impl Context {
             routes: BTreeMap::new(),
             entries: Entries::new(seed),
             budget: Budget::default(),
+            crowd: Crowd::default(),
             last_serial: 0,
             next_wake_all: now,
         }
@@ -109,6 +112,11 @@ impl Context {
         if self.budget.answered(self.now, took, &self.limits) {
             self.wake_all();
         }
+    }
+
+    /// How long a push may take before entry nodes are left out.
+    pub(super) fn relay_patience(&self) -> Duration {
+        self.entries.patience(&self.limits).max(self.crowd.period(&self.limits))
     }
 
     /// When to try again after this many failures in a row.

@@ -9,6 +9,7 @@ mod backpressure;
 mod budget;
 mod claims;
 mod context;
+mod crowd;
 mod entry;
 mod lag;
 mod latency;
@@ -234,7 +235,8 @@ impl Core {
         }
         let cx = &mut self.cx;
         cx.now = now;
-        if cx.nodes.heard(from, response.clients) {
+        cx.crowd.hear(now, response.clients);
+        if cx.nodes.heard(from) {
             cx.wake_all();
         }
         if let Ok(Answer::Rows(rows)) = &response.result {

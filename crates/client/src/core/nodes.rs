@@ -4,9 +4,6 @@
 //! that any running node answers it at once. A node that does not is *silent*, and gets nothing but probes
 //! until it is heard from again. So a paused node is not buried in retries, and a busy one is not abandoned.
 //!
-//! A node's clients share its time for probes: the more it says that it has, the more rarely each asks. Otherwise
-//! thousands, each asking politely, would keep a node busy with saying that it is there.
-//!
 //! A connection keeps its order, so a probe's answer also shows that the node has read all that was sent before.
 //! Until then a request may still be queued on this machine, and a copy would only queue behind it.
 
@@ -18,14 +15,11 @@ use embedps_protocol::{Address, Op, ShardId, Time};
 
 use super::budget::Retry;
 use super::context::{Attempt, Context, Topic};
-use crate::Limits;
 
 /// A node's slowness is forgotten at this pace, so that one that is avoided gets another chance.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(1);
 /// A node that declines a pull counts as at least so many times as slow as usual, and so is avoided for a second or two.
 const DECLINE_SLOWNESS: f64 = 8.0;
-/// However many clients a node says that it has.
-const MAX_PROBE_PERIOD: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Nodes {
@@ -48,8 +42,6 @@ struct Node {
     /// One probe at a time is timed: its number, and when it was sent.
     timed: Option<(Attempt, Time)>,
     is_deferred: bool,
-    /// How many clients it last said that it has, and when this one last took its turn to probe.
-    clients: u32,
     probe_sent_at: Option<Time>,
     /// Since when it has been probed without a break, and without an answer.
     watched_since: Option<Time>,
@@ -84,8 +76,7 @@ impl Node {
         self.probed_since.is_some() || self.probe_sent != self.probe_answered
     }
 
-    fn may_be_probed(&self, now: Time, limits: &Limits) -> bool {
-        let period = (limits.probe_spacing * self.clients).min(MAX_PROBE_PERIOD);
+    fn may_be_probed(&self, now: Time, period: Duration) -> bool {
         self.probe_sent_at.is_none_or(|at| at + period <= now)
     }
 
@@ -122,9 +113,9 @@ impl Nodes {
     }
 
     /// Says whether any task has been waiting for this.
-    pub(super) fn heard(&mut self, address: &Address, clients: u32) -> bool {
+    pub(super) fn heard(&mut self, address: &Address) -> bool {
         let node = self.node(address);
-        (node.probed_since, node.watched_since, node.clients) = (None, None, clients);
+        (node.probed_since, node.watched_since) = (None, None);
         node.failure = None;
         std::mem::take(&mut node.missed)
     }
@@ -244,7 +235,7 @@ impl Context {
         let period = if node.failure.is_some() { silence / 4 } else { silence.max(limits.silence) };
         let period = period.max(limits.min_backoff).min(limits.max_backoff);
         // One that has answered the last probe is not silent merely because it is too soon for the next.
-        let is_open = node.owes_answer() || node.may_be_probed(now, limits);
+        let is_open = node.owes_answer() || node.may_be_probed(now, self.crowd.period(limits));
         if is_open && node.last_probe.is_none_or(|last| last + period <= now) {
             node.watched_since.take_if(|_| node.last_probe.is_some_and(|last| last + limits.resend <= now));
             node.watched_since.get_or_insert(now);
@@ -258,7 +249,7 @@ impl Context {
     /// Sends what a probe sends, without holding a silence against the node. Says whether it was allowed.
     pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) -> bool {
         let node = self.nodes.node(address);
-        if !node.may_be_probed(self.now, &self.limits) {
+        if !node.may_be_probed(self.now, self.crowd.period(&self.limits)) {
             return false;
         }
         if !node.owes_answer() || self.budget.borrow(Retry::Probe, &self.limits) {
@@ -272,7 +263,7 @@ impl Context {
             while let Some((next, shard)) = self.nodes.deferred.pop_front() {
                 let node = self.nodes.node(&next);
                 node.is_deferred = false;
-                if node.owes_answer() && node.may_be_probed(self.now, &self.limits) {
+                if node.owes_answer() && node.may_be_probed(self.now, self.crowd.period(&self.limits)) {
                     self.send_probe(&next, shard);
                     return next == *address;
                 }

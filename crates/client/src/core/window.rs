@@ -230,7 +230,7 @@ impl Window {
             // An entry node may answer probes while its way to the leader is choked, and it adds to a narrow link's load.
             let is_held_up = flight.way.relay.is_some()
                 && !flight.is_detour
-                && cx.now - self.parts[0].admitted >= cx.entries.patience(&cx.limits);
+                && cx.now - self.parts[0].admitted >= cx.relay_patience();
             if !flight.is_on_course(cx, self.shard, &way) || (is_held_up && cx.may_retry(Retry::Resend)) {
                 self.failures += u32::from(flight.is_repeat);
                 self.new_attempt();
@@ -246,7 +246,7 @@ impl Window {
             return Some(search.map_or(self.paused_until, |at| at.min(self.paused_until)));
         }
         self.send(cx, way);
-        let late_at = self.waiting_since + cx.limits.push_late;
+        let late_at = self.waiting_since + cx.crowd.push_late(&cx.limits);
         if cx.now < late_at {
             return Some(late_at);
         }
@@ -276,11 +276,10 @@ impl Window {
             return Some(relay);
         }
         let next = self.parts.get(self.in_flight).filter(|next| next.sent.is_none())?;
-        let is_smooth = matches!(self.session, Session::Open { .. })
-            && self.failures == 0
+        let is_smooth = self.failures == 0
             && !self.is_slow
             && self.in_flight_bytes <= self.in_flight * cx.limits.max_relayed_bytes
-            && cx.now < self.parts[0].admitted + cx.limits.push_late;
+            && cx.now < self.parts[0].admitted + cx.crowd.push_late(&cx.limits);
         next.entry.clone().filter(|node| is_smooth && !cx.nodes.is_doubted(node))
     }
 
@@ -507,7 +506,7 @@ impl Window {
     fn take(&mut self, cx: &mut Context, at: usize) -> Part {
         let part = self.parts.remove(at).expect("the caller has found it");
         self.lag.remove(&part.batch);
-        self.is_slow = cx.now - part.admitted >= cx.entries.patience(&cx.limits);
+        self.is_slow = cx.now - part.admitted >= cx.relay_patience();
         self.bytes -= part.cost_bytes();
         cx.stats.window_bytes -= part.cost_bytes() as u64;
         if at < self.in_flight {

@@ -12,19 +12,15 @@ use embedps_protocol::peer::{Note, RelayedRequest};
 use embedps_protocol::{Address, Decline, Op, Response, ShardId};
 
 use super::Node;
+use crate::ConnectionId;
 use crate::context::{Asker, Route};
 use crate::push::Proposal;
-use crate::{ConnectionId, Output};
 
 impl Node {
     /// Gives the push to this node's replica, or to its leader if the client asked for that.
     pub(super) fn submit_or_relay(&mut self, asker: Asker, shard: ShardId, push: Proposal) {
         if self.replicas.get(&shard).is_none_or(|replica| replica.fate().is_some()) {
             return self.cx.respond(asker, None, Err(Decline::NotHere));
-        }
-        if asker.route == Route::Gathered {
-            let released = self.cx.bundles.add(self.cx.now, asker.connection, asker.id);
-            self.cx.outputs.extend(released.into_iter().map(|it| Output::Response(asker.connection, it)));
         }
         match (self.next_stop(asker, shard), push) {
             (Some(leader), Proposal::Push { tag, writer, claims, tables_version, batch, .. }) => {
@@ -78,7 +74,7 @@ mod tests {
     use embedps_protocol::{Answer, Time};
 
     use super::*;
-    use crate::{Config, Limits};
+    use crate::{Config, Limits, Output};
 
     #[test]
     fn an_answer_for_an_earlier_life_of_the_relay_reaches_no_client() {

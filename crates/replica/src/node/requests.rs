@@ -18,7 +18,7 @@ use crate::group::{Replica, Takeover};
 use crate::push::sessions::opening;
 use crate::push::{Proposal, writers};
 use crate::read::{Pull, Wanted};
-use crate::{ConnectionId, Screened};
+use crate::{ConnectionId, Output, Screened};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
@@ -46,6 +46,10 @@ impl Node {
         let asker = Asker { connection: from, id: request.id, route };
         if let Op::Offer { .. } = request.op {
             self.cx.offerers.insert(from);
+        }
+        if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
+            let released = self.cx.bundles.add(now, from, request.id);
+            self.cx.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
         }
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {

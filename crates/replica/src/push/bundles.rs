@@ -1,4 +1,4 @@
-//! Acknowledges together the pushes that a client has sent together through this node.
+//! Acknowledges together the pushes that a client has sent together through this node, and likewise opens its sessions.
 //!
 //! Their leaders answer at different times, and the client's push is saved only with the last. Each earlier answer would
 //! cost both machines a packet, and TCP's acknowledgement another. On a large cluster that was a third of a worker's.
@@ -44,7 +44,7 @@ impl Bundles {
         released
     }
 
-    /// Takes in any response, and passes on those that are to be sent now. All but an acknowledgement needs the client to act.
+    /// Takes in any response, and passes on those that are to be sent now. Bad news does not wait.
     pub(crate) fn answer(
         &mut self,
         client: ConnectionId,
@@ -56,7 +56,8 @@ impl Bundles {
             return send(response);
         };
         bundle.unanswered.swap_remove(at);
-        let is_over = bundle.unanswered.is_empty() || !matches!(response.result, Ok(Answer::Saved { .. }));
+        let is_over = bundle.unanswered.is_empty()
+            || !matches!(response.result, Ok(Answer::Saved { .. } | Answer::Session(_)));
         bundle.held.push(response);
         if is_over {
             self.open.remove(&client).into_iter().flat_map(|bundle| bundle.held).for_each(send);

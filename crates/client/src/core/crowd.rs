@@ -1,0 +1,40 @@
+//! How many clients share the nodes, and so how patient each must be.
+//!
+//! Whatever a client does about a late answer costs the nodes packets, and often a new connection. Done by thousands at
+//! once, however politely, that keeps a node too busy to answer. So every response says how many clients its node has, and
+//! they share one allowance. A few dozen do not notice it.
+
+use std::time::Duration;
+
+use embedps_protocol::Time;
+
+use crate::Limits;
+
+/// However many clients a node says that it has.
+const MAX_PERIOD: Duration = Duration::from_secs(8);
+/// While a job starts, some nodes have met few of its workers. So the highest number counts, for this long.
+const MEMORY: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Crowd {
+    clients: u32,
+    heard: Time,
+}
+
+impl Crowd {
+    pub(super) fn hear(&mut self, now: Time, clients: u32) {
+        if clients >= self.clients || now - self.heard >= MEMORY {
+            *self = Self { clients, heard: now };
+        }
+    }
+
+    /// The least time between two probes of one node.
+    pub(super) fn period(&self, limits: &Limits) -> Duration {
+        (limits.probe_spacing * self.clients).min(MAX_PERIOD)
+    }
+
+    /// How long a push may wait before anything is done about it.
+    pub(super) fn push_late(&self, limits: &Limits) -> Duration {
+        limits.push_late.max(self.period(limits) / 2)
+    }
+}

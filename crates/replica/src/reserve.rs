@@ -33,6 +33,17 @@ impl Reserve {
     }
 }
 
+impl Loan {
+    /// Makes a loan of its own of up to so many of its bytes.
+    pub(crate) fn split_off(&mut self, bytes: usize) -> Self {
+        Self(self.0.as_mut().map(|(lent_bytes, left_bytes)| {
+            let bytes = bytes.min(*left_bytes);
+            *left_bytes -= bytes;
+            (lent_bytes.clone(), bytes)
+        }))
+    }
+}
+
 impl Drop for Loan {
     fn drop(&mut self) {
         if let Some((lent_bytes, bytes)) = &self.0 {

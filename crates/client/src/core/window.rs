@@ -6,11 +6,11 @@
 //! and are never sent again, unless they were first sent after `embedps recover` had ended it.
 //!
 //! Parts travel on the leader's standing grant. One that exceeds it is offered first, and sent when it has been granted.
+//! Small parts that wait behind it join its offer, so the longer the backlog, the fewer messages each costs.
 //!
 //! Time alone starts no attempt: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
 use std::collections::VecDeque;
-use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ use crate::Outcome;
 const PART_OVERHEAD_BYTES: usize = 256;
 /// Until a leader has said how much to send. Thousands of workers may begin at once.
 const FIRST_CREDIT_BYTES: usize = 16 << 10;
+/// Parts join an offer while it stays within this.
+const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
@@ -65,12 +67,12 @@ enum Session {
     Open { id: SessionId, next_sequence: u64 },
 }
 
-/// Of the oldest part, in this attempt.
+/// In this attempt, for so many parts from the next to be sent.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Offer {
     None,
-    Made,
-    Granted,
+    Made(usize),
+    Granted(usize),
 }
 
 /// Where and when an attempt began.
@@ -129,6 +131,18 @@ impl Part {
     fn bytes(&self) -> usize {
         self.batch.len() + self.writer.as_ref().map_or(0, |writer| writer.bytes())
     }
+}
+
+/// How many of the first parts to offer, and their size. The shard adds the overhead of one by itself.
+fn joint_offer(parts: &VecDeque<Part>, claims_bytes: usize, room_bytes: usize) -> (usize, u32) {
+    let (mut count, mut bytes) = (0, 0);
+    for part_bytes in parts.iter().map(|part| part.bytes() + claims_bytes + PART_OVERHEAD_BYTES) {
+        if count > 0 && bytes + part_bytes > room_bytes {
+            break;
+        }
+        (count, bytes) = (count + 1, bytes + part_bytes);
+    }
+    (count, (bytes - PART_OVERHEAD_BYTES) as u32)
 }
 
 impl Flight {
@@ -312,21 +326,26 @@ impl Window {
                     && (part.entry.is_some() || part.batch.len() < too_large_bytes)
                 {
                     let claims = cx.route(shard).claims.list();
-                    if self.in_flight_bytes + part.cost_bytes() > self.credit_bytes
-                        && self.offer != Offer::Granted
-                    {
-                        if self.in_flight == 0 && replace(&mut self.offer, Offer::Made) == Offer::None {
+                    let fits = self.in_flight_bytes + part.cost_bytes() <= self.credit_bytes;
+                    match self.offer {
+                        Offer::Granted(parts) if parts > 1 => self.offer = Offer::Granted(parts - 1),
+                        Offer::Granted(_) => self.offer = Offer::None,
+                        _ if fits => self.offer = Offer::None,
+                        Offer::None if self.in_flight == 0 => {
                             let tag = PushTag { session: *id, sequence: answered_below, answered_below };
-                            let op = Op::Offer {
-                                shard,
-                                tag,
-                                bytes: (part.bytes() + size_of_val(&*claims)) as u32,
-                            };
-                            cx.send_to_leader(&way, Topic::Push(part.serial), self.attempt, op);
+                            let (serial, room_bytes) = (part.serial, MAX_JOINT_OFFER_BYTES.min(limit_bytes));
+                            let (parts, bytes) = joint_offer(&self.parts, size_of_val(&*claims), room_bytes);
+                            self.offer = Offer::Made(parts);
+                            cx.send_to_leader(
+                                &way,
+                                Topic::Push(serial),
+                                self.attempt,
+                                Op::Offer { shard, tag, bytes },
+                            );
+                            break;
                         }
-                        break;
+                        _ => break,
                     }
-                    self.offer = Offer::None;
                     cx.stats.push_resends += u64::from(part.sent.is_some());
                     let first = Sent { sequence: *next_sequence, at: cx.now, serial: cx.serial() };
                     let sequence = part.sent.get_or_insert(first).sequence;
@@ -369,9 +388,9 @@ impl Window {
         cx.wake(Task::Window(self.shard));
         match result {
             Ok(Answer::Granted { credit_bytes }) => {
-                if (at, self.offer) == (0, Offer::Made) {
+                if let (0, Offer::Made(parts)) = (at, self.offer) {
                     (self.offer, self.credit_bytes, self.busy_since) =
-                        (Offer::Granted, credit_bytes as usize, None);
+                        (Offer::Granted(parts), credit_bytes as usize, None);
                     self.flight.iter_mut().for_each(|flight| (flight.at, flight.delivery) = (cx.now, None));
                 }
                 Ended::new()

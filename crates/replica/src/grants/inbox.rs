@@ -13,6 +13,7 @@ use std::time::Duration;
 use embedps_protocol::{PushTag, SessionId, Time};
 
 use super::line::Line;
+use crate::context::REQUEST_COST_BYTES;
 use crate::reserve::{Loan, Reserve};
 
 /// What a waiting offer takes.
@@ -96,14 +97,10 @@ impl<A, R> Inbox<A, R> {
         bounds: InboxBounds,
         reserve: &Reserve,
     ) -> bool {
-        let granted = match pusher.map(|session| self.grants.entry(session)) {
-            Some(Entry::Occupied(grant)) if bytes <= grant.get().bytes => Some(grant.remove()),
-            _ => None,
-        };
+        let granted = pusher.and_then(|session| self.use_grant(session, bytes));
         let was_granted = granted.is_some();
-        let loan = if let Some(grant) = granted {
-            self.granted_bytes -= grant.bytes - bytes;
-            grant.loan
+        let loan = if let Some(loan) = granted {
+            loan
         } else if self.unasked_bytes < bounds.half_bytes()
             && let Some(loan) = reserve.cover(bytes, bounds.half_bytes())
         {
@@ -114,6 +111,18 @@ impl<A, R> Inbox<A, R> {
         };
         self.requests.join(now, pusher, bytes, Waiting { request, bytes, was_granted, loan });
         true
+    }
+
+    /// A grant may be for several pushes. It ends once there is too little left for another.
+    fn use_grant(&mut self, session: SessionId, bytes: usize) -> Option<Loan> {
+        let Entry::Occupied(mut entry) = self.grants.entry(session) else { return None };
+        let grant = entry.get_mut();
+        grant.bytes = grant.bytes.checked_sub(bytes)?;
+        if grant.bytes >= REQUEST_COST_BYTES {
+            return Some(grant.loan.split_off(bytes));
+        }
+        self.granted_bytes -= grant.bytes;
+        Some(entry.remove().loan)
     }
 
     /// Says whether it may wait. A session has one offer, which keeps its place when it is repeated.
@@ -265,6 +274,19 @@ mod tests {
         });
         assert_eq!(Vec::from_iter(granted), [400, 800]);
         assert_eq!(inbox.oldest(), None);
+    }
+
+    #[test]
+    fn one_grant_covers_several_pushes_and_no_more() {
+        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(usize::MAX), Time::default());
+        offer(&mut inbox, 0, 3000);
+        assert!(inbox.grant(now, BOUNDS, &reserve).is_some());
+        let mut arrives =
+            |client, bytes| inbox.take_in(now, (Some(session(client)), bytes, 0), BOUNDS, &reserve);
+        assert!(arrives(1, BOUNDS.bytes), "it leaves no room for unasked pushes");
+        assert_eq!([1000, 1000, 900, 300].map(|bytes| arrives(0, bytes)), [true, true, true, false]);
+        while inbox.pop().is_some() {}
+        assert_eq!((inbox.granted_bytes, inbox.unasked_bytes), (0, 0));
     }
 
     #[test]

@@ -332,6 +332,20 @@ fn a_part_that_exceeds_the_standing_grant_is_offered_and_is_not_in_doubt_until_i
 }
 
 #[test]
+fn small_parts_that_have_queued_share_one_offer() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.reply(&first, Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 0 }));
+    (0..5).for_each(|_| drop(story.push(&[0], Skip::Nothing)));
+    story.grant(0);
+    let [second] = story.expect();
+    story.reply(&second, Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 0 }));
+    story.push(&[0], Skip::Nothing).unwrap();
+    story.grant(0);
+    assert_eq!(story.expect::<4>().each_ref().map(|sent| tag(sent).sequence), [2, 3, 4, 5]);
+}
+
+#[test]
 fn a_leader_that_stays_busy_is_sent_ever_fewer_copies_and_its_successor_one_soon() {
     let (mut story, _) = Story::pushing(1, Limits::default());
     let mut copies = 0;

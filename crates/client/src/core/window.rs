@@ -33,6 +33,8 @@ const FIRST_CREDIT_BYTES: usize = 16 << 10;
 const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 /// The wait before a resend doubles at most this often.
 const MAX_RESEND_DOUBLINGS: u32 = 2;
+/// A copy of each of a node's shards' parts costs it more than one probe does.
+const CROWD_PERIODS_PER_RESEND: u32 = 5;
 /// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
 const CLOCK_AGREEMENT: f64 = 0.96;
 
@@ -279,6 +281,7 @@ impl Window {
         let doubled = |times: u32| cx.limits.resend * (1 << times.min(MAX_RESEND_DOUBLINGS));
         (3 * self.longest_wait).clamp(doubled(self.failures), doubled(MAX_RESEND_DOUBLINGS))
             + 2 * cx.queue_time(self.shard)
+            + cx.crowd.period(&cx.limits) * CROWD_PERIODS_PER_RESEND
     }
 
     /// The entry node for the next part. Whatever has gone wrong is retried directly.
@@ -500,7 +503,7 @@ impl Window {
     fn declined_as_busy(&mut self, cx: &mut Context) -> Ended {
         let ended = self.declined(cx, self.attempt);
         let since = self.parts[0].admitted.max(*self.busy_since.get_or_insert(cx.now));
-        let pause = (cx.now - since).min(cx.max_queue_backoff());
+        let pause = (cx.now - since).min(cx.max_queue_backoff()).max(cx.crowd.period(&cx.limits));
         (self.credit_bytes, self.paused_until) = (0, self.paused_until.max(cx.jittered(pause)));
         ended
     }

@@ -133,7 +133,7 @@ impl<A, R> Inbox<A, R> {
             if earlier.tag.sequence <= offer.tag.sequence {
                 *earlier = offer;
             }
-        } else if self.offers.askers() < (bounds.bytes / OFFER_BYTES / 8).max(MIN_OFFERS) {
+        } else if self.offers.askers() < (bounds.half_bytes() / OFFER_BYTES).max(MIN_OFFERS) {
             self.offers.join(now, session, offer.bytes, offer);
         } else {
             return false;

@@ -30,7 +30,7 @@ impl Crowd {
 
     /// The least time between two probes of one node.
     pub(super) fn period(&self, limits: &Limits) -> Duration {
-        (limits.probe_spacing * self.clients).min(MAX_PERIOD)
+        (limits.probe_spacing * self.clients.saturating_sub(1)).min(MAX_PERIOD)
     }
 
     /// How long a push may wait before anything is done about it.

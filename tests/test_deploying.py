@@ -44,6 +44,14 @@ def test_the_manifests_fit_the_schemas(version: str) -> None:
             validate(found, version, strict=True)
 
 
+def test_the_supplied_files_give_a_stop_the_time_to_save_its_rows() -> None:
+    objects = {found["kind"]: found["spec"] for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
+    assert objects["StatefulSet"]["template"]["spec"]["terminationGracePeriodSeconds"] == 15 * 60
+    services = yaml.safe_load((ROOT / "deploy/compose.yaml").read_text())["services"]
+    assert {services[f"node{nth}"]["stop_grace_period"] for nth in (1, 2, 3)} == {"15m"}
+    assert "TimeoutStopSec=15min" in (ROOT / "deploy/embedps.service").read_text().splitlines()
+
+
 def test_no_controller_stops_a_second_pod_while_one_is_down() -> None:
     objects = {found["kind"]: found["spec"] for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
     assert objects["StatefulSet"]["updateStrategy"] == {"type": "OnDelete"}

@@ -49,7 +49,7 @@ BUGS = [
     Bug(
         "silent-nodes-not-called",
         "The catalog calls on a silent node only after the grace period.",
-        [Edit(f"{REPLICA}/node/steward.rs", "now - it.at > period * 2", "now - it.at > grace(cx, map)")],
+        [Edit(f"{REPLICA}/node/steward.rs", "now - it.at > period * 2", "now - it.at > map.settings.grace")],
         story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
     ),
     Bug(

@@ -157,7 +157,8 @@ impl Turnover {
                 self.await_a_bad_time();
             }
         }
-        self.world.run_for(ms(2500));
+        // Nodes that start together only listen at first.
+        self.world.run_for(self.world.plan.limits.peer_patience + ms(2500));
     }
 
     fn bring_back(&mut self, nth: usize) {

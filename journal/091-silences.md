@@ -25,7 +25,7 @@ shard's nodes last said or did. Before, a node without a majority, or with a hun
 ## Tests that failed now and then
 
 - `test_a_token_cannot_send_a_head_that_swells` took the node's [identity](050-identity.md) for an answer, if that came later than its proof. The tests' handshake now reads it.
-- The one failure of `test_garbage_and_oversized_frames` left no output. In 600 runs on one busy core it failed once, before its first step: all three nodes said that the disk, which they
+- The one failure of `test_garbage_and_oversized_frames` left no output. In 1,200 runs on one busy core it failed once, before its first step: all three nodes said that the disk, which they
   shared with eight builds, did not answer, until the table's creation timed out. The old program logged nothing of that either. But other clusters on the same disk went on during the check's hang.
 - A local cluster chose its ports by listening on them for a moment. Another cluster could choose the same before the nodes had started, and a child that another thread forked
   in that moment kept the listener open. The ports are now bound, without listening, for as long as the cluster lasts.

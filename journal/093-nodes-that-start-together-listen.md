@@ -18,3 +18,6 @@ The catalog's leader now calls on a silent node of its map after two missed repo
 
 **Left.** It is a bounded wait, and no proof. Former members that are cut off, or that neither the map nor any present node's `--join` names, still serve their old rows to a client that is given only their addresses.
 The rule only keeps replicas from standing, which the exhaustive model allows at any time, so there was nothing to try there.
+
+The two scenarios of the independent check that had failed now pass, as do the 124 others on rollbacks, stops, names and `recover` that were run again.
+The last phase of `--turnover` lasts two seconds longer, so that the old disks have as much time to do harm as before.

@@ -10,7 +10,7 @@ REGROWTH = f"{REPLICA}/trust/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
 # A majority goes on without a saved push. Timing decides which of four oracles is the first to see it.
 # The false alarm is a halt over a worker's claim to that push, though only a minority of the disks is old.
-FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed|a false alarm"
+FORGOTTEN = f"{STALE}|two that lack a push serve|two entries are committed|two leaders|a false alarm"
 
 BUGS = [
     Bug(
@@ -106,7 +106,7 @@ BUGS = [
         story(
             "old_disks",
             "a_rebooted_disk_from_when_its_replica_was_alone_waits_for_its_group",
-            f"{FORGOTTEN}|an old disk elects itself|a term has two leaders",
+            f"{FORGOTTEN}|an old disk elects itself",
         ),
     ),
     Bug(

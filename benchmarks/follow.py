@@ -4,7 +4,8 @@
 
 The source is the default configuration of `embedps bench`: four nodes with a core each, eight shards, and
 three replicas on disk. It runs the workload `drift`, at about 0.16 million rows a second. The destination is
-three more nodes with a core each, also on disk. It takes at least nine cores.
+three more nodes with a core each, also on disk. It takes at least nine cores, and with all 16
+million rows some 60 GB of disk.
 
 First the follower is stopped and continued in turn, and the source's CPU time for a pushed row is compared.
 Then a new row is pushed every 10 ms, and is timed from its acknowledgement until a pull at the destination
@@ -32,9 +33,8 @@ import numpy as np
 import embedps
 
 PROGRAM = str(Path(sys.executable).with_name("embedps"))
-PERIOD_S = 0.134
-# Whole steps, and nearly whole rounds of the follower.
-WINDOW_S = 24 * PERIOD_S
+# Whole rounds of the follower.
+WINDOW_S = 3.0
 PROBE_PERIOD_S = 0.01
 PATIENCE_S = 600
 
@@ -85,7 +85,7 @@ def wait_until_level(http: str) -> None:
     began = time.monotonic()
     while True:
         time.sleep(0.1)
-        if metrics(http, "embedps_follow_lag_seconds")[0] < min(0.6, time.monotonic() - began):
+        if metrics(http, "embedps_follow_lag_seconds")[0] < min(0.7, time.monotonic() - began):
             return
         assert time.monotonic() - began < PATIENCE_S, "the follower does not catch up"
 
@@ -123,6 +123,9 @@ def delays(trained: embedps.Table, served: embedps.Table, seconds: float) -> lis
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rows", type=int, default=16_000_000)
+    parser.add_argument(
+        "--period", default="134ms", help="of a worker's steps; fewer rows need a shorter one"
+    )
     parser.add_argument("--pairs", type=int, default=6, help="windows of 3 s with and without the follower")
     parser.add_argument("--seconds", type=int, default=30, help="for how long pushes are timed")
     options, for_follower = parser.parse_known_args()
@@ -133,7 +136,7 @@ def main() -> None:
         source, destination = Cluster(stack, cores[:4], 8), Cluster(stack, cores[4:7], 6)
         job = ["--address", source.address, "--rows", str(options.rows), "--workload", "drift"]
         subprocess.run([PROGRAM, "bench", "preload", *job], check=True, capture_output=True)
-        job += ["--workers", "2", "--period", f"{round(1000 * PERIOD_S)}ms", "--seconds", "3600"]
+        job += ["--workers", "2", "--period", options.period, "--seconds", "3600"]
         training, http, began = start(stack, cores[8:], "bench", *job), free_address(), time.monotonic()
         ends = ["--from", source.address, "--to", destination.address, "--http", http]
         follower = start(stack, cores[7:8], "follow", *ends, name, *for_follower)

@@ -37,7 +37,7 @@ pub(crate) struct Follow {
     #[arg(long)]
     storage: Option<Storage>,
     /// How often to ask for changes; a row is sent once for all its pushes in between
-    #[arg(long, value_name = "TIME", default_value = "400ms", value_parser = interval)]
+    #[arg(long, value_name = "TIME", default_value = "500ms", value_parser = interval)]
     interval: Duration,
     /// Serve /metrics here, the lag among them
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]

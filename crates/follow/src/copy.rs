@@ -259,7 +259,7 @@ impl<'a> Copy<'a> {
     }
 
     async fn save_rows(&self, Changes { ids, weights, deleted }: &Changes) -> Result<(), Error> {
-        // First, because a destination that is full still accepts them.
+        // First, since they make room.
         for ids in deleted.chunks(MAX_EDIT_BYTES / size_of::<u64>()) {
             self.client.edit(&self.table, ids, Edit::Delete, PATIENCE).await?;
         }

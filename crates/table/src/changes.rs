@@ -187,8 +187,8 @@ impl ChangeLog {
         });
 
         let to_check = query.to_check.as_chunks().0.iter().map(|id| u64::from_le_bytes(*id));
-        let (found, mut deleted) = rows.look_up(ids);
-        deleted.extend(rows.look_up(to_check.collect()).1);
+        let (found, mut deleted) = rows.look_up(&ids);
+        deleted.extend(rows.look_up(&to_check.collect::<Vec<_>>()).1);
         let mut batch =
             Vec::with_capacity(2 * HEADER_BYTES + size_of_val(&*deleted) + found.len() * row_bytes);
         batch.extend(Action::Delete.header(query.table, 0, deleted.len() as u32));

@@ -112,7 +112,7 @@ proptest! {
                 }
                 Step::Read(replica, max_rows) => {
                     if !reader.read(&mut replicas[replica], index, max_rows) {
-                        prop_assert_eq!(&reader.copy, &contents(&replicas[0]), "the copy differs");
+                        prop_assert!(reader.copy == contents(&replicas[0]), "the copy differs");
                     }
                 }
                 Step::Forget(replica) => [0, max_bytes].into_iter().for_each(|it| replicas[replica].limit_changes(it)),
@@ -120,7 +120,7 @@ proptest! {
             prop_assert!(replicas.iter().all(|rows| rows.change_bytes() <= max_bytes as u64));
         }
         while reader.read(&mut replicas[1], index, 7) {}
-        prop_assert_eq!(reader.copy, contents(&replicas[0]), "the copy differs");
+        prop_assert!(reader.copy == contents(&replicas[0]), "the copy differs");
     }
 }
 
@@ -135,6 +135,8 @@ fn only_changed_rows_are_sent_and_each_once() {
     (2..12).for_each(|index| rows.apply(index, &section(TABLE, Action::Update, 5..7)));
     rows.apply(12, &[section(TABLE, Action::Delete, 9..10), section(OTHER, Action::Assign, 0..99)].concat());
     let page = rows.changes(&query(TABLE, Some(all.next), 100), 12).unwrap();
-    assert_eq!(unpack(&page), Changes { ids: vec![5, 6], weights: vec![-9.0; 2], deleted: vec![9] });
+    let mut changes = unpack(&page);
+    changes.ids.sort_unstable();
+    assert_eq!(changes, Changes { ids: vec![5, 6], weights: vec![-9.0; 2], deleted: vec![9] });
     assert_eq!(unpack(&rows.changes(&query(TABLE, Some(page.next), 100), 12).unwrap()), Changes::default());
 }

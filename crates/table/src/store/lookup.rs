@@ -4,18 +4,15 @@ use super::{AHEAD_ROWS, Whole};
 use crate::Wire;
 use crate::cpu::{Spot, prefetch, vectorized};
 use crate::index::BLOCK_IDS;
+use crate::stripes::stripe_of;
 
 /// An ID and its record.
 type Row<'a> = (u64, &'a [f32]);
 
 impl Whole<'_> {
     /// The rows of these IDs, and the IDs that have none. Each comes once, in no useful order.
-    pub(crate) fn look_up(&self, mut ids: Vec<u64>) -> (Vec<Row<'_>>, Vec<u64>) {
-        ids.sort_unstable();
-        ids.dedup();
-        if self.stores.len() > 1 {
-            ids.sort_by_cached_key(|id| self.stripe_of(*id));
-        }
+    pub(crate) fn look_up(&self, ids: &[u64]) -> (Vec<Row<'_>>, Vec<u64>) {
+        let ids = self.distinct(ids);
         let (mut found, mut absent) = (Vec::with_capacity(ids.len()), Vec::new());
         let stripes = ids.chunk_by(|one, next| self.stripe_of(*one) == self.stripe_of(*next));
         for block in stripes.flat_map(|ids| ids.chunks(BLOCK_IDS)) {
@@ -29,6 +26,26 @@ impl Whole<'_> {
             }
         }
         (found, absent)
+    }
+
+    /// Stripe after stripe. One pass deals them out by their hashes, and leaves only an ID or two to be sorted at a time.
+    fn distinct(&self, ids: &[u64]) -> Vec<u64> {
+        let (order, buckets) = (self.stores[0].order, ids.len().next_power_of_two().max(self.stores.len()));
+        let bucket = |id: u64| stripe_of(order.cursor_hash(id), buckets);
+        let mut ends = vec![0; buckets + 1];
+        ids.iter().for_each(|id| ends[bucket(*id) + 1] += 1);
+        (0..buckets).for_each(|at| ends[at + 1] += ends[at]);
+        let (mut sorted, mut start) = (vec![0; ids.len()], 0);
+        for id in ids {
+            let end = &mut ends[bucket(*id)];
+            sorted[*end] = *id;
+            *end += 1;
+        }
+        for end in ends {
+            sorted[std::mem::replace(&mut start, end)..end].sort_unstable();
+        }
+        sorted.dedup();
+        sorted
     }
 
     /// Appends their weights.

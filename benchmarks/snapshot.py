@@ -1,0 +1,104 @@
+"""What a snapshot costs the standard job: the workers' waits while it is written, and the nodes' memory.
+
+It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and then
+restores it. It prints one line of JSON, and needs nothing but Python and the program.
+
+    python3 benchmarks/snapshot.py [--workers 3] [--rows 16000000] [--durability memory] [--folder /dev/shm]
+"""
+
+import argparse
+import json
+import socket
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+PROGRAM = str(Path(__file__).resolve().parents[1] / "target/release/embedps")
+NODES = 4
+WARMUP_S = 2
+
+
+def free_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+
+def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> dict[str, Any]:
+    addresses = [free_address() for _ in range(NODES)]
+    address, path = ",".join(addresses), str(folder / "snapshot")
+
+    def start(*arguments: str, **streams: Any) -> "subprocess.Popen[str]":
+        process = stack.enter_context(subprocess.Popen([PROGRAM, *arguments], text=True, **streams))
+        stack.callback(process.kill)
+        return process
+
+    def run(*arguments: str) -> str:
+        command = [PROGRAM, *arguments, "--address", address]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    def row_bytes() -> list[int]:
+        return [node["row_bytes"] for node in json.loads(run("status", "--json"))["nodes"]]
+
+    for nth, node in enumerate(addresses):
+        where = ["--listen", node, "--data", str(folder / str(nth)), "--join", address]
+        start("serve", *where, "--threads", "1", stderr=subprocess.DEVNULL)
+    run("init", "--nodes", str(NODES), "--shards", "8", "--durability", options.durability)
+    job = ["--rows", str(options.rows), "--workers", str(options.workers), "--seconds", str(options.seconds)]
+    job += ["--address", address, "--json", "--warmup", f"{WARMUP_S}s"]
+    bench = start("bench", *job, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert bench.stderr is not None
+    next(line for line in bench.stderr if line.startswith("running"))
+    before = row_bytes()
+
+    # The timed window opens as the snapshot begins.
+    time.sleep(WARMUP_S)
+    began, growth = time.monotonic(), 0.0
+    snapshot = start(
+        "snapshot", path, "--address", address, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+    )
+    assert snapshot.stderr is not None
+    snapshot.stderr.readline()
+    cut_s = time.monotonic() - began
+    while snapshot.poll() is None:
+        growth = max(growth, *(now / then - 1 for now, then in zip(row_bytes(), before, strict=True)))
+        time.sleep(0.2)
+    write_s, error = time.monotonic() - began, snapshot.stderr.read()
+    report = json.loads(bench.communicate()[0])
+    speed = report["speed"]
+    worst = speed["worst_wait_ms_per_100_ms"]
+
+    figures = {"cut_s": round(cut_s, 3), "write_s": round(write_s, 1), "error": error[:200]}
+    if options.restore and not error:
+        began = time.monotonic()
+        run("restore", path)
+        figures["restore_s"] = round(time.monotonic() - began, 1)
+    return {
+        **figures,
+        "memory_percent": round(100 * growth, 1),
+        "rows_per_s": round(speed["rows_per_s"]),
+        "p99_wait_ms": speed["step_wait_ms"]["p99"],
+        "p99_ack_ms": speed["ack_ms"]["p99"],
+        "worst_wait_ms_during": max(worst[: int(write_s * 10) + 1]),
+        "worst_wait_ms_after": max(worst[int(write_s * 10) + 1 :], default=None),
+        "correct": report["correct"],
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workers", type=int, default=3)
+    parser.add_argument("--rows", type=int, default=16_000_000)
+    parser.add_argument("--seconds", type=int, default=15, help="the timed window")
+    parser.add_argument("--durability", choices=["disk", "memory"], default="disk")
+    parser.add_argument("--folder", help="for the nodes and the snapshot")
+    parser.add_argument("--restore", action="store_true")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory(dir=options.folder) as folder, ExitStack() as stack:
+        print(json.dumps(measure(options, Path(folder), stack)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,9 +1,9 @@
 """What a snapshot costs the standard job: the workers' waits while it is written, and the nodes' memory.
 
-It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and then
-restores it. It prints one line of JSON, and needs nothing but Python and the program.
+It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and can then
+restore it. It prints one line of JSON, and needs nothing but Python and the program.
 
-    python3 benchmarks/snapshot.py [--workers 3] [--rows 16000000] [--durability memory] [--folder /dev/shm]
+    python3 benchmarks/snapshot.py [--workers 3] [--rows 16000000] [--durability memory] [--restore]
 """
 
 import argparse
@@ -18,7 +18,8 @@ from typing import Any
 
 PROGRAM = str(Path(__file__).resolve().parents[1] / "target/release/embedps")
 NODES = 4
-WARMUP_S = 2
+# In memory mode, until the nodes have filled their caches of the log.
+WARMUP_S = 6
 
 
 def free_address() -> str:
@@ -28,7 +29,7 @@ def free_address() -> str:
 
 def measure(options: argparse.Namespace, folder: Path, stack: ExitStack) -> dict[str, Any]:
     addresses = [free_address() for _ in range(NODES)]
-    address, path = ",".join(addresses), str(folder / "snapshot")
+    address, path = ",".join(addresses), stack.enter_context(tempfile.TemporaryDirectory(dir=options.to))
 
     def start(*arguments: str, **streams: Any) -> "subprocess.Popen[str]":
         process = stack.enter_context(subprocess.Popen([PROGRAM, *arguments], text=True, **streams))
@@ -93,7 +94,8 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=16_000_000)
     parser.add_argument("--seconds", type=int, default=15, help="the timed window")
     parser.add_argument("--durability", choices=["disk", "memory"], default="disk")
-    parser.add_argument("--folder", help="for the nodes and the snapshot")
+    parser.add_argument("--folder", help="for the nodes")
+    parser.add_argument("--to", default="/dev/shm", help="for the snapshot; best not the nodes' disk")
     parser.add_argument("--restore", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as folder, ExitStack() as stack:

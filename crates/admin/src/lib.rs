@@ -81,7 +81,7 @@ pub enum Error {
     AlreadyInitialized(Address),
     #[error("{0}")]
     TwoClusters(#[from] embedps_net::TwoClusters),
-    #[error("{0}")]
+    #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("{0}")]
     Invalid(String),

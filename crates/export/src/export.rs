@@ -1,7 +1,5 @@
 //! Writes a table to files: every push acknowledged before the export began, and each row whole and once.
 
-use std::mem;
-
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use embedps_admin::Scan;
@@ -70,9 +68,9 @@ async fn draft(job: &Job<'_>, publisher: &Publisher<'_>, table: &Table) -> Resul
 }
 
 /// Drafts the files of one shard's rows of a table, and tells `on_page` how far they have been read.
-pub(crate) async fn write_rows(
+pub(crate) async fn write_rows<'a, 'b>(
     publisher: &Publisher<'_>,
-    scan: &mut Scan<'_>,
+    scan: &'a mut Scan<'b>,
     table: &Table,
     prefix: &str,
     bar: &ProgressBar,
@@ -80,25 +78,30 @@ pub(crate) async fn write_rows(
 ) -> Result<Vec<Listed>> {
     let (shard, whole, widths) = (scan.shard(), table.spec.whole_row_floats(), Widths::whole(&table.spec));
     let after_table = Cursor { table: TableId(table.id.0.saturating_add(1)), hash: 0 };
-    let (mut files, mut columns, mut next_hash) = (Vec::new(), Columns::default(), Some(0));
-    while let Some(hash) = next_hash {
-        let bytes = scan.page(Cursor { table: table.id, hash }).await?;
-        let page = Page::parse(&bytes)?;
-        let fits = page.rows.dim == whole && page.next_hash.is_none_or(|next| next > hash);
-        ensure!(fits, "shard {shard} sent rows that do not fit the request");
-        columns.extend(&page.rows, widths);
-        next_hash = page.next_hash;
-        on_page(next_hash.map_or(after_table, |hash| Cursor { table: table.id, hash }));
-        bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
-
-        // Even an empty table gets one file, from which readers learn its columns.
-        let is_last = next_hash.is_none() && (!columns.ids.is_empty() || shard.0 == 0);
-        if is_last || columns.byte_len() >= FILE_BYTES {
-            let name = format!("{prefix}{:05}-{:05}.parquet", shard.0, files.len());
-            files.push(write(publisher, name, mem::take(&mut columns), widths).await?);
+    let read_file = async |(scan, mut next_hash): (&'a mut Scan<'b>, Option<u32>)| {
+        let mut columns = Columns::default();
+        let Some(first_hash) = next_hash else { return Ok(None) };
+        while let Some(hash) = next_hash.filter(|_| columns.byte_len() < FILE_BYTES) {
+            let bytes = scan.page(Cursor { table: table.id, hash }).await?;
+            let page = Page::parse(&bytes)?;
+            let fits = page.rows.dim == whole && page.next_hash.is_none_or(|next| next > hash);
+            ensure!(fits, "shard {shard} sent rows that do not fit the request");
+            columns.extend(&page.rows, widths);
+            next_hash = page.next_hash;
+            on_page(next_hash.map_or(after_table, |hash| Cursor { table: table.id, hash }));
+            bar.inc(next_hash.map_or(SHARD_HASHES, u64::from) - u64::from(hash));
         }
-    }
-    Ok(files)
+        // Even an empty table gets one file, from which readers learn its columns.
+        let is_wanted = !columns.ids.is_empty() || (shard.0, first_hash) == (0, 0);
+        Ok(is_wanted.then_some((columns, (scan, next_hash))))
+    };
+    let files = stream::try_unfold((scan, Some(0)), |state| read_file(state)).enumerate().map(
+        async |(nth, columns)| {
+            write(publisher, format!("{prefix}{:05}-{nth:05}.parquet", shard.0), columns?, widths).await
+        },
+    );
+    // The next file is read while one is written. The sooner rows are read, the fewer a snapshot has to put aside.
+    files.buffered(2).try_collect().await
 }
 
 async fn write(publisher: &Publisher<'_>, name: String, columns: Columns, widths: Widths) -> Result<Listed> {

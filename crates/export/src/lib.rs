@@ -30,7 +30,7 @@ pub use self::import::import;
 pub use self::restore::{Restored, restore, snapshot_notes};
 pub use self::snapshot::{Notes, snapshot};
 
-/// Shards or files that are worked on at once. Each holds a file's rows in memory, twice over at most.
+/// Shards or files that are worked on at once. Each holds the rows of two files in memory, twice over at most.
 const PARALLEL_FILES: usize = 4;
 
 /// What an export, an import, a snapshot and a restore all need.

@@ -6,19 +6,24 @@
 use std::collections::BTreeMap;
 
 use super::{Store, Whole};
+use crate::cpu::{Spot, prefetch};
 use crate::index::{BLOCK_IDS, Index, Slot};
-use crate::slab::Slab;
 use crate::stripes::stripe_of;
 
 /// The record of the IDs that had no row.
 const NO_ROW: usize = 0;
+/// Only the first chunk grows by steps.
+const CHUNK_RECORDS: usize = 128;
 
 /// One stripe's old rows.
 pub(super) struct Frozen {
     /// Rows with a lesser cursor hash have been read, and are no longer put aside.
     from_hash: u32,
     index: Index,
-    records: Slab<f32>,
+    /// Of a record.
+    floats: usize,
+    /// The records, numbered from 1. A slab would take huge pages, for which all of a node's shards would stop at once.
+    chunks: Vec<Vec<f32>>,
 }
 
 /// By the index in the log. It is empty unless a snapshot is being written.
@@ -30,10 +35,14 @@ impl Frozen {
         let mut state = None;
         let place = self.index.find_or_insert(id, || {
             let Some((old_state, old)) = row else { return NO_ROW };
-            let record = self.records.push();
-            self.records.get_mut(record).copy_from_slice(old);
+            let chunk_floats = CHUNK_RECORDS * self.floats;
+            if self.chunks.last().is_none_or(|last| last.len() == chunk_floats) {
+                self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() { 0 } else { chunk_floats }));
+            }
+            let last = self.chunks.len() - 1;
+            self.chunks[last].extend_from_slice(old);
             state = Some(old_state);
-            record
+            last * CHUNK_RECORDS + self.chunks[last].len() / self.floats
         });
         if let Some(state) = state {
             self.index.slot_mut(place).state = state;
@@ -41,7 +50,18 @@ impl Frozen {
     }
 
     fn row(&self, slot: &Slot) -> Option<(f32, &[f32])> {
-        (slot.row() != NO_ROW).then(|| (slot.state, self.records.get(slot.row())))
+        let record = slot.row().checked_sub(1)?;
+        Some((
+            slot.state,
+            &self.chunks[record / CHUNK_RECORDS][record % CHUNK_RECORDS * self.floats..][..self.floats],
+        ))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let chunk_floats = self.chunks.last().map_or(0, Vec::capacity);
+        size_of::<Self>()
+            + self.index.memory_bytes()
+            + self.chunks.len() * (size_of::<Vec<f32>>() + chunk_floats * size_of::<f32>())
     }
 }
 
@@ -59,10 +79,15 @@ impl Store {
             let mut unread = ids.to_vec();
             unread.retain(|id| self.order.cursor_hash(*id) >= frozen.from_hash);
             for block in unread.chunks(BLOCK_IDS) {
-                let (mut is_known, mut places) = ([false; BLOCK_IDS], [None; BLOCK_IDS]);
+                let mut is_known = [false; BLOCK_IDS];
                 frozen.index.search_block(block, |at, _, _| is_known[at] = true);
                 let new: Vec<_> = (0..block.len()).filter(|at| !is_known[*at]).map(|at| block[at]).collect();
-                self.index.search_block(&new, |at, place, _| places[at] = Some(place));
+                // The change that follows would miss these slots and records anyway, and now finds them cached.
+                let (mut places, mut spots) = ([None; BLOCK_IDS], [Spot::NOWHERE; BLOCK_IDS]);
+                self.index.search_block(&new, |at, place, row| {
+                    (places[at], spots[at]) = (Some(place), Spot::of(self.records.get(row), 0));
+                });
+                prefetch(&spots[..new.len()], self.records.width() * size_of::<f32>());
                 for (id, place) in new.into_iter().zip(places) {
                     let slot = place.map(|place| *self.index.slot_mut(place));
                     frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))));
@@ -77,9 +102,13 @@ impl Whole<'_> {
     pub(crate) fn freeze(&mut self, index: u64) {
         let stripe_bits = self.stores.len().ilog2();
         for store in &mut self.stores {
-            let mut records = Slab::new(store.records.width());
-            assert!(records.push() == NO_ROW);
-            let frozen = Frozen { from_hash: 0, index: Index::new(store.order, stripe_bits), records };
+            let floats = store.records.width();
+            let frozen = Frozen {
+                from_hash: 0,
+                index: Index::new(store.order, stripe_bits),
+                floats,
+                chunks: Vec::new(),
+            };
             store.frozen.insert(index, frozen);
         }
     }
@@ -110,8 +139,7 @@ impl Whole<'_> {
     }
 
     pub(crate) fn frozen_bytes(&self, index: u64) -> usize {
-        let bytes = |it: &Frozen| size_of::<Frozen>() + it.index.memory_bytes() + it.records.memory_bytes();
-        self.stores.iter().filter_map(|store| store.frozen.get(&index)).map(bytes).sum()
+        self.stores.iter().filter_map(|store| store.frozen.get(&index)).map(Frozen::memory_bytes).sum()
     }
 
     /// As [`Self::first_slots`], at the index, and with the rows' records. A page ends with its stripe, and may be

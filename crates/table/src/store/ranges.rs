@@ -112,6 +112,7 @@ impl<'a> Whole<'a> {
 
     /// Appends the IDs and then the whole rows, as an assignment would carry them.
     pub(crate) fn export(&self, rows: &[(Slot, &[f32])], out: &mut Vec<u8>) {
+        out.reserve_exact(rows.len() * (ID_BYTES + self.spec.whole_row_floats() as usize * size_of::<f32>()));
         out.extend(rows.iter().flat_map(|(slot, _)| slot.id.to_le_bytes()));
         let (spec, mut buffer) = (&self.spec, Vec::new());
         for (at, (slot, record)) in rows.iter().enumerate() {

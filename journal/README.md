@@ -99,6 +99,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
 - [085: Writers, and batches that count once](085-writers.md)
 - [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
+- [087: A snapshot is a cut in each shard's log](087-cuts.md)
+- [088: A restore loads hidden tables, and swaps them in the catalog](088-restore.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
 - [091: A silence is bounded, and leaves a trace](091-silences.md)
 - [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)

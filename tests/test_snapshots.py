@@ -1,6 +1,7 @@
 """`snapshot` and `restore`. Storage that hangs keeps either half done for as long as a test needs."""
 
 import contextlib
+import itertools
 import json
 import multiprocessing
 import shutil
@@ -171,6 +172,40 @@ def test_a_snapshot_rides_out_the_loss_of_a_node(
         assert counts(*tables) == {1} and counts(*tables, ids=LATER_IDS) == {0}
     cluster.nodes[0].restart()
     load.finish()
+
+
+def test_a_writer_replays_exactly_from_snapshots_taken_under_its_pushes_and_restarts(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, ids, is_over = start_cluster(), np.arange(40_000), threading.Event()
+    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as worker, cluster.connect() as client:
+        tables = [worker.table(name, 8) for name in "ab"]
+        step = dict.fromkeys(tables, (ids, -np.ones((len(ids), 8), np.float32)))
+
+        def train() -> None:
+            for batch in itertools.takewhile(lambda _: not is_over.is_set(), itertools.count()):
+                worker.push_many(step, PATIENCE_S, batch=batch).result(PATIENCE_S)
+
+        with ThreadPoolExecutor() as threads:
+            training = threads.submit(train)
+            try:
+                for nth, node in enumerate(cluster.nodes):
+                    snapshot = client.snapshot(tmp_path / str(nth))
+                    node.restart()
+                    snapshot.result(PATIENCE_S)
+                    cluster.wait_healthy()
+            finally:
+                is_over.set()
+            training.result()
+
+        for nth in range(3):
+            worker.restore(tmp_path / str(nth))
+            first, found = worker.resume(*tables), counts(*tables, ids=ids)
+            assert first == min(found)
+            for batch in range(first, last := int(max(found)) + 1):
+                worker.push_many(step, PATIENCE_S, batch=batch).result(PATIENCE_S)
+            assert counts(*tables, ids=ids) == {last}
+    cluster.verify()
 
 
 def test_a_snapshot_whose_cut_is_lost_fails_cleanly(s3: S3, remote: str, start_cluster: StartCluster) -> None:
@@ -444,6 +479,25 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
         assert restore.returncode == 0 and counts(tables[0], client.table("t-1")) == {1}
     victim.start()
     cluster.verify()
+
+
+def test_a_restore_that_would_fill_a_node_is_not_begun(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    node = cluster.nodes[0]
+    with cluster.connect() as client:
+        wide, ids = (
+            client.table("wide", 1024),
+            np.arange(node.status()["memory_limit_bytes"] * 3 // 5 // 4096),
+        )
+        for chunk in np.array_split(ids, 40):
+            count(wide, chunk).result(PATIENCE_S)
+        client.snapshot(tmp_path).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*drop the old tables first"):
+            client.restore(tmp_path)
+        client.drop_table("wide")
+        client.restore(tmp_path)
+        assert counts(client.table("wide"), ids=ids[::100]) == {1}
+    assert "at the memory limit" not in node.log.read_text()
 
 
 def test_a_train_token_may_take_a_snapshot_and_only_the_secret_restore(

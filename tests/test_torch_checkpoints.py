@@ -1,6 +1,5 @@
 """`embedps.torch.save` and `load`: the dense parameters and the rows, as of one step."""
 
-import shutil
 from pathlib import Path
 from typing import Any
 
@@ -91,7 +90,7 @@ def test_ranks_share_the_saving_and_all_go_back(
     assert len(list(tmp_path.glob("checkpoint/_manifest-*-of-2.json"))) == 2
 
 
-def test_without_its_dense_half_a_checkpoint_restores_no_rows(
+def test_a_checkpoint_with_a_damaged_dense_half_restores_nothing(
     client: embedps.Client, name: str, tmp_path: Path
 ) -> None:
     trainer = Trainer(client, name)
@@ -99,7 +98,9 @@ def test_without_its_dense_half_a_checkpoint_restores_no_rows(
     trainer.train(1)
     client.flush(PATIENCE_S)
     rows = trainer.rows.table.pull(IDS.numpy())
-    shutil.rmtree(next(tmp_path.glob("dense-*")))
-    with pytest.raises(embedps.SnapshotError, match="dense"):
-        load(trainer.everything(), tmp_path, client)
-    assert (trainer.rows.table.pull(IDS.numpy()) == rows).all()
+    weights, file = trainer.model[1].weight.clone(), next(tmp_path.glob("dense-*/*.distcp"))
+    for harm in lambda: file.write_bytes(file.read_bytes().replace(b"\x00\x00", b"\x00\x01", 1)), file.unlink:
+        harm()
+        with pytest.raises(embedps.SnapshotError, match="dense half is unfinished or damaged"):
+            load(trainer.everything(), tmp_path, client)
+        assert (trainer.rows.table.pull(IDS.numpy()) == rows).all() and trainer.model[1].weight.equal(weights)

@@ -10,11 +10,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::caller::Caller;
 use crate::scan::{saved, writer_page};
-use crate::{Admin, Error, PARALLEL_REQUESTS};
+use crate::{Admin, Error, PARALLEL_REQUESTS, Survey};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 
+/// Within this, the rows of a dropped table are usually freed.
+const DROP_TIME: Duration = Duration::from_secs(3);
 /// Keeps a request within a few hundred KiB.
 const WRITERS_PER_REQUEST: usize = 512;
 
@@ -27,6 +29,38 @@ pub struct Staged<'a> {
 }
 
 impl Admin {
+    /// Fails if so many more bytes of rows would fill a node, which would then refuse everybody's pushes.
+    pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
+        if self.check_room_now(bytes).await.is_ok() {
+            return Ok(());
+        }
+        // The nodes may have yet to hear that the old tables were dropped.
+        sleep(DROP_TIME).await;
+        self.check_room_now(bytes).await
+    }
+
+    async fn check_room_now(&self, bytes: u64) -> Result<(), Error> {
+        let Survey { map, reports, .. } = self.survey_from(self.latest_map().await?).await;
+        // What another restore has loaded is about to be freed.
+        if map.tables.visible().count() < map.tables.tables.len() {
+            return Ok(());
+        }
+        for (node, report) in &reports {
+            let shards = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG).count();
+            let needed_bytes = (bytes / map.shards.len() as u64).saturating_mul(shards as u64);
+            let free_bytes = report.memory_limit_bytes.saturating_sub(report.row_bytes);
+            if needed_bytes > free_bytes {
+                return Err(Error::Invalid(format!(
+                    "{node} needs {} MiB for the snapshot's rows beside its own, and has {} MiB free; drop the old \
+                     tables first, add nodes or raise --memory-limit",
+                    needed_bytes.div_ceil(1 << 20),
+                    free_bytes >> 20
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
     pub async fn stage(
         &self,

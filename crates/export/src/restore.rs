@@ -13,7 +13,7 @@ use crate::Job;
 use crate::columns::Widths;
 use crate::folder::Folder;
 use crate::import::{Source, load};
-use crate::manifest::{Listed, Manifest};
+use crate::manifest::{Described, Listed, Manifest};
 use crate::positions::ShardPositions;
 use crate::snapshot::{Notes, Snapshot};
 
@@ -38,6 +38,11 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
         positions.check_agreement().context(UNCHANGED)?;
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
+    let bytes = |it: &Described| {
+        let rows = files_of(&parts, &it.table).fold(0, |sum, file| file.rows.saturating_add(sum));
+        rows.saturating_mul(it.definition.row_memory_bytes())
+    };
+    job.admin.check_room(tables.iter().map(bytes).fold(0, u64::saturating_add)).await.context(UNCHANGED)?;
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
     let staged = job.admin.stage(tables, job.patience).await.context(UNCHANGED)?;
 
@@ -83,6 +88,10 @@ async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
     Ok(parts)
 }
 
+fn files_of<'a>(parts: &'a [Manifest<Snapshot>], table: &'a str) -> impl Iterator<Item = &'a Listed> {
+    parts.iter().flat_map(|part| &part.files).filter(move |file| file.table.as_deref() == Some(table))
+}
+
 async fn load_all(
     job: &Job<'_>,
     folder: &Folder,
@@ -93,10 +102,8 @@ async fn load_all(
     staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
     let mut all_rows = 0;
     for table in staged.tables() {
-        let is_its = |file: &&Listed| file.table.as_ref() == Some(&table.name);
-        let files: Vec<_> = parts.iter().flat_map(|part| &part.files).filter(is_its).collect();
-        let sources: Vec<_> = files.iter().copied().map(Source::listed).collect();
-        let rows = files.iter().map(|file| file.rows).sum();
+        let sources: Vec<_> = files_of(parts, &table.name).map(Source::listed).collect();
+        let rows = files_of(parts, &table.name).map(|file| file.rows).sum();
         load(job, folder, &sources, table, Widths::whole(&table.spec), rows).await?;
         all_rows += rows;
     }
@@ -113,7 +120,6 @@ mod tests {
 
     use super::*;
     use crate::Part;
-    use crate::manifest::Described;
 
     async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
         let path = tempfile::tempdir().unwrap();

@@ -173,6 +173,13 @@ impl TableSpec {
         self.dim + (self.column_state_floats() + self.optimizer.state_per_row()) as u32
     }
 
+    /// About the most memory that a row of a large table takes, with its share of the index.
+    pub fn row_memory_bytes(&self) -> u64 {
+        let words =
+            self.weight_words() + self.column_state_floats() + usize::from(self.expire_after_s.is_some());
+        4 * words as u64 + 40
+    }
+
     /// Of the state that the optimizer keeps for the weights.
     pub(crate) fn column_state_floats(&self) -> usize {
         self.dim as usize * self.optimizer.state_per_weight()

@@ -4,6 +4,7 @@ The dense ones go through `torch.distributed.checkpoint`, into a subfolder with 
 snapshot's manifests name it, so the two halves of different saves are never taken for a pair.
 """
 
+import hashlib
 import json
 import os
 import uuid
@@ -11,6 +12,7 @@ import warnings
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
+import fsspec
 from torch import distributed
 
 from embedps import _native, _snapshots
@@ -22,6 +24,9 @@ from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
 
 T = TypeVar("T")
+
+# Written last, so it also says that the dense half is complete.
+CHECKSUMS = "_sha256.json"
 
 
 def save(
@@ -56,6 +61,7 @@ def save(
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled")
         save_dense(state_dict, checkpoint_id=os.path.join(path, dense), process_group=process_group)
+    _Dense(path, dense).seal(ranks)
     return handle
 
 
@@ -86,6 +92,7 @@ def load(
         metadata, dense = _native.snapshot_notes(os.fspath(path))
         if dense is None:
             raise SnapshotError(f"the snapshot at {path} has no dense parameters; use client.restore")
+        _Dense(path, dense).check(ranks)
         return metadata, dense
 
     def renew_all() -> None:
@@ -104,6 +111,41 @@ def load(
     ranks.together(lambda: client.restore(path, timeout) if ranks.own == 0 else None)
     ranks.together(renew_all)
     return json.loads(metadata)
+
+
+class _Dense:
+    """The folder of the dense half. PyTorch would load a damaged file without a word."""
+
+    def __init__(self, path: Location, name: str) -> None:
+        self._files, self._folder = fsspec.url_to_fs(os.path.join(path, name))
+
+    def seal(self, ranks: "_Ranks") -> None:
+        def sum_share() -> dict[str, str]:
+            names = sorted(os.path.basename(file) for file in self._files.ls(self._folder, detail=False))
+            return {name: self._sha256(name) for name in names[ranks.own :: ranks.count]}
+
+        sums = {name: it for share in ranks.gather(ranks.together(sum_share)) for name, it in share.items()}
+        text = json.dumps(sums, indent=1).encode()
+        ranks.together(lambda: ranks.own == 0 and self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text))
+
+    def check(self, ranks: "_Ranks") -> None:
+        """This rank's share of the files."""
+        try:
+            sums = json.loads(self._files.cat_file(f"{self._folder}/{CHECKSUMS}"))
+            for name in sorted(sums)[ranks.own :: ranks.count]:
+                if self._sha256(name) != sums[name]:
+                    raise ValueError(f"{name} does not match its checksum")
+        except (OSError, ValueError) as error:
+            raise SnapshotError(
+                f"nothing was restored: the dense half is unfinished or damaged: {error}"
+            ) from error
+
+    def _sha256(self, name: str) -> str:
+        digest = hashlib.sha256()
+        with self._files.open(f"{self._folder}/{name}", "rb") as file:
+            while block := file.read(1 << 20):
+                digest.update(block)
+        return digest.hexdigest()
 
 
 class _Ranks:

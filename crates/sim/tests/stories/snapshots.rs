@@ -6,11 +6,11 @@ use bytes::Bytes;
 use embedps_protocol::{
     Answer, CutStep, Decline, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, SignedClaim,
 };
-use embedps_sim::World;
+use embedps_sim::{Plan, World};
 use embedps_table::batch::Page;
 use embedps_table::{Cursor, Init, Optimizer, TableId, TableSpec};
 
-use crate::{SHARD, cast, short_log, tell};
+use crate::{SHARD, cast, tell};
 
 /// Asks the group's leader until it answers.
 fn insist(world: &mut World, group: ShardId, op: &Op) -> Answer {
@@ -49,29 +49,46 @@ fn read(world: &mut World, node: usize, table: TableId, claim: SignedClaim) -> O
 
 #[test]
 fn a_cut_is_the_same_on_every_replica_that_serves_it() {
-    tell(short_log, |world| {
-        let table = world.map().unwrap().tables.tables[0].id;
-        for key in 0..12 {
-            let take = Op::Cut { shard: SHARD, step: CutStep::Take { key, tables: vec![table] } };
-            let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
-            let nodes @ [leader, ..] = cast(world);
-            let first = read(world, leader, table, claim).expect("the leader has taken the cut");
-            assert!(!first.is_empty());
+    // A checkpoint is nearly always under way, and takes many ticks.
+    let stage = |plan: &mut Plan| {
+        (plan.limits.checkpoint_period, plan.limits.piece_bytes) = (Duration::from_millis(300), 128);
+    };
+    tell(stage, |world| {
+        let tables: Vec<_> = world.map().unwrap().tables.tables.iter().map(|table| table.id).collect();
+        let read_all = |world: &mut World, node, claim| {
+            tables.iter().map(|table| read(world, node, *table, claim)).collect::<Option<Vec<_>>>()
+        };
+        for round in 0..6 {
+            let cut = |key| {
+                let take = Op::Cut { shard: SHARD, step: CutStep::Take { key, tables: tables.clone() } };
+                let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
+                world.run_for(Duration::from_millis(200));
+                (key, claim)
+            };
+            let cuts = [0, 1, 2, 3].map(cut);
 
-            // It replays the entry over a checkpoint, some of whose pieces may be newer.
-            let victim = nodes[key as usize % 3];
-            world.run_for(Duration::from_millis(40 * key));
+            // It replays the cuts' entries over a checkpoint, some of whose pieces are newer.
+            let nodes = cast(world);
+            let victim = nodes[round % 3];
             world.crash(victim);
             world.start(victim);
             world.run_for(Duration::from_secs(1));
-            for node in nodes {
-                let rows = read(world, node, table, claim);
-                assert!(rows.is_some() || node == victim, "n{node} has lost the cut");
-                assert!(rows.is_none_or(|rows| rows == first), "a cut is served wrongly");
+            for (key, claim) in cuts {
+                let first = read_all(world, nodes[(round + 1) % 3], claim).expect("a cut is lost");
+                assert!(first.iter().any(|rows| !rows.is_empty()));
+                for node in nodes {
+                    let rows = read_all(world, node, claim);
+                    assert!(rows.is_some() || node == victim, "n{node} has lost a cut");
+                    assert!(rows.is_none_or(|rows| rows == first), "a cut is served wrongly");
+                }
+                insist(
+                    world,
+                    SHARD,
+                    &Op::Cut { shard: SHARD, step: CutStep::Advance { key, to: Cursor::END } },
+                );
+                world.run_for(MAX_STALENESS);
+                assert!(nodes.iter().all(|node| read_all(world, *node, claim).is_none()), "a cut is kept");
             }
-            insist(world, SHARD, &Op::Cut { shard: SHARD, step: CutStep::Advance { key, to: Cursor::END } });
-            world.run_for(Duration::from_millis(500));
-            assert!(nodes.iter().all(|node| read(world, *node, table, claim).is_none()), "a cut is kept");
         }
     });
 }

@@ -1,7 +1,7 @@
 """What a snapshot costs the standard job: the workers' waits while it is written, and the nodes' memory.
 
-It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and can then
-restore it. It prints one line of JSON, and needs nothing but Python and the program.
+It starts four nodes of one thread each, runs `embedps bench` on them, takes a snapshot on the way, and can
+then restore it. It prints one line of JSON, and needs nothing but Python and the program.
 
     python3 benchmarks/snapshot.py [--workers 3] [--rows 16000000] [--durability memory] [--restore]
 """

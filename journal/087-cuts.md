@@ -40,5 +40,5 @@ took 6 s and more, and the snapshot failed for memory in three runs of three. So
 0.6 s after the cut, and steps waited 115 ms on that machine. In small chunks the spike is gone. And a shard was not read while its last file was
 written, which only gave training time to change more rows.
 
-The first story of cuts did not catch a replica that freezes its rows while it replays over a checkpoint. That takes a checkpoint
-that is under way at the cut, so the story now keeps one going.
+Two versions of a story with restarts did not catch a replica that freezes its rows before it has joined, presumably because the simulator's checkpoints
+are too quick to span a cut. A story that takes the cut during a slow copy does.

@@ -22,10 +22,10 @@ BUGS = [
         AS_THEY_WERE,
     ),
     Bug(
-        "cut-while-replaying",
-        "A replica takes a cut while it replays its log over newer pieces.",
+        "cut-while-copying",
+        "A replica takes a cut while its rows are still arriving.",
         [Edit(f"{GROUP}/cuts.rs", "matches!(self.stage, Stage::Joined { .. })", "@ || true")],
-        story("snapshots", "a_cut_is_the_same_on_every_replica_that_serves_it", "served wrongly"),
+        story("snapshots", "a_replica_that_was_being_built_at_a_cut_does_not_serve_it", "served wrongly"),
     ),
     Bug(
         "snapshot-returns-early",

@@ -95,11 +95,9 @@ pub(crate) async fn write_rows<'a, 'b>(
         let is_wanted = !columns.ids.is_empty() || (shard.0, first_hash) == (0, 0);
         Ok(is_wanted.then_some((columns, (scan, next_hash))))
     };
-    let files = stream::try_unfold((scan, Some(0)), |state| read_file(state)).enumerate().map(
-        async |(nth, columns)| {
-            write(publisher, format!("{prefix}{:05}-{nth:05}.parquet", shard.0), columns?, widths).await
-        },
-    );
+    let files = stream::try_unfold((scan, Some(0)), &read_file).enumerate().map(async |(nth, columns)| {
+        write(publisher, format!("{prefix}{:05}-{nth:05}.parquet", shard.0), columns?, widths).await
+    });
     // The next file is read while one is written. The sooner rows are read, the fewer a snapshot has to put aside.
     files.buffered(2).try_collect().await
 }

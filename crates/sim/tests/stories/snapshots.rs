@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{
-    Answer, CutStep, Decline, MAX_STALENESS, Op, Refusal, RestoreStep, ShardId, SignedClaim,
+    Answer, CutStep, Decline, MAX_STALENESS, Op, Phase, Refusal, RestoreStep, ShardId, SignedClaim,
 };
 use embedps_sim::{Plan, World};
 use embedps_table::batch::Page;
@@ -49,7 +49,6 @@ fn read(world: &mut World, node: usize, table: TableId, claim: SignedClaim) -> O
 
 #[test]
 fn a_cut_is_the_same_on_every_replica_that_serves_it() {
-    // A checkpoint is nearly always under way, and takes many ticks.
     let stage = |plan: &mut Plan| {
         (plan.limits.checkpoint_period, plan.limits.piece_bytes) = (Duration::from_millis(300), 128);
     };
@@ -67,7 +66,7 @@ fn a_cut_is_the_same_on_every_replica_that_serves_it() {
             };
             let cuts = [0, 1, 2, 3].map(cut);
 
-            // It replays the cuts' entries over a checkpoint, some of whose pieces are newer.
+            // It replays the cuts' entries over a checkpoint.
             let nodes = cast(world);
             let victim = nodes[round % 3];
             world.crash(victim);
@@ -91,6 +90,31 @@ fn a_cut_is_the_same_on_every_replica_that_serves_it() {
             }
         }
     });
+}
+
+#[test]
+fn a_replica_that_was_being_built_at_a_cut_does_not_serve_it() {
+    tell(
+        |plan| plan.limits.copy_bytes_per_s = 8000,
+        |world| {
+            let tables: Vec<_> = world.map().unwrap().tables.tables.iter().map(|table| table.id).collect();
+            let [leader, rebuilt, _] = cast(world);
+            world.wipe(rebuilt);
+            world.start(rebuilt);
+            let is_copying = |world: &World| {
+                world.replica(rebuilt, SHARD).is_some_and(|it| it.phase == Phase::Copying && it.row_bytes > 0)
+            };
+            assert!(world.run_until(Duration::from_secs(30), is_copying));
+            let take = Op::Cut { shard: SHARD, step: CutStep::Take { key: 7, tables: tables.clone() } };
+            let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
+            world.settle();
+            for table in tables {
+                let expected = read(world, leader, table, claim).expect("the leader has taken the cut");
+                let rows = read(world, rebuilt, table, claim);
+                assert!(rows.is_none_or(|rows| rows == expected), "a cut is served wrongly");
+            }
+        },
+    );
 }
 
 #[test]

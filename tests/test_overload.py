@@ -1,5 +1,6 @@
 """Many more pushes than a shard can save, and who gets served."""
 
+import signal
 import statistics
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from cluster import StartCluster
 
@@ -68,7 +70,8 @@ sys.stdin.read()
 """
 
 
-def test_the_offers_of_killed_workers_hold_up_nobody(start_cluster: StartCluster) -> None:
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_the_offers_of_workers_that_are_gone_hold_up_nobody(start_cluster: StartCluster, fate: int) -> None:
     """There is room for one of these pushes at a time, so to wait out each dead worker's grant takes 50 s."""
     cluster = start_cluster(3, shards=16, serve_arguments=["--memory-limit", "256MiB"])
     with cluster.connect() as client:
@@ -77,6 +80,9 @@ def test_the_offers_of_killed_workers_hold_up_nobody(start_cluster: StartCluster
         command, pipe = [sys.executable, "-c", JOB], subprocess.PIPE
         with subprocess.Popen(command, env=cluster.environment, stdin=pipe, stdout=pipe, text=True) as job:
             assert job.stdout and job.stdout.readline() == "True\n"
-            job.kill()
-        table.push(ids, np.full((1000, 64), -1, np.float32)).result(timeout=30)
+            job.send_signal(fate)
+            try:
+                table.push(ids, np.full((1000, 64), -1, np.float32)).result(timeout=15)
+            finally:
+                job.kill()
         assert (table.pull(ids) == 1).all()

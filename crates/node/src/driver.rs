@@ -168,10 +168,7 @@ impl Driver {
                 self.node.note_request_wait(now - queued);
                 self.node.handle_screened_request(now, id, request, screened);
             }
-            FromClient::Closed(id) => {
-                self.node.handle_closed(id);
-                self.clients.close(id);
-            }
+            FromClient::Closed(id) => self.clients.close(id),
         }
     }
 

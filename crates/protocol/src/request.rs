@@ -225,6 +225,8 @@ pub enum Answer {
     Granted {
         credit_bytes: u64,
     },
+    /// The leader doubts that the client is still there. An offer that is made again at once keeps its place in line.
+    OfferAgain,
     Writers(WriterPage),
 }
 

@@ -1,6 +1,6 @@
 //! What the replicas of a node share: the time, the map, the log on disk, and the way out.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +86,6 @@ pub(crate) struct Context {
     /// For each node that has relayed a push, its process.
     pub(crate) relays: BTreeMap<u64, Address>,
     pub(crate) bundles: Bundles,
-    /// The connections that have brought an offer, and are still open.
-    pub(crate) offerers: BTreeSet<ConnectionId>,
     /// Applied by the node's replica of the catalog, and not yet by the node.
     pub(crate) deltas: Vec<MapDelta>,
 
@@ -135,7 +133,6 @@ impl Context {
             notes: Vec::new(),
             relays: BTreeMap::new(),
             bundles: Bundles::new(config.limits.turn, config.limits.bundle_patience),
-            offerers: BTreeSet::new(),
             deltas: Vec::new(),
             last_ticket: 0,
             batch: None,
@@ -315,11 +312,6 @@ impl Context {
         let is_returning =
             || placement.is_some_and(|it| members.voters.iter().all(|voter| it.target.contains(&voter.node)));
         shard == ShardId::CATALOG || !self.out_of_memory || (!self.overdrawn && is_returning())
-    }
-
-    /// Whether the connection that brought an offer has ended. A relay does not say so of its own.
-    pub(crate) fn has_hung_up(&self, offerer: &Asker) -> bool {
-        !matches!(offerer.route, Route::Relay { .. }) && !self.offerers.contains(&offerer.connection)
     }
 
     /// The age of the oldest write that is not synced.

@@ -398,6 +398,13 @@ impl Window {
                 }
                 Ended::new()
             }
+            Ok(Answer::OfferAgain) => {
+                if let (0, Offer::Made(_)) = (at, self.offer) {
+                    self.offer = Offer::None;
+                    self.flight.iter_mut().for_each(|flight| (flight.at, flight.delivery) = (cx.now, None));
+                }
+                Ended::new()
+            }
             Ok(_) if self.parts[at].sent.is_none() => Ended::new(),
             Ok(Answer::Saved { claim, credit_bytes }) => {
                 self.credit_bytes = credit_bytes as usize;

@@ -5,6 +5,9 @@
 //! there are, the rows of those who must wait stay with them, and nobody is served for trying more often.
 //!
 //! Granted and unasked requests each have half of the room, so neither kind can shut out the other.
+//!
+//! Room that is kept for a client that has died or frozen is wasted until the grant lapses. So if that leaves the log without
+//! granted pushes, all who have waited for as long must offer again. Those who do keep their places, and the others go at once.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +23,7 @@ use crate::reserve::{Loan, Reserve};
 const OFFER_BYTES: usize = 512;
 /// However small the inbox, so many offers may wait.
 const MIN_OFFERS: usize = 16;
+const MAX_TRUST_DOUBLINGS: u32 = 4;
 
 /// Who is served in turn. Commands that belong to no session share one turn.
 pub(crate) type Pusher = Option<SessionId>;
@@ -38,6 +42,15 @@ pub(crate) struct Offer<A> {
     pub(crate) bytes: usize,
 }
 
+struct WaitingOffer<A> {
+    offer: Offer<A>,
+    /// When it was last made, or asked for again.
+    since: Time,
+    is_doubted: bool,
+    /// Each answer doubles the time until it may be doubted again, so that a slow crowd is not kept busy answering.
+    answers: u32,
+}
+
 struct Grant {
     bytes: usize,
     until: Time,
@@ -54,12 +67,14 @@ struct Waiting<R> {
 /// Holds requests `R`, and the offers of askers `A`.
 pub(crate) struct Inbox<A, R> {
     requests: Line<Pusher, Waiting<R>>,
-    offers: Line<SessionId, Offer<A>>,
+    offers: Line<SessionId, WaitingOffer<A>>,
     /// Whose pushes have not arrived.
     grants: BTreeMap<SessionId, Grant>,
     /// Of those, and of the granted pushes that wait.
     granted_bytes: usize,
     unasked_bytes: usize,
+    /// A grant has just lapsed, while no granted push was waiting.
+    is_starved: bool,
     /// Who has pushed in this period, and how many had in the one before. Their next pushes may be in the sockets.
     pushers: BTreeSet<u64>,
     earlier_pushers: usize,
@@ -75,6 +90,7 @@ impl<A, R> Default for Inbox<A, R> {
             grants,
             granted_bytes: 0,
             unasked_bytes: 0,
+            is_starved: false,
             pushers,
             earlier_pushers: 0,
             period_began,
@@ -88,7 +104,7 @@ impl InboxBounds {
     }
 }
 
-impl<A, R> Inbox<A, R> {
+impl<A: Copy, R> Inbox<A, R> {
     /// Says whether there was room.
     pub(crate) fn take_in(
         &mut self,
@@ -129,34 +145,51 @@ impl<A, R> Inbox<A, R> {
     pub(crate) fn offer(&mut self, now: Time, offer: Offer<A>, bounds: InboxBounds) -> bool {
         let session = offer.tag.session;
         self.granted_bytes -= self.grants.remove(&session).map_or(0, |unused| unused.bytes);
+        let (bytes, sequence) = (offer.bytes, offer.tag.sequence);
+        let waiting = WaitingOffer { offer, since: now, is_doubted: false, answers: 0 };
         if let Some(earlier) = self.offers.last_of(session) {
-            if earlier.tag.sequence <= offer.tag.sequence {
-                *earlier = offer;
+            if earlier.offer.tag.sequence <= sequence {
+                *earlier =
+                    WaitingOffer { answers: earlier.answers + u32::from(earlier.is_doubted), ..waiting };
             }
         } else if self.offers.askers() < (bounds.half_bytes() / OFFER_BYTES).max(MIN_OFFERS) {
-            self.offers.join(now, session, offer.bytes, offer);
+            self.offers.join(now, session, bytes, waiting);
         } else {
             return false;
         }
         true
     }
 
-    /// Drops the next offers while their askers are gone. Each would keep room from the living until its grant lapsed.
-    pub(crate) fn skip_offers(&mut self, is_gone: impl Fn(&A) -> bool) {
-        while self.offers.next().is_some_and(|offer| is_gone(&offer.asker)) {
-            self.offers.pop();
+    /// Returns the askers who are to offer again.
+    pub(crate) fn doubt_offers(&mut self, now: Time, bounds: InboxBounds) -> Vec<A> {
+        if !std::mem::take(&mut self.is_starved) {
+            return Vec::new();
         }
+        let trust = |answers: u32| bounds.grant_lifetime * (1 << answers.min(MAX_TRUST_DOUBLINGS));
+        let old = self.offers.iter_mut().filter(|it| !it.is_doubted && now - it.since >= trust(it.answers));
+        old.map(|waiting| {
+            (waiting.since, waiting.is_doubted) = (now, true);
+            waiting.offer.asker
+        })
+        .collect()
     }
 
-    /// The next offer that there is room for.
+    /// The next offer that there is room for. One that is doubted has as long to be made again as a grant has to be used.
     pub(crate) fn grant(&mut self, now: Time, bounds: InboxBounds, reserve: &Reserve) -> Option<Offer<A>> {
-        let next = self.offers.next().filter(|_| self.granted_bytes < bounds.half_bytes())?;
+        while self.offers.next().is_some_and(|it| it.is_doubted && now - it.since >= bounds.grant_lifetime) {
+            self.offers.pop();
+        }
+        let next = &self
+            .offers
+            .next()
+            .filter(|it| !it.is_doubted && self.granted_bytes < bounds.half_bytes())?
+            .offer;
         let (session, bytes) = (next.tag.session, next.bytes);
         let loan = reserve.cover(bytes, bounds.half_bytes())?;
         self.granted_bytes += bytes;
         let earlier = self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, loan });
         assert!(earlier.is_none(), "an offer ends its session's earlier grant");
-        self.offers.pop()
+        self.offers.pop().map(|waiting| waiting.offer)
     }
 
     /// The request that is next for the log.
@@ -189,8 +222,11 @@ impl<A, R> Inbox<A, R> {
         if now - self.period_began >= period {
             (self.period_began, self.earlier_pushers) = (now, std::mem::take(&mut self.pushers).len());
         }
+        let kept_bytes: usize = self.grants.values().map(|grant| grant.bytes).sum();
         let lapsed = self.grants.extract_if(.., |_, grant| now >= grant.until);
-        self.granted_bytes -= lapsed.map(|(_, grant)| grant.bytes).sum::<usize>();
+        let lapsed_bytes: usize = lapsed.map(|(_, grant)| grant.bytes).sum();
+        self.is_starved = lapsed_bytes > 0 && kept_bytes == self.granted_bytes;
+        self.granted_bytes -= lapsed_bytes;
     }
 
     pub(crate) fn has_requests(&self) -> bool {
@@ -209,7 +245,7 @@ impl<A, R> Inbox<A, R> {
 
     /// The offers and requests that still wait.
     pub(crate) fn close(mut self) -> (Vec<A>, Vec<R>) {
-        let askers = std::iter::from_fn(|| self.offers.pop()).map(|offer| offer.asker).collect();
+        let askers = self.offers.iter_mut().filter(|it| !it.is_doubted).map(|it| it.offer.asker).collect();
         (askers, std::iter::from_fn(|| self.pop()).map(|(request, _)| request).collect())
     }
 }
@@ -226,8 +262,12 @@ mod tests {
     }
 
     fn offer(inbox: &mut Inbox<u64, u64>, asker: u64, bytes: usize) {
+        offer_at(inbox, Time::default(), asker, bytes);
+    }
+
+    fn offer_at(inbox: &mut Inbox<u64, u64>, now: Time, asker: u64, bytes: usize) {
         let tag = PushTag { session: session(asker), sequence: 0, answered_below: 0 };
-        assert!(inbox.offer(Time::default(), Offer { asker, tag, bytes }, BOUNDS));
+        assert!(inbox.offer(now, Offer { asker, tag, bytes }, BOUNDS));
     }
 
     #[test]
@@ -265,14 +305,18 @@ mod tests {
     }
 
     #[test]
-    fn no_room_is_kept_for_askers_that_are_gone() {
-        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(0), Time::default());
+    fn after_a_lapse_only_those_who_offer_again_get_room_and_in_their_old_order() {
+        let (mut inbox, reserve) = (Inbox::default(), Reserve::new(usize::MAX));
+        let at = |lifetimes| Time::default() + BOUNDS.grant_lifetime * lifetimes;
+        let granted = |inbox: &mut Inbox<u64, u64>, now| {
+            Vec::from_iter(std::iter::from_fn(|| inbox.grant(now, BOUNDS, &reserve)).map(|offer| offer.asker))
+        };
         (0..1000).for_each(|client| offer(&mut inbox, client, 20 << 20));
-        let granted = std::iter::from_fn(|| {
-            inbox.skip_offers(|client| ![400, 800].contains(client));
-            inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker)
-        });
-        assert_eq!(Vec::from_iter(granted), [400, 800]);
+        assert_eq!(granted(&mut inbox, at(0)), [0, 1]);
+        inbox.tick(at(1), Duration::ZERO);
+        assert_eq!(inbox.doubt_offers(at(1), BOUNDS), Vec::from_iter(2..1000));
+        [800, 400].into_iter().for_each(|client| offer(&mut inbox, client, 20 << 20));
+        assert_eq!((granted(&mut inbox, at(1)), granted(&mut inbox, at(2))), (vec![], vec![400, 800]));
         assert_eq!(inbox.oldest(), None);
     }
 
@@ -287,6 +331,31 @@ mod tests {
         assert_eq!([1000, 1000, 900, 300].map(|bytes| arrives(0, bytes)), [true, true, true, false]);
         while inbox.pop().is_some() {}
         assert_eq!((inbox.granted_bytes, inbox.unasked_bytes), (0, 0));
+    }
+
+    #[test]
+    fn those_who_keep_answering_are_asked_ever_more_rarely() {
+        let (mut inbox, reserve, mut now) = (Inbox::default(), Reserve::new(usize::MAX), Time::default());
+        (0..100).for_each(|client| offer(&mut inbox, client, 40 << 20));
+        let asked = (1..20).filter(|_| {
+            assert!(inbox.grant(now, BOUNDS, &reserve).is_some());
+            now = now + BOUNDS.grant_lifetime;
+            inbox.tick(now, Duration::ZERO);
+            let askers = inbox.doubt_offers(now, BOUNDS);
+            askers.iter().for_each(|client| offer_at(&mut inbox, now, *client, 40 << 20));
+            !askers.is_empty()
+        });
+        assert_eq!(Vec::from_iter(asked), [1, 3, 7, 15]);
+    }
+
+    #[test]
+    fn a_lapse_beside_granted_pushes_that_wait_costs_no_questions() {
+        let (mut inbox, reserve, now) = (Inbox::default(), Reserve::new(usize::MAX), Time::default());
+        (0..10).for_each(|client| offer(&mut inbox, client, 20 << 20));
+        while inbox.grant(now, BOUNDS, &reserve).is_some() {}
+        assert!(inbox.take_in(now, (Some(session(1)), 20 << 20, 1), BOUNDS, &reserve));
+        inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
+        assert!(inbox.doubt_offers(now + BOUNDS.grant_lifetime, BOUNDS).is_empty());
     }
 
     #[test]

@@ -58,6 +58,10 @@ impl<K: Copy + Ord, T> Line<K, T> {
         self.items.get_mut(self.tails.get(&asker)?).map(|(.., item)| item)
     }
 
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.items.values_mut().map(|(.., item)| item)
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }

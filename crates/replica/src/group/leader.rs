@@ -258,20 +258,18 @@ impl Replica {
                 }
             }
         }
+        for asker in self.leader_mut().inbox.doubt_offers(cx.now, inbox_bounds(cx)) {
+            cx.cover("an offer is asked for again");
+            self.respond(cx, asker, Ok(Answer::OfferAgain));
+        }
         while !(self.durable && cx.log_full)
-            && let Some(offer) = self.next_grant(cx)
+            && let Some(offer) = self.leader_mut().inbox.grant(cx.now, inbox_bounds(cx), &cx.push_reserve)
         {
             cx.cover("an offer is granted");
             self.leader_mut().aging.turned_away(offer.tag, cx.now);
             let credit_bytes = self.standing_grant(cx, offer.bytes);
             self.respond(cx, offer.asker, Ok(Answer::Granted { credit_bytes }));
         }
-    }
-
-    fn next_grant(&mut self, cx: &Context) -> Option<Offer<Asker>> {
-        let inbox = &mut self.leader_mut().inbox;
-        inbox.skip_offers(|asker| cx.has_hung_up(asker));
-        inbox.grant(cx.now, inbox_bounds(cx), &cx.push_reserve)
     }
 
     fn standing_grant(&mut self, cx: &Context, push_bytes: usize) -> u64 {

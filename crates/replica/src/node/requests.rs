@@ -44,9 +44,6 @@ impl Node {
         self.set_time(now);
         let route = if request.relay { Route::Gathered } else { Route::Direct };
         let asker = Asker { connection: from, id: request.id, route };
-        if let Op::Offer { .. } = request.op {
-            self.cx.offerers.insert(from);
-        }
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
             let released = self.cx.bundles.add(now, from, request.id);
             self.cx.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
@@ -63,11 +60,6 @@ impl Node {
         if let Some(result) = result {
             self.cx.respond(asker, None, result);
         }
-    }
-
-    /// A client's connection has ended, after its last request.
-    pub fn handle_closed(&mut self, connection: ConnectionId) {
-        self.cx.offerers.remove(&connection);
     }
 
     /// `None` if a replica will respond.

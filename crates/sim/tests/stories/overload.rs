@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{Host, Plan, World, ms};
 
 use crate::{cast, tell};
 
@@ -92,4 +92,25 @@ fn a_worker_with_small_steps_is_not_held_up_by_those_with_large_ones() {
             assert!(light.len() > 80 && slowest < ms(800), "{} pushes, {slowest:?}", light.len());
         },
     );
+}
+
+/// Their connections stay, so the leader has no word of it. There is room for one of their pushes at a time.
+#[test]
+fn the_offers_of_frozen_workers_hold_up_a_newcomer_for_little_more_than_one_grant() {
+    let stage = |plan: &mut Plan| {
+        crowd_with_inbox(256)(plan);
+        (plan.workload.workers, plan.limits.working_push_bytes) = (9, 100);
+    };
+    tell(stage, |world| {
+        narrow_the_leaders_links(world, 10e3);
+        world.run_for(ms(3000));
+        let frozen = Vec::from_iter((0..9).map(Host::Worker));
+        let cut = world.cut(&frozen, &[0, 1, 2].map(Host::Node), true, None);
+        narrow_the_leaders_links(world, f64::INFINITY);
+        let (newcomer, since) = (world.add_worker(), world.now());
+        world.run_for(ms(10_000));
+        let slowest = *world.acknowledgements(newcomer, since).last().unwrap();
+        assert!(slowest < ms(2000), "{slowest:?}");
+        world.mend(cut);
+    });
 }

@@ -346,6 +346,20 @@ fn small_parts_that_have_queued_share_one_offer() {
 }
 
 #[test]
+fn an_offer_is_made_again_as_soon_as_the_leader_asks() {
+    let (mut story, _) = Story::pushing(1, Limits::default());
+    let [first] = story.expect();
+    story.reply(&first, Ok(Answer::Saved { claim: super::claim(9), credit_bytes: 0 }));
+    story.push(&[0], Skip::Nothing).unwrap();
+    for _ in 0..10 {
+        let [offer] = story.expect();
+        story.reply(&offer, Ok(Answer::OfferAgain));
+    }
+    story.grant(0);
+    assert_eq!(tag(&story.expect::<1>()[0]).sequence, 1);
+}
+
+#[test]
 fn a_leader_that_stays_busy_is_sent_ever_fewer_copies_and_its_successor_one_soon() {
     let (mut story, _) = Story::pushing(1, Limits::default());
     let mut copies = 0;

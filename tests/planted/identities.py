@@ -3,7 +3,7 @@
 from planted.bug import Bug, Edit, RustTest, story
 
 LOBBY = "crates/replica/src/node/lobby.rs"
-# The witness may see it first, since both clusters have a shard 0.
+# The referee may see it first, since both clusters have a shard 0.
 TWO_CLUSTERS = "have made two clusters|a term has two leaders"
 
 BUGS = [

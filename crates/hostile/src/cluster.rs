@@ -43,7 +43,6 @@ impl Machine {
             tick: 4 * ROUND,
             election_ticks: 4,
             announce: 8 * ROUND,
-            peer_patience: 16 * ROUND,
             apply_bytes: 512,
             replication_bytes: 2048,
             flight_bytes: 4096,
@@ -53,7 +52,7 @@ impl Machine {
             log_bytes: 64 << 10,
             checkpoint_period: 64 * ROUND,
             piece_bytes: 256,
-            ..Limits::default()
+            ..Limits::default().with_long_waits_of(16 * ROUND)
         };
         let join = NAMES[..2].iter().map(|name| Address::from(*name)).collect();
         let config = Config { address: NAMES[number].into(), zone: String::new(), join, limits };

@@ -29,8 +29,28 @@ pub struct Limits {
     pub pull_wait: Duration,
     /// How long a write may wait for the disk before the node reports trouble, and declines pushes.
     pub disk_patience: Duration,
-    /// The scale of the waits for other replicas. Each has a method of its own below; use those.
-    pub peer_patience: Duration,
+    /// How long a barrier waits for its proof.
+    pub barrier_timeout: Duration,
+    /// How long a push may go unanswered before its leader looks for what holds it up.
+    pub push_patience: Duration,
+    /// The pause after a checkpoint that failed.
+    pub checkpoint_backoff: Duration,
+    /// The least that a copier waits for a parcel, and for how long a source keeps the request of a silent copier.
+    pub parcel_timeout: Duration,
+    /// For how long a leader and its heir must both have been steady before a handover.
+    pub handover_delay: Duration,
+    /// After a cut, some of a node's connections come back this much later than others.
+    pub reconnect_time: Duration,
+    /// How long an invited replica waits to be made a member.
+    pub invitation_lifetime: Duration,
+    /// How long a recovery waits for its witnesses before the replica asks to be replaced.
+    pub recovery_timeout: Duration,
+    /// A straggler that has gained nothing for this long holds no pushes back.
+    pub straggler_timeout: Duration,
+    /// For how long a silent voter is still taken to be out of memory.
+    pub out_of_memory_lifetime: Duration,
+    /// For how long after its start a node listens for a catalog that has moved.
+    pub arrival_time: Duration,
     /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
     pub catalog_patience: Duration,
     /// A node is not slow unless its delay exceeds its peers' by this much, besides some times theirs.
@@ -104,65 +124,36 @@ pub struct Limits {
     pub copy_bytes_per_s: u64,
 }
 
-/// The periods that follow from others.
 impl Limits {
+    /// For simulations, which hurry all the long waits alike: what takes two seconds by default then takes `two_seconds`.
+    #[must_use]
+    pub fn with_long_waits_of(mut self, two_seconds: Duration) -> Self {
+        let usual = Self::default();
+        for (wait, usual) in [
+            (&mut self.barrier_timeout, usual.barrier_timeout),
+            (&mut self.push_patience, usual.push_patience),
+            (&mut self.checkpoint_backoff, usual.checkpoint_backoff),
+            (&mut self.parcel_timeout, usual.parcel_timeout),
+            (&mut self.handover_delay, usual.handover_delay),
+            (&mut self.reconnect_time, usual.reconnect_time),
+            (&mut self.invitation_lifetime, usual.invitation_lifetime),
+            (&mut self.recovery_timeout, usual.recovery_timeout),
+            (&mut self.straggler_timeout, usual.straggler_timeout),
+            (&mut self.out_of_memory_lifetime, usual.out_of_memory_lifetime),
+            (&mut self.arrival_time, usual.arrival_time),
+        ] {
+            *wait = two_seconds * usual.as_millis() as u32 / 2000;
+        }
+        self
+    }
+
     pub(crate) fn election_timeout(&self) -> Duration {
         self.tick * self.election_ticks as u32
     }
 
-    /// How long a barrier waits for its proof.
-    pub(crate) fn barrier_timeout(&self) -> Duration {
-        self.peer_patience
-    }
-
-    /// The pause after a checkpoint that failed.
-    pub(crate) fn checkpoint_backoff(&self) -> Duration {
-        self.peer_patience
-    }
-
-    /// The least that a copier waits for a parcel, and for how long a source keeps the request of a silent copier.
-    pub(crate) fn parcel_timeout(&self) -> Duration {
-        self.peer_patience
-    }
-
     /// A parcel that takes longer speaks for another source.
     pub(crate) fn slow_parcel_time(&self) -> Duration {
-        self.parcel_timeout() / 2
-    }
-
-    /// For how long a leader and its heir must both have been steady before a handover.
-    pub(crate) fn handover_delay(&self) -> Duration {
-        self.peer_patience / 2
-    }
-
-    /// After a cut, some of a node's connections come back this much later than others.
-    pub(crate) fn reconnect_time(&self) -> Duration {
-        self.peer_patience
-    }
-
-    /// How long an invited replica waits to be made a member.
-    pub(crate) fn invitation_lifetime(&self) -> Duration {
-        self.peer_patience * 2
-    }
-
-    /// How long a recovery waits for its witnesses before the replica asks to be replaced.
-    pub(crate) fn recovery_timeout(&self) -> Duration {
-        self.peer_patience * 5
-    }
-
-    /// A straggler that has gained nothing for this long holds no pushes back.
-    pub(crate) fn straggler_timeout(&self) -> Duration {
-        self.peer_patience
-    }
-
-    /// For how long a silent voter is still taken to be out of memory.
-    pub(crate) fn out_of_memory_lifetime(&self) -> Duration {
-        self.peer_patience
-    }
-
-    /// For how long after its start a node listens for a catalog that has moved. See [`crate::trust::Arrival`].
-    pub(crate) fn arrival_time(&self) -> Duration {
-        self.peer_patience
+        self.parcel_timeout / 2
     }
 }
 
@@ -174,7 +165,17 @@ impl Default for Limits {
             announce: Duration::from_millis(500),
             pull_wait: Duration::from_millis(50),
             disk_patience: Duration::from_secs(2),
-            peer_patience: Duration::from_secs(2),
+            barrier_timeout: Duration::from_secs(2),
+            push_patience: Duration::from_secs(2),
+            checkpoint_backoff: Duration::from_secs(2),
+            parcel_timeout: Duration::from_secs(2),
+            handover_delay: Duration::from_secs(1),
+            reconnect_time: Duration::from_secs(2),
+            invitation_lifetime: Duration::from_secs(4),
+            recovery_timeout: Duration::from_secs(10),
+            straggler_timeout: Duration::from_secs(2),
+            out_of_memory_lifetime: Duration::from_secs(2),
+            arrival_time: Duration::from_secs(2),
             catalog_patience: Duration::from_secs(5),
             slow_margin: Duration::from_millis(75),
             slow_span: Duration::from_millis(250),

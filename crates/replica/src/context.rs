@@ -114,7 +114,7 @@ impl Context {
             rng,
             map: None,
             claim_keys: ClaimKeys::default(),
-            arrival: Arrival::new(now, config.limits.arrival_time(), found.map.is_some()),
+            arrival: Arrival::new(now, config.limits.arrival_time, found.map.is_some()),
             stopping: false,
             saving: false,
             out_of_memory: false,

@@ -74,13 +74,13 @@ impl World {
                 self.expect_refusal_of(shard);
             }
         }
-        self.witness.doomed.keys().copied().collect()
+        self.referee.doomed.keys().copied().collect()
     }
 
     /// As [`Self::expect_refusal`], for a group whose voters the map does not know yet.
     pub fn expect_refusal_of(&mut self, shard: ShardId) {
         info!(%shard, "MUST REFUSE");
-        self.witness.doomed.insert(shard, self.now);
+        self.referee.doomed.insert(shard, self.now);
         self.count("disaster: group lost its majority");
     }
 
@@ -96,7 +96,7 @@ impl World {
     }
 
     fn start_anew(&mut self, may_lose: bool) {
-        let doomed: Vec<_> = self.witness.doomed.keys().copied().collect();
+        let doomed: Vec<_> = self.referee.doomed.keys().copied().collect();
         let mut drawn = None;
         self.eventually(|world| {
             let mut survey = || {
@@ -122,8 +122,8 @@ impl World {
         for restart in &plan.restarts {
             let (shard, node) = (restart.shard, self.numbers[&restart.node]);
             info!(%shard, "RECOVERS on n{node}");
-            self.witness.doomed.remove(&shard);
-            self.witness.fewest_voters.insert(shard, 1);
+            self.referee.doomed.remove(&shard);
+            self.referee.fewest_voters.insert(shard, 1);
             self.recovered.insert(shard);
             if may_lose && shard != ShardId::CATALOG {
                 self.begin_epoch(shard);

@@ -72,7 +72,7 @@ impl FaultModel {
                 let after = dealt.map_or(before, |dealt| dealt.max(before));
                 hurt.extend(dealt.filter(|dealt| *dealt >= Standing::RolledBack).map(|_| (member.id, after)));
                 let is_voter = views.iter().any(|view| view.is_voter(member.id));
-                if is_voter || world.witness.confirmers.contains(&member.id) {
+                if is_voter || world.referee.confirmers.contains(&member.id) {
                     is_worse |= dealt.is_some_and(|dealt| dealt > Standing::Sound);
                     standings.push(after);
                     harmed_learners += usize::from(!is_voter && after >= Standing::RolledBack);

@@ -38,7 +38,7 @@ impl World {
         let machine = &mut self.machines[node];
         machine.coverage().for_each(|(name, count)| *self.coverage.entry(name).or_default() += count);
         machine.process = None;
-        if machine.disk.crash(&mut self.dice, &mut |record| self.witness.saw_durable(node, record)) > 0 {
+        if machine.disk.crash(&mut self.dice, &mut |record| self.referee.saw_durable(node, record)) > 0 {
             self.count("fault: unsynced writes lost");
         }
         (0..self.workers.len()).for_each(|worker| self.break_connection(node, worker));
@@ -252,9 +252,9 @@ impl World {
 
     /// Runs until just after such a moment, and returns the nodes that took part: the sender and the receiver.
     pub fn await_moment(&mut self, moment: Moment, patience: Duration) -> Option<[usize; 2]> {
-        self.witness.awaited = Some(moment);
-        self.run_until(patience, |world| world.witness.caught.is_some());
-        self.witness.awaited = None;
-        self.witness.caught.take()
+        self.referee.awaited = Some(moment);
+        self.run_until(patience, |world| world.referee.caught.is_some());
+        self.referee.awaited = None;
+        self.referee.caught.take()
     }
 }

@@ -18,7 +18,7 @@
 //! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
 //! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers` | what can go wrong, who chooses, and within which bounds |
-//! | `witness`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
+//! | `referee`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -39,13 +39,13 @@ mod network;
 mod operator;
 mod packets;
 mod plan;
+mod referee;
 mod regrowth;
 mod rollbacks;
 mod run;
 mod time;
 mod trace;
 mod turnover;
-mod witness;
 mod worker;
 mod world;
 mod writers;
@@ -57,7 +57,7 @@ pub use ledger::Service;
 pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
+pub use referee::Moment;
 pub use run::{Failure, Success, run, run_rollbacks, run_turnover, run_writers};
 pub use trace::Trace;
-pub use witness::Moment;
 pub use world::{Coverage, World};

@@ -15,8 +15,8 @@ use embedps_table::Striping;
 use crate::cpu::Cpu;
 use crate::dice::{ms, us};
 use crate::disk::{Disk, Stream};
+use crate::referee::Moment;
 use crate::time::Clock;
-use crate::witness::Moment;
 use crate::worker::WorkerEvent;
 use crate::world::{Event, Pid};
 use crate::{Host, World, describe, trace};
@@ -217,7 +217,7 @@ impl World {
             describe::input(&input);
             match input {
                 Input::Request(from, request) => {
-                    self.witness.saw_request(self.now, node, from, &request);
+                    self.referee.saw_request(self.now, node, from, &request);
                     let from = if let Host::Worker(it) = from { ConnectionId(it as u64) } else { OPERATOR };
                     let arrived = process.arrivals.pop_front().expect("it has arrived");
                     process.node.note_request_wait(self.now - arrived);
@@ -237,7 +237,7 @@ impl World {
         let outputs: Vec<_> = process.node.poll(now).collect();
         cpu.pay_for(self.weather.packet_cost, &outputs);
         if self.dice.chance(INSPECTION_CHANCE) {
-            self.witness.saw_report(self.now, &process.node.report(now));
+            self.referee.saw_report(self.now, &process.node.report(now));
         }
         let due = if process.inbox.is_empty() {
             process.clock.when(process.node.next_tick()).max(self.now + us(1))
@@ -262,7 +262,7 @@ impl World {
             Output::Frame(address, lane, frame) => {
                 let to = self.numbers[&address];
                 assert!(to != node, "a node sends a frame to itself: {frame:?}");
-                self.witness.saw_frame(node, to, &frame);
+                self.referee.saw_frame(node, to, &frame);
                 if let Some(pid) = self.pid(to) {
                     let route = (Host::Node(node), Host::Node(to), lane);
                     self.transmit(route, frame, |frame| Event::Input(pid, Input::Frame(frame)));
@@ -270,11 +270,11 @@ impl World {
             }
             Output::Meet(seed) => self.meet(pid, seed),
             Output::Log(op) => {
-                self.witness.pass(Moment::Writing, [node; 2]);
+                self.referee.pass(Moment::Writing, [node; 2]);
                 self.machines[node].disk.submit_log(op);
             }
             Output::Checkpoint(shard, op) => {
-                self.witness.pass(Moment::Checkpointing, [node; 2]);
+                self.referee.pass(Moment::Checkpointing, [node; 2]);
                 self.machines[node].disk.submit_checkpoint(shard, op);
             }
             Output::Rows(shard, job) => self.run_rows(pid, shard, job),
@@ -303,7 +303,7 @@ impl World {
 
     fn respond(&mut self, node: usize, to: Host, response: Response) {
         let response = Response { clients: self.plan.workload.workers as u32, ..response };
-        self.witness.saw_response(self.now, node, to, &response);
+        self.referee.saw_response(self.now, node, to, &response);
         self.transmit((Host::Node(node), to, Lane::Control), response, |response| match to {
             Host::Worker(worker) => Event::Worker(worker, WorkerEvent::Response(node, response)),
             _ => Event::Operator(response),
@@ -350,7 +350,7 @@ impl World {
         trace::enter(self.now, Host::Node(node));
         let pid = self.pid(node).expect("only a running node has events");
         let disk = &mut self.machines[node].disk;
-        let events = disk.step(stream, count, &mut |record| self.witness.saw_durable(node, record));
+        let events = disk.step(stream, count, &mut |record| self.referee.saw_durable(node, record));
         let (log_bytes, most) = (disk.image.log_bytes(), self.plan.most_log_bytes());
         assert!(log_bytes <= most, "the log outgrows its bound: {log_bytes} bytes, of {most}");
         let last_sync = events.iter().rposition(|event| matches!(event, DiskEvent::Synced(_)));

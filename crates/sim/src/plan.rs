@@ -191,11 +191,13 @@ fn draw_limits(dice: &mut Dice) -> Limits {
     let mut tiny =
         |low: u64, high: u64, usual: u64| if dice.chance(share) { dice.scale(low..=high) } else { usual };
     let log_bytes = tiny(16 << 10, 256 << 10, usual.log_bytes);
+    let [announce, pull_wait, disk_patience, long_wait] =
+        [(100, 400, 500), (2, 200, 50), (300, 1500, 2000), (300, 1500, 2000)]
+            .map(|(low, high, usual)| ms(tiny(low, high, usual)));
     Limits {
-        announce: ms(tiny(100, 400, 500)),
-        pull_wait: ms(tiny(2, 200, 50)),
-        disk_patience: ms(tiny(300, 1500, 2000)),
-        peer_patience: ms(tiny(300, 1500, 2000)),
+        announce,
+        pull_wait,
+        disk_patience,
         congestion_period: ms(tiny(300, 1500, 2000)),
         election_ticks: tiny(6, 16, 16) as usize,
         catalog_patience: Limits::default().catalog_patience,
@@ -217,7 +219,7 @@ fn draw_limits(dice: &mut Dice) -> Limits {
         copy_bytes_per_s: tiny(10_000, 1_000_000, usual.copy_bytes_per_s),
         piece_bytes: dice.scale(128..=8192) as usize,
         tick: ms(dice.pick(&[20, 25, 25, 40, 50])),
-        ..usual
+        ..usual.with_long_waits_of(long_wait)
     }
 }
 

@@ -119,24 +119,24 @@ impl World {
     pub fn expect_rollback(&mut self, catalog_helps: bool) {
         self.allow_halts();
         self.ledger.is_rolled_back = true;
-        self.witness.expect_rollback(catalog_helps);
+        self.referee.expect_rollback(catalog_helps);
     }
 
     /// From now on a group may halt. Reads are still held to every promise.
     pub fn allow_halts(&mut self) {
-        (self.has_rolled_back, self.witness.may_halt) = (true, true);
+        (self.has_rolled_back, self.referee.may_halt) = (true, true);
     }
 
     /// From now on a halt is a false alarm again.
     pub fn forbid_halts(&mut self) {
-        (self.has_rolled_back, self.witness.may_halt) = (false, false);
+        (self.has_rolled_back, self.referee.may_halt) = (false, false);
     }
 
     /// As `embedps recover` by an operator who sees only this node, and takes the others for dead.
     pub fn recover_blindly(&mut self, node: usize) {
         let (map, report) = (self.map().expect("a node runs"), self.report(node).expect("it runs"));
         for restart in RecoveryPlan::draw(&map, &[[(report.address.clone(), report)].into()]).restarts {
-            self.witness.fewest_voters.insert(restart.shard, 1);
+            self.referee.fewest_voters.insert(restart.shard, 1);
             self.recovered.insert(restart.shard);
             let op = restart.op(self.dice.bits(), map.clone());
             self.insist("recover", |_| Some(node), &op);
@@ -151,7 +151,7 @@ impl World {
     /// Gives the shard new oracle rows, because the operator has accepted the loss of pushes to the old ones.
     pub fn begin_epoch(&mut self, shard: ShardId) {
         let map = self.map().expect("a node runs");
-        self.witness.forget_acknowledged(shard);
+        self.referee.forget_acknowledged(shard);
         self.ledger.begin_epoch(&map, shard, self.plan.workload.oracle_rows);
     }
 
@@ -162,7 +162,7 @@ impl World {
             let refusing = self.await_verdicts();
             if refusing.is_empty() {
                 self.ledger.is_rolled_back = false;
-                self.witness.end_rollback();
+                self.referee.end_rollback();
                 self.forbid_halts();
                 return recovers;
             }

@@ -158,7 +158,7 @@ impl Turnover {
             }
         }
         // Nodes that start together only listen at first.
-        self.world.run_for(self.world.plan.limits.peer_patience + ms(2500));
+        self.world.run_for(self.world.plan.limits.arrival_time + ms(2500));
     }
 
     fn bring_back(&mut self, nth: usize) {

@@ -19,8 +19,8 @@ use crate::machine::{Input, Machine};
 use crate::network::Network;
 use crate::operator::LateFounder;
 use crate::packets::Packets;
+use crate::referee::Referee;
 use crate::time::Agenda;
-use crate::witness::Witness;
 use crate::worker::{Signatures, Worker, WorkerEvent};
 use crate::writers::{FIRST_PROCESS, Writers};
 use crate::{Host, Plan, Weather, trace};
@@ -70,7 +70,7 @@ pub struct World {
     pub(crate) workers: Vec<Option<Box<Worker>>>,
     pub(crate) writers: Writers,
     pub(crate) ledger: Ledger,
-    pub(crate) witness: Witness,
+    pub(crate) referee: Referee,
     /// The groups that the operator has started anew.
     pub(crate) recovered: BTreeSet<ShardId>,
     /// Whether a majority has ever gone back to old disks.
@@ -109,7 +109,7 @@ impl World {
             workers: Vec::new(),
             writers: Writers::default(),
             ledger: Ledger::default(),
-            witness: Witness::new(plan.settings),
+            referee: Referee::new(plan.settings),
             recovered: BTreeSet::new(),
             has_rolled_back: false,
             signatures: Signatures::default(),

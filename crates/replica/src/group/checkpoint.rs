@@ -101,7 +101,7 @@ impl Replica {
         }
         if !ok {
             cx.cover("checkpoint failed");
-            self.checkpoints.fail(cx.now + cx.limits.checkpoint_backoff());
+            self.checkpoints.fail(cx.now + cx.limits.checkpoint_backoff);
         } else if self.checkpoints.handle_written(ticket) {
             tracing::debug!(shard = %self.shard, index = self.checkpoints.covered(), "checkpoint finished");
             cx.counters.checkpoints += 1;

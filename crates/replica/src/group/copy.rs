@@ -182,7 +182,7 @@ impl Replica {
                 if self
                     .peers
                     .get(copier)
-                    .is_some_and(|peer| peer.heard_within(cx.limits.parcel_timeout(), cx.now))
+                    .is_some_and(|peer| peer.heard_within(cx.limits.parcel_timeout, cx.now))
                 {
                     self.source.hold(copier, fetch, max_bytes);
                 }

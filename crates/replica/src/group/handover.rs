@@ -139,11 +139,11 @@ impl Replica {
             return Some(best.id);
         }
         // A handover holds up pushes for a moment, so it waits until both sides have been steady.
-        let (delay, peer) = (cx.limits.handover_delay(), self.peers.get(best.id)?);
+        let (delay, peer) = (cx.limits.handover_delay, self.peers.get(best.id)?);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= delay
             && cx.now - peer.fit_since? >= delay
             && (voters.is_about_as_quick(best.id, self.meta.id) || self.is_leaving(cx, &cx.address))
-            && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.reconnect_time() + delay / 2);
+            && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.reconnect_time + delay / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
         (steady && better).then_some(best.id)

@@ -23,7 +23,7 @@ impl Replica {
     /// A replica with a new identity, which waits to hear that the leader has added it.
     pub(crate) fn invited(cx: &mut Context, shard: ShardId, members: Membership) -> Self {
         let meta = Self::first_meta(ReplicaId(cx.nonce()), members);
-        Self::new(cx, shard, meta, Stage::Invited { until: cx.now + cx.limits.invitation_lifetime() })
+        Self::new(cx, shard, meta, Stage::Invited { until: cx.now + cx.limits.invitation_lifetime })
     }
 
     pub(crate) fn handle_invite(

@@ -173,7 +173,7 @@ impl Replica {
                         credit_bytes: 0,
                     },
                 })
-            } else if cx.now - arrived >= cx.limits.barrier_timeout() {
+            } else if cx.now - arrived >= cx.limits.barrier_timeout {
                 Err(self.why_not(cx, Decline::Behind))
             } else {
                 break;

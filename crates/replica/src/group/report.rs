@@ -34,7 +34,7 @@ impl Replica {
     /// What keeps pushes from being saved, as far as this replica can tell. One that is out of its group has said why.
     pub(crate) fn hold_up(&self, cx: &Context) -> Option<&'static str> {
         let oldest = self.leader.as_ref().and_then(|leader| leader.oldest_unanswered());
-        let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.peer_patience);
+        let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if !self.engine.is_in_group() => return None,
             _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",

@@ -63,5 +63,5 @@ impl Replica {
 
 fn is_moving(cx: &Context, peer: &Peer) -> bool {
     peer.heard_within(cx.election_timeout(), cx.now)
-        && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.straggler_timeout())
+        && peer.progressed.is_some_and(|at| cx.now - at < cx.limits.straggler_timeout)
 }

@@ -93,7 +93,7 @@ impl Replica {
     fn check_memory(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
         let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         let full = voters
-            .any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.out_of_memory_lifetime(), cx.now));
+            .any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.out_of_memory_lifetime, cx.now));
         let may_grow =
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
         if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }

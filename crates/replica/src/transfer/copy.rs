@@ -87,7 +87,7 @@ impl Copy {
 
     /// Whether the last request is answered or late, and any pause is over.
     pub(crate) fn is_request_due(&self, now: Time, limits: &Limits) -> bool {
-        let usual = limits.parcel_timeout();
+        let usual = limits.parcel_timeout;
         let timeout = (2 * self.parcel_time).clamp(usual, usual * MAX_TIMEOUT_FACTOR);
         self.request.is_none_or(|request| now - request.last_sent >= timeout) && now >= self.next_request_at
     }

@@ -110,7 +110,7 @@ impl Recovery {
 
     /// Whether the replica should be replaced.
     pub(crate) fn is_stuck(&self, now: Time, limits: &Limits) -> bool {
-        self.floor.is_none() && now - self.began > limits.recovery_timeout()
+        self.floor.is_none() && now - self.began > limits.recovery_timeout
     }
 
     pub(crate) fn hear(&mut self, from: ReplicaId, testimony: Testimony) {

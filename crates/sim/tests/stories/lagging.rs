@@ -68,7 +68,7 @@ fn a_copy_goes_on_though_every_parcel_comes_later_than_expected() {
         |plan| {
             short_log(plan);
             (plan.settings.shards, plan.workload.workers, plan.workload.model_rows) = (1, 1, 20);
-            (plan.weather.delay, plan.limits.peer_patience) = (ms(20), ms(15));
+            (plan.weather.delay, plan.limits) = (ms(20), plan.limits.clone().with_long_waits_of(ms(15)));
         },
         |world| {
             let [_, follower, _] = cast(world);

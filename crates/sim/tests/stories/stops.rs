@@ -1,6 +1,9 @@
 //! In memory mode, nodes are stopped in good order. That loses nothing, and what they leave is a disk like any other.
 
+use std::time::Duration;
+
 use embedps_protocol::{Durability, MAX_STALENESS, Phase};
+use embedps_replica::Limits;
 use embedps_sim::{DiskHealth, Image, Moment, Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
@@ -119,11 +122,11 @@ fn a_crash_after_the_next_start_does_not_bring_back_what_a_stop_left() {
     });
 }
 
-#[test]
-fn a_start_serves_nothing_until_the_disk_has_forgotten_the_stop() {
+/// The only node starts on a full disk, which cannot forget the stop, and then crashes.
+fn crash_after_a_start_on_a_full_disk(catalog_patience: Duration) {
     let stage = |plan: &mut Plan| {
         in_memory(plan);
-        (plan.nodes, plan.settings.replicas) = (1, 1);
+        (plan.nodes, plan.settings.replicas, plan.limits.catalog_patience) = (1, 1, catalog_patience);
     };
     tell(stage, |world| {
         stop(world, &[0]);
@@ -134,21 +137,15 @@ fn a_start_serves_nothing_until_the_disk_has_forgotten_the_stop() {
     });
 }
 
+#[test]
+fn a_start_serves_nothing_until_the_disk_has_forgotten_the_stop() {
+    crash_after_a_start_on_a_full_disk(Limits::default().catalog_patience);
+}
+
 /// The catalog is on the same full disk, and at first the replica waits for its answer anyway.
 #[test]
 fn a_start_waits_for_the_disk_to_forget_the_stop_for_longer_than_for_the_catalog() {
-    let stage = |plan: &mut Plan| {
-        in_memory(plan);
-        (plan.nodes, plan.settings.replicas) = (1, 1);
-        plan.limits.catalog_patience = ms(500);
-    };
-    tell(stage, |world| {
-        stop(world, &[0]);
-        world.set_disk(0, DiskHealth::Full);
-        world.start(0);
-        world.run_for(ms(3000));
-        world.crash(0);
-    });
+    crash_after_a_start_on_a_full_disk(ms(500));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Sees every message and every sync, and catches a broken rule at the moment it is broken.
 //!
 //! The checker judges only what workers saw, and a rule can be broken many times before that costs a worker
-//! anything. The witness also tells the nemesis when something delicate is going on.
+//! anything. The referee also tells the nemesis when something delicate is going on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -58,7 +58,7 @@ struct Asked {
     push: Option<PushTag>,
 }
 
-pub(crate) struct Witness {
+pub(crate) struct Referee {
     settings: Settings,
     agreement: Agreement,
     /// By shard and term.
@@ -93,7 +93,7 @@ pub(crate) struct Witness {
     pub(crate) caught: Option<[usize; 2]>,
 }
 
-impl Witness {
+impl Referee {
     pub(crate) fn new(settings: Settings) -> Self {
         Self {
             settings,

@@ -1,5 +1,6 @@
 //! Turns steps into figures. An endless wait is infinity here, and `null` in JSON.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -129,6 +130,15 @@ pub(crate) fn completed_ids(steps: &[Step], job: &Job) -> u64 {
     done_in(steps, &(job.opens()..job.closes())).map(|step| u64::from(step.ids)).sum()
 }
 
+/// How many of those steps the worst served worker has, over the median worker's.
+pub(crate) fn worst_served_share(steps: &[Step], job: &Job) -> f64 {
+    let mut saved: BTreeMap<_, _> = steps.iter().map(|step| (step.worker, 0)).collect();
+    done_in(steps, &(job.opens()..job.closes())).for_each(|step| *saved.entry(step.worker).or_default() += 1);
+    let mut saved: Vec<u32> = saved.into_values().collect();
+    saved.sort_unstable();
+    saved.first().map_or(0.0, |least| f64::from(*least) / f64::from(saved[saved.len() / 2].max(1)))
+}
+
 fn done_in<'a>(steps: &'a [Step], window: &Range<Duration>) -> impl Iterator<Item = &'a Step> {
     steps.iter().filter(|step| {
         let done = step.done_us.map(|micros| step.due() + Duration::from_micros(micros.into()));
@@ -208,5 +218,14 @@ mod tests {
         assert!(backlog_grows(&steps(|n| Some(n / 2)), &job()));
         assert!(!backlog_grows(&steps(|n| Some(if n > 95 { 900 } else { 5 })), &job()));
         assert!(!backlog_grows(&steps(|_| Some(400)), &job()));
+    }
+
+    #[test]
+    fn a_worker_that_is_never_answered_is_the_worst_served() {
+        let step = |worker, done_us| Step { worker, done_us, ..Step::due_at(job().opens()) };
+        let mut steps = [0, 0, 1, 2, 2].map(|worker| step(worker, Some(1))).to_vec();
+        assert_eq!(worst_served_share(&steps, &job()), 0.5);
+        steps.push(step(3, None));
+        assert_eq!(worst_served_share(&steps, &job()), 0.0);
     }
 }

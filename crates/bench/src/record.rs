@@ -60,6 +60,7 @@ pub(crate) struct Trace {
 /// One step of one worker. What is `None` never happened.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Step {
+    pub(crate) worker: u32,
     pub(crate) due_us: u64,
     pub(crate) skipped: bool,
     pub(crate) wait_us: Option<u32>,

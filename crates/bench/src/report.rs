@@ -61,6 +61,8 @@ pub(crate) struct Speed {
     /// Copies of late pulls, over all pulls.
     pub(crate) hedged_share: f64,
     pub(crate) push_resends: u64,
+    /// The steps saved for the worst served worker, over the median worker's.
+    pub(crate) worst_served_share: f64,
     /// Over the mean of the nodes.
     pub(crate) busiest_node_cpu: f64,
     pub(crate) busiest_node_rows: f64,
@@ -198,6 +200,7 @@ impl Speed {
             },
             hedged_share: *hedges as f64 / *pulls as f64,
             push_resends: *push_resends,
+            worst_served_share: figures::worst_served_share(steps, job),
             busiest_node_cpu: busiest(&servers.cpu_ns),
             busiest_node_rows: busiest(&servers.rows),
             node_packets_per_s: per_node_s(servers.packets),

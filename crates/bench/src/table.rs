@@ -200,6 +200,7 @@ impl Report {
             "{peak:.0} bytes a row, {:.0}% above the rows' own",
             (peak / table - 1.0) * 100.0
         )?;
+        row!(f, "worst served", "{:.2} of the median worker's steps were saved", speed.worst_served_share)?;
         let (cpu, rows) = (speed.busiest_node_cpu, speed.busiest_node_rows);
         row!(f, "busiest node", "{cpu:.2} times the mean in CPU, {rows:.2} in rows")?;
         let (packets, syncs) = (speed.node_packets_per_s, speed.node_syncs_per_s);

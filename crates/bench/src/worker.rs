@@ -100,7 +100,8 @@ impl<'a> Worker<'a> {
             if due >= job.shift(self.number).end {
                 break;
             }
-            self.trace.steps.push(Step { ids: step_size(job, self.number, due) as u32, ..Step::due_at(due) });
+            let ids = step_size(job, self.number, due) as u32;
+            self.trace.steps.push(Step { worker: self.number, ids, ..Step::due_at(due) });
             clock.sleep_until(due);
             let now = clock.now();
             if now > job.closes() + OVERTIME || (job.drop_overdue && now > due + job.period()) {

@@ -19,25 +19,15 @@ pub(crate) struct Complaints {
     heard: BTreeMap<ReplicaId, (Complaint, Time)>,
     /// The term whose leader was last voted out, and when.
     upheld: Option<(u64, Time)>,
-    /// The term whose leader is being watched, and since when.
-    watched: (u64, Time),
-    /// Since when it has seemed slow without a break.
-    suspected: Option<Time>,
+    /// The term whose leader has seemed slow without a break, and since when.
+    suspected: Option<(u64, Time)>,
 }
 
 impl Complaints {
-    /// Whether the leader of this term has been followed for less than `span`. It may be handing over already.
-    pub(crate) fn is_new(&mut self, now: Time, term: u64, span: Duration) -> bool {
-        if self.watched.0 != term {
-            (self.watched, self.suspected) = ((term, now), None);
-        }
-        now - self.watched.1 < span
-    }
-
-    /// For how long the leader has seemed slow without a break.
-    pub(crate) fn suspect(&mut self, now: Time, is_slow: bool) -> Duration {
-        self.suspected = is_slow.then(|| self.suspected.unwrap_or(now));
-        self.suspected.map_or(Duration::ZERO, |since| now - since)
+    /// For how long the leader of this term has seemed slow without a break.
+    pub(crate) fn suspect(&mut self, now: Time, term: u64, is_slow: bool) -> Duration {
+        self.suspected.take_if(|(suspected, _)| !is_slow || *suspected != term);
+        if is_slow { now - self.suspected.get_or_insert((term, now)).1 } else { Duration::ZERO }
     }
 
     /// If a majority of the voters now make this complaint, returns the least delay that they name.

@@ -86,24 +86,18 @@ impl Voters {
 
     /// Whether the voter would be a slow leader, and so should leave the lead to others.
     pub(crate) fn is_slow(&self, id: ReplicaId) -> bool {
-        self.much_quicker_than(id).is_some()
-    }
-
-    /// If so, the best of them.
-    pub(crate) fn much_quicker_than(&self, id: ReplicaId) -> Option<ReplicaId> {
-        self.far_below(id, |health| health.usual)
+        self.is_far_above(id, |health| health.usual)
     }
 
     /// Whether the voter is slow now, and not only remembered for it.
     pub(crate) fn is_struggling(&self, id: ReplicaId) -> bool {
-        self.far_below(id, |health| health.recent).is_some()
+        self.is_far_above(id, |health| health.recent)
     }
 
-    fn far_below(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> Option<ReplicaId> {
-        let delay = self.get(id).map(|health| delay(health) + health.least_round_trip)?;
-        let others = self.present.iter().filter(|(other, _)| *other != id);
-        let (least, best) = others.map(|(other, health)| (health.usual + health.round_trip, *other)).min()?;
-        (delay > least * SLOW_FACTOR + self.margin).then_some(best)
+    fn is_far_above(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> bool {
+        let delay = self.get(id).map(|health| delay(health) + health.least_round_trip);
+        let least = self.without(Some(id)).map(|health| health.usual + health.round_trip).min();
+        delay.zip(least).is_some_and(|(delay, least)| delay > least * SLOW_FACTOR + self.margin)
     }
 
     /// Whether a leader may hand over to `heir` without need. The bar is well above that for staying in office, so

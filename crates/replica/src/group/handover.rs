@@ -67,12 +67,10 @@ impl Replica {
     pub(super) fn watch_leader(&mut self, cx: &mut Context) {
         let can_vote = self.is_eligible(cx) && cx.disk_wait() < cx.limits.slow_span;
         let Some(leader) = self.followed().filter(|_| can_vote) else { return };
-        if self.complaints.is_new(cx.now, self.meta.term, cx.election_timeout()) {
-            return;
-        }
         let voters = self.voters(cx);
         let delay = voters.slow_leader(leader);
-        let has_lasted = self.complaints.suspect(cx.now, delay.is_some()) >= 4 * cx.limits.slow_span;
+        let has_lasted =
+            self.complaints.suspect(cx.now, self.meta.term, delay.is_some()) >= 4 * cx.limits.slow_span;
         let Some(delay) =
             delay.filter(|_| has_lasted || voters.are_saturated(leader) || !voters.are_mostly_slow())
         else {
@@ -103,16 +101,6 @@ impl Replica {
 
     pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
         if let Some(heir) = self.heir(cx) {
-            self.hand_over(cx, heir);
-        }
-    }
-
-    /// A slow node stands last, but wins if the others lack an entry. It then only passes that on, and takes no push.
-    pub(super) fn hand_over_if_slow(&mut self, cx: &mut Context) {
-        if self.leader.as_ref().is_some_and(|leader| self.applied < leader.first_index)
-            && !self.engine.is_handing_over()
-            && let Some(heir) = self.voters(cx).much_quicker_than(self.meta.id)
-        {
             self.hand_over(cx, heir);
         }
     }

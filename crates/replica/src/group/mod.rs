@@ -276,7 +276,6 @@ impl Replica {
         }
         if matches!(self.stage, Stage::Joined { .. }) {
             self.learn_commit_of_members();
-            self.hand_over_if_slow(cx);
             // Each step can make way for the first again: a sole voter in memory mode goes all the way round at once.
             loop {
                 self.admit(cx);

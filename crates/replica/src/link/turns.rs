@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 
-/// How many turns may follow each other at once, after a quiet time. One step of one worker takes about six, since
-/// its parts, the other leaders' entries and their confirmations all come at different moments.
-const CREDIT_TURNS: u32 = 6;
+/// How many turns may follow each other at once, after a quiet time.
+const CREDIT_TURNS: u32 = 4;
 
 pub(crate) struct Turns {
     period: Duration,
@@ -64,14 +63,14 @@ mod tests {
     }
 
     #[test]
-    fn some_turns_go_at_once_and_later_ones_at_the_rate() {
+    fn four_turns_go_at_once_and_later_ones_at_the_rate() {
         let (mut turns, mut now) = (Turns::new(PERIOD), at(1000));
-        let times = [(); 9].map(|()| {
+        let times = [(); 7].map(|()| {
             now = turns.allowed_at(now);
             turns.begin(now, false);
             now
         });
-        assert_eq!(times[5..], [1000, 1015, 1030, 1045].map(at));
+        assert_eq!(times, [1000, 1000, 1000, 1000, 1015, 1030, 1045].map(at));
     }
 
     #[test]

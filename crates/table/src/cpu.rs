@@ -20,10 +20,15 @@ impl Spot {
     }
 }
 
-/// Starts loading so many bytes from each spot into the second-level cache, which can wait for several times as
-/// many misses at once as the first.
+/// Starts loading so many bytes from each spot, in the way that lets this CPU wait for the most misses at once.
+///
+/// On Intel's that is into the second-level cache. AMD's, which alone have SSE4a, do better with the first.
 #[inline(always)]
 pub(crate) fn prefetch(spots: &[Spot], bytes: usize) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("sse4a") {
+        return prefetch_runs::<true>(spots, bytes);
+    }
     prefetch_runs::<false>(spots, bytes);
 }
 
@@ -53,7 +58,7 @@ fn prefetch_runs<const NEAR: bool>(spots: &[Spot], bytes: usize) {
     }
 }
 
-/// As [`prefetch`], for a run that may start within a line and so end in one more, as NumPy's rows do.
+/// As [`prefetch`], for a run that may start within a line and so end in one more, as NumPy's rows do, and a message's.
 #[inline(always)]
 pub fn prefetch_unaligned<T>(values: &[T]) {
     prefetch(&[Spot::of(values, 0)], size_of_val(values));

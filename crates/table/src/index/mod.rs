@@ -141,6 +141,9 @@ impl Index {
             (*search, *spot) = ((slots, home), Spot::of(slots, home.slot as usize));
         }
         prefetch(&spots[..ids.len()], CACHE_LINE_BYTES);
+        // Prefetches may be dropped. Loads are not, and in a loop this short they still overlap.
+        let firsts = searches[..ids.len()].iter().map(|(slots, home)| slots[home.slot as usize].id);
+        std::hint::black_box(firsts.fold(0, |all, id| all ^ id));
         // Which slot of a line has an ID is a coin's toss, so nothing branches on that. Searches that go beyond
         // their line are put off, until the next one has been fetched.
         let (mut later, mut count) = ([0; BLOCK_IDS], 0);

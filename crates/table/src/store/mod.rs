@@ -28,9 +28,9 @@ use crate::slab::Slab;
 use crate::storage::{narrow_row, widen_row};
 use crate::{Storage, TableSpec, Wire, initial_row};
 
-/// How many rows ahead of their use records move on to the nearest cache, and gradients start on their way.
-const NEAR_ROWS: usize = 3;
-const AHEAD_ROWS: usize = 16;
+/// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
+/// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
+const AHEAD_ROWS: usize = 12;
 
 pub(crate) struct Store {
     /// With the present learning rate.
@@ -114,8 +114,12 @@ impl Store {
     fn gather_found(&self, positions: &[u32], block: &Block, dim: usize, out: &mut [u8]) {
         let (row_bytes, mut buffer) = (4 * self.spec.wire.words(dim as u32) as usize, Vec::new());
         for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
-            if let Some(ahead) = positions.get(nth + NEAR_ROWS) {
+            if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
                 prefetch_near(Spot::of(out, *ahead as usize * row_bytes), row_bytes);
+                prefetch_near(
+                    block.records[(nth + AHEAD_ROWS) % BLOCK_IDS],
+                    4 * self.spec.storage.words(dim),
+                );
             }
             let weights = match found {
                 Some((_, row)) => self.spec.storage.read(self.records.get(*row as usize), dim, &mut buffer),
@@ -161,12 +165,15 @@ impl Store {
         at: Moment,
         scratch: &mut Scratch,
     ) {
-        let words = section.dim as usize;
         for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
             if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
-                prefetch(&[Spot::of(section.values, *ahead as usize * words)], 4 * dim);
+                // In a stripe the next gradient is not the neighbour, so nothing else asks for this one's last line.
+                prefetch_unaligned(section.row(*ahead));
+                prefetch_near(
+                    block.records[(nth + AHEAD_ROWS) % BLOCK_IDS],
+                    4 * self.spec.storage.words(dim),
+                );
             }
-            prefetch_near(block.records[(nth + NEAR_ROWS) % BLOCK_IDS], 4 * self.spec.storage.words(dim));
             if let Some(found) = found {
                 self.update_row(*found, section.row(*position), dim, at, scratch);
             }
@@ -230,10 +237,14 @@ impl Store {
         }
         let ids = &block.ids[..positions.len()];
         block.found[..ids.len()].fill(None);
-        self.index.search_block(ids, |at, place, row| {
-            block.found[at] = Some((place, row as u32));
-            block.records[at] = Spot::of(self.records.get(row), 0);
-        });
+        self.index.search_block(
+            ids,
+            #[inline(always)]
+            |at, place, row| {
+                block.found[at] = Some((place, row as u32));
+                block.records[at] = Spot::of(self.records.get(row), 0);
+            },
+        );
         prefetch(&block.records[..ids.len()], floats * size_of::<f32>());
     }
 

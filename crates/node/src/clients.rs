@@ -19,6 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::audit;
 use crate::inbox::Inbox;
+use crate::intake::LARGE_BYTES;
 use crate::lobby::complain;
 use crate::quota::{Guest, Pool};
 
@@ -183,12 +184,18 @@ pub(crate) async fn serve(
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
     loop {
         open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
-        let (arrival, _quota) = guest.read(reader).await?;
+        let (read, turn) = if reader.announced_bytes().await? < LARGE_BYTES {
+            (guest.read(reader).await, None)
+        } else {
+            let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
+            (read, Some(turn))
+        };
+        let (arrival, _quota) = read?;
         let room = open.inbox.room_for_request(&arrival.bytes).await;
         let request = arrival.decode()?;
         let needed = request.op.needs();
         if guest.role >= needed {
-            open.inbox.request(open.id, request, room);
+            open.inbox.request(open.id, request, (room, turn));
         } else {
             if let Some(wish) = audit::describe(&request.op, None) {
                 complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));

@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::clients::Outlet;
 use crate::http::Snapshot;
+use crate::intake::{Intake, Turn};
 
 /// What a message costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
@@ -37,7 +38,7 @@ pub(crate) enum Urgent {
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     /// With the time at which it was queued.
-    Request(ConnectionId, Request, Option<Screened>, Time, Room),
+    Request(ConnectionId, Request, Option<Screened>, Time, (Room, Option<Turn>)),
     Closed(ConnectionId),
 }
 
@@ -54,6 +55,7 @@ pub(crate) struct Inbox {
     bulk_room: Arc<Semaphore>,
     client_room: Arc<Semaphore>,
     bound_bytes: u32,
+    pub(crate) intake: Intake,
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
@@ -75,7 +77,7 @@ impl Inputs {
 }
 
 /// Each queue holds at most `bound_bytes`, or one message that is larger.
-pub(crate) fn new(bound_bytes: u32) -> (Inbox, Inputs) {
+pub(crate) fn new(bound_bytes: u32, threads: usize) -> (Inbox, Inputs) {
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
     let map = watch::channel(None);
@@ -87,6 +89,7 @@ pub(crate) fn new(bound_bytes: u32) -> (Inbox, Inputs) {
         bulk_room: room(),
         client_room: room(),
         bound_bytes,
+        intake: Intake::new(threads),
         map: map.1,
     };
     (inbox, Inputs { urgent: urgent.1, bulk: bulk.1, clients: clients.1, map: map.0 })
@@ -116,7 +119,7 @@ impl Inbox {
     }
 
     /// The caller's task reads a push's payload, so that the driver need not.
-    pub(crate) fn request(&self, id: ConnectionId, request: Request, room: Room) {
+    pub(crate) fn request(&self, id: ConnectionId, request: Request, room: (Room, Option<Turn>)) {
         let map = self.map.borrow().clone();
         let screened = map.and_then(|map| Screened::new(&request.op, map));
         let _ = self.clients.send(FromClient::Request(id, request, screened, embedps_net::now(), room));
@@ -155,7 +158,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_long_head_takes_the_room_of_what_it_may_decode_to() {
-        let (inbox, _inputs) = new(32 << 20);
+        let (inbox, _inputs) = new(32 << 20, 1);
         let message = |head_bytes: u32| [&head_bytes.to_le_bytes()[..], &vec![0; 1 << 20]].concat();
         let (push, swelling) = (message(50), message(1 << 20));
         let pushes = (inbox.room_for_request(&push).await, inbox.room_for_request(&push).await);

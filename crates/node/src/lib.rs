@@ -16,6 +16,7 @@ mod express;
 mod http;
 mod identity;
 mod inbox;
+mod intake;
 mod limits;
 mod listener;
 mod lobby;
@@ -155,7 +156,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     }
 
     let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
-    let (inbox, inputs) = inbox::new(budget.inbox_bytes());
+    let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads);
     let mut store_options = embedps_store::Options::default();
     if let Some(bytes) = options.log_limit_bytes {
         store_options.log_file_bytes = limits::log_file_bytes(bytes, store_options.log_file_bytes);

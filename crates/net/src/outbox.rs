@@ -30,7 +30,6 @@ struct State {
     /// How many chunks the writer has taken and not yet written.
     taken_chunks: usize,
     closed: bool,
-    fd: Option<i32>,
 }
 
 /// The end of a message, and the room that the message takes.
@@ -82,14 +81,6 @@ impl Outbox {
         let mut state = self.state();
         if state.closed || (state.bytes > 0 && state.bytes + bytes > self.0.bound_bytes) {
             return false;
-        }
-        let (mut chunks, mut bytes) = (chunks, bytes);
-        if let Some(fd) = state.fd && state.bytes == 0 && embedps_table::ab::on(6) && bytes > 16 << 10 {
-            let s: Vec<_> = chunks.iter().take(256).map(|c| std::io::IoSlice::new(c)).collect();
-            #[allow(unsafe_code)]
-            let mut n = unsafe { libc::writev(fd, s.as_ptr().cast(), s.len() as i32) }.max(0) as usize;
-            bytes -= n;
-            chunks.retain_mut(|c| { let k = n.min(c.len()); n -= k; bytes::Buf::advance(c, k); !c.is_empty() });
         }
         state.chunks.extend(chunks);
         state.bytes += bytes;
@@ -156,7 +147,6 @@ impl Outbox {
         self.state().closed
     }
 
-    pub(crate) fn set_fd(&self, fd: Option<i32>) { self.state().fd = fd; }
     pub(crate) fn take_into(&self, batch: &mut VecDeque<Bytes>) {
         let mut state = self.state();
         batch.append(&mut state.chunks);

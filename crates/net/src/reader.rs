@@ -50,14 +50,13 @@ impl Reader {
                 if length > MAX_MESSAGE_BYTES {
                     return Err(Error::Oversized { bytes: length, limit_bytes: MAX_MESSAGE_BYTES });
                 }
-                self.partial = Some((if embedps_table::ab::on(14) && length > 65536 { let mut v = embedps_table::pool::RECV.take(length); v.clear(); v } else { Vec::with_capacity(length) }, length));
+                self.partial = Some((Vec::with_capacity(length), length));
             }
             if let Some((message, length)) = &mut self.partial {
                 message.put((&mut self.buffer).take(*length - message.len()));
                 if message.len() == *length {
                     let message = std::mem::take(message);
                     self.partial = None;
-                    if embedps_table::ab::on(14) && message.len() > 65536 { return Ok(embedps_table::pool::RECV.wrap(message)); }
                     return Ok(message.into());
                 }
             }

@@ -91,7 +91,6 @@ impl Meter {
         Self { total: &RECEIVED_BYTES, bytes: 0, turn_bytes: 0, packets: None }
     }
 
-    pub(crate) fn fd(&self) -> Option<i32> { self.packets.as_ref().map(|p| p.socket) }
     pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
         self.packets = Some(packets);
     }
@@ -105,7 +104,7 @@ impl Meter {
 
     /// Yields if the turn is used up. Tokio's own budget counts calls, whatever their size.
     pub(crate) async fn share_thread(&mut self) {
-        if self.turn_bytes >= if embedps_table::ab::on(7) && std::ptr::eq(self.total, &RECEIVED_BYTES) { 256 << 10 } else { TURN_BYTES } {
+        if self.turn_bytes >= TURN_BYTES {
             self.turn_bytes = 0;
             tokio::task::yield_now().await;
         }

@@ -37,7 +37,6 @@ impl Writer {
 
     /// Writes whatever the outbox receives, until it is closed and empty.
     pub async fn drain(&mut self, outbox: &Outbox) -> Result<(), Error> {
-        outbox.set_fd(self.meter.fd());
         loop {
             if self.batch.is_empty() {
                 self.stream.flush().await?;

@@ -184,7 +184,7 @@ pub(crate) async fn serve(
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
     loop {
         open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
-        let (read, turn) = if reader.announced_bytes().await? < LARGE_BYTES || embedps_table::ab::on(9) {
+        let (read, turn) = if reader.announced_bytes().await? < LARGE_BYTES {
             (guest.read(reader).await, None)
         } else {
             let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;

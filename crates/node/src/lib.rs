@@ -118,7 +118,6 @@ pub fn serve(options: Options) -> Result<(), Error> {
         std::process::abort();
     }));
     raise_descriptor_limit();
-    embedps_table::ab::start();
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = options.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)).max(1);
@@ -127,7 +126,7 @@ pub fn serve(options: Options) -> Result<(), Error> {
     } else {
         runtime::Builder::new_multi_thread()
     };
-    builder.worker_threads(threads).event_interval(std::env::var("EI").map_or(EVENT_INTERVAL, |v| v.parse().unwrap())).thread_name("worker").enable_all();
+    builder.worker_threads(threads).event_interval(EVENT_INTERVAL).thread_name("worker").enable_all();
     let runtime = builder.build().map_err(|error| Error::System("start threads", error))?;
     // With several threads, this keeps the driver on one of its own, where no job can get in its way.
     let result = LocalSet::new().block_on(&runtime, run(options, threads));

@@ -42,5 +42,3 @@ pub use spec::{
 pub use storage::Storage;
 pub use stripes::Striping;
 pub use wire::Wire;
-pub mod ab;
-pub mod pool;

@@ -52,7 +52,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
     }
 
     pub(crate) fn pull(keys: B, answer_bytes: usize) -> Self {
-        Self { batch: keys, at: None, parts: Vec::new(), unvisited: 0, rows: if crate::ab::on(13) && answer_bytes > 65536 { let mut v = crate::pool::ANSWERS.take(answer_bytes); v.resize(answer_bytes, 0); v } else { vec![0; answer_bytes] } }
+        Self { batch: keys, at: None, parts: Vec::new(), unvisited: 0, rows: vec![0; answer_bytes] }
     }
 
     /// Takes on a section, or with `below_hash` only its IDs that come before that. An undivided table is done at once.
@@ -115,7 +115,6 @@ impl<B: AsRef<[u8]>> Pass<B> {
         while self.unvisited != 0 {
             self.visit(self.unvisited.trailing_zeros() as usize);
         }
-        if crate::ab::on(13) && self.rows.len() > 65536 { return crate::pool::ANSWERS.wrap(self.rows); }
         self.rows.into()
     }
 }

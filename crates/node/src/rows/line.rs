@@ -51,7 +51,6 @@ pub(super) enum Done {
 }
 
 impl Step {
-    pub(super) fn stripe(&self) -> Option<usize> { if let Work::Visit { stripe, .. } = self.work { Some(stripe) } else { None } }
     pub(super) fn run(self) -> Done {
         match self.work {
             Work::Begin(mut worker, job) => {
@@ -79,16 +78,6 @@ impl Line {
         self.waiting.len() + usize::from(self.worker.is_none()) + self.begun.len()
     }
 
-    pub(super) fn poll_visit(&mut self, stripe: usize) -> Option<Step> {
-        let (number, begun) = (self.finished..).zip(&mut self.begun).find(|(_, it)| it.stripes >> stripe & 1 == 1)?;
-        Some(Step { work: Work::Visit { number, job: begun.job.take()?, stripe }, is_long: begun.is_long })
-    }
-    pub(super) fn poll_begin(&mut self) -> Option<Step> {
-        let may_begin = self.begun.len() < MAX_BEGUN_JOBS && self.waiting.front()?.may_overlap();
-        let worker = self.worker.take_if(|_| may_begin)?;
-        let job = self.waiting.pop_front().expect("it was just seen");
-        Some(Step { is_long: is_long(&job), work: Work::Begin(worker, job) })
-    }
     /// The oldest job's that has one. So a thread mostly stays with its job, whose bytes it has in its cache.
     pub(super) fn poll_step(&mut self) -> Option<Step> {
         let mut taken = 0;

@@ -70,11 +70,10 @@ impl Shard {
     fn take_turn(&self, mut step: Step) -> Option<Step> {
         let began = Instant::now();
         while !step.is_long {
-            let stripe = step.stripe().filter(|_| embedps_table::ab::on(17));
             let done = step.run();
             let is_over = began.elapsed() >= TURN;
             let mut state = self.give_back(done);
-            step = (!is_over).then(|| stripe.and_then(|it| state.line.poll_visit(it)).or_else(|| embedps_table::ab::on(17).then(|| state.line.poll_begin()).flatten()).or_else(|| state.line.poll_step()))??;
+            step = (!is_over).then(|| state.line.poll_step())??;
         }
         Some(step)
     }
@@ -94,13 +93,13 @@ impl Rows {
         let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= SHORT_KEYS_BYTES);
         let mut state = shard.state();
         state.line.handle_job(job);
-        if (is_short || embedps_table::ab::on(4)) && state.line.len() == 1 {
+        if is_short && state.line.len() == 1 {
             while let Some(step) = state.line.poll_step() {
                 drop(state);
                 state = shard.give_back(step.run());
             }
         } else if state.tasks == 0
-            || (state.tasks < state.line.len() && self.tasks.load(Relaxed) < if embedps_table::ab::on(18) { self.threads / 2 } else { self.threads })
+            || (state.tasks < state.line.len() && self.tasks.load(Relaxed) < self.threads)
         {
             state.tasks += 1;
             drop(state);

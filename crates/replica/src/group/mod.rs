@@ -291,12 +291,6 @@ impl Replica {
             self.take_synced(cx);
             self.conclude_proofs();
         }
-        if embedps_table::ab::on(11) && !self.durable && matches!(self.stage, Stage::Joined { .. }) {
-            let done = self.applied.min(self.log().synced);
-            let me = self.meta.id;
-            let through = if self.leader.is_some() { self.state.members.members().filter(|m| m.id != me).map(|m| self.engine.matched(m.id)).fold(done, u64::min) } else if embedps_table::ab::on(12) { done } else { 0 };
-            self.engine.log_mut().evict(through, 0);
-        }
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
         self.serve_fetches(cx);

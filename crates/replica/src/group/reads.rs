@@ -80,7 +80,6 @@ impl Replica {
         let Some(room) = self.room_or_decline(cx, pull.asker, pull.cost_bytes() + row_bytes) else { return };
         cx.counters.pulls += 1;
         cx.counters.pulled_rows += rows as u64;
-        embedps_table::ab::ROWS.fetch_add(rows as u64, std::sync::atomic::Ordering::Relaxed);
         self.client_rows += rows as u64;
         let ticket = cx.ticket();
         self.pulls.begin_gathering(ticket, pull.asker, room);

@@ -62,7 +62,7 @@ impl Replica {
     /// Applies committed entries, as far as the rows keep up.
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         while self.applied < self.meta.commit
-            && self.row_work.applying_bytes() < cx.limits.apply_bytes * cx.threads_per_shard() * if embedps_table::ab::on(16) { 4 } else { 1 }
+            && self.row_work.applying_bytes() < cx.limits.apply_bytes * cx.threads_per_shard()
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;
@@ -173,7 +173,6 @@ impl Replica {
                     .map(|section| section.ids.len() as u64)
                     .sum::<u64>();
                 cx.counters.pushed_rows += rows;
- embedps_table::ab::ROWS.fetch_add(rows, std::sync::atomic::Ordering::Relaxed);
                 self.client_rows += if self.leader.is_some() { rows } else { 0 };
                 let ticket = self.begin_applying(cx, entry);
                 cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });

@@ -184,7 +184,7 @@ impl Links {
     /// Returns whether a turn has begun, so that the writes must go to the disk. An `urgent` one waits
     /// neither for the rate nor for its sync.
     pub(crate) fn begin_turn(&mut self, now: Time, has_writes: bool, urgent: bool) -> bool {
-        let is_paid = self.logged_bytes.max(self.queued_bytes) >= if embedps_table::ab::on(8) { 256 << 10 } else { self.turn_bytes };
+        let is_paid = self.logged_bytes.max(self.queued_bytes) >= self.turn_bytes;
         let begins = self.wants_turn(has_writes) && (urgent || is_paid || self.turns.allowed_at(now) <= now);
         if begins {
             (self.logged_bytes, self.queued_bytes) = (0, 0);

@@ -21,3 +21,6 @@ The rule only keeps replicas from standing, which the exhaustive model allows at
 
 The two scenarios of the independent check that had failed now pass, as do the 124 others on rollbacks, stops, names and `recover` that were run again.
 The last phase of `--turnover` lasts two seconds longer, so that the old disks have as much time to do harm as before.
+
+**Found on the way.** `test_recover_keeps_the_replica_that_has_the_pushes` failed in 1 of 16 runs: the recovered catalog halted at once. A halted replica had heard of the new members, which ended it,
+and had one more tick before its node forgot it. It told those members of its halt, under their history. That race is as old as halts. The simulator allows for a second `recover`, and so never showed it.

@@ -53,6 +53,12 @@ BUGS = [
         story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
     ),
     Bug(
+        "replaced-replica-halts",
+        "A halted replica that `recover` has replaced passes its halt on to the new history.",
+        [Edit(f"{GROUP}/mod.rs", "in their name.\n        if self.fate().is_some()", "@ && false")],
+        story("rollbacks", "a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history", "new history"),
+    ),
+    Bug(
         "unchecked-helps-a-proof",
         "A replica that waits for the catalog serves nothing, but vouches for another.",
         [Edit(f"{GROUP}/status.rs", "|_| status.checked", "@ || true")],

@@ -227,6 +227,10 @@ impl Replica {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
+        // One that `recover` has replaced knows the new members, and would tell them of its halt in their name.
+        if self.fate().is_some() {
+            return;
+        }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
             return self.end(cx, Fate::Abandoned);
         }

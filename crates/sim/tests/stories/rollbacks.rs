@@ -271,3 +271,34 @@ fn former_members_that_know_only_each_other_are_found_before_they_serve() {
         );
     }
 }
+
+/// A replica that has halted hears that `recover` has replaced it, just when it is due to tell the others of its halt.
+#[test]
+fn a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history() {
+    for ticks in 0..8 {
+        tell(
+            |plan| plan.settings.shards = 1,
+            |world| {
+                let disks = save(world, &[0, 1, 2]);
+                world.await_service(&[SHARD]);
+                world.expect_rollback(false);
+                reboot_onto(world, disks);
+                assert!(world.run_until(ms(5000), |world| has_halted(world, SHARD)));
+                world.run_for(ms(500));
+                hide_from_workers(world, &[0, 1, 2]);
+                let apart = world.isolate(&[0]);
+                world.recover_blindly(0);
+                world.begin_epoch(SHARD);
+                world.run_for(ms(25 * ticks));
+                // The new leader's invitation and the next tick then come in one batch.
+                (1..3).for_each(|node| world.pause(node));
+                world.mend(apart);
+                world.run_for(ms(100));
+                (1..3).for_each(|node| world.resume(node));
+                world.run_for(ms(1000));
+                assert!(!has_halted(world, SHARD), "the new history halts for the old one's loss");
+                world.see_rollback_through();
+            },
+        );
+    }
+}

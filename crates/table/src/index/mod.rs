@@ -130,11 +130,15 @@ impl Index {
         probe(self.slots.get(home.segment as usize), id, home)
     }
 
-    /// Shows `found` the number, the place and the row of each of these IDs that has a row.
+    /// Shows `found` the number, the place and the row of each of these IDs, at most `IDS`, that has a row.
     #[inline(always)]
-    pub(crate) fn search_block(&self, ids: &[u64], mut found: impl FnMut(usize, Place, usize)) {
-        let mut searches: [(&[Slot], Place); BLOCK_IDS] = [Default::default(); BLOCK_IDS];
-        let mut spots = [Spot::NOWHERE; BLOCK_IDS];
+    pub(crate) fn search_block<const IDS: usize>(
+        &self,
+        ids: &[u64],
+        mut found: impl FnMut(usize, Place, usize),
+    ) {
+        let mut searches: [(&[Slot], Place); IDS] = [Default::default(); IDS];
+        let mut spots = [Spot::NOWHERE; IDS];
         for ((id, search), spot) in ids.iter().zip(&mut searches).zip(&mut spots) {
             let home = self.home(*id);
             let slots = self.slots.get(home.segment as usize);
@@ -146,7 +150,7 @@ impl Index {
         std::hint::black_box(firsts.fold(0, |all, id| all ^ id));
         // Which slot of a line has an ID is a coin's toss, so nothing branches on that. Searches that go beyond
         // their line are put off, until the next one has been fetched.
-        let (mut later, mut count) = ([0; BLOCK_IDS], 0);
+        let (mut later, mut count) = ([0; IDS], 0);
         for (at, (id, (slots, home))) in ids.iter().zip(&searches).enumerate() {
             let line = &slots[home.slot as usize..][..LINE_SLOTS];
             let matches =

@@ -31,6 +31,8 @@ use crate::{Storage, TableSpec, Wire, initial_row};
 /// How many rows ahead of their use gradients and answers start on their way, and records are asked for again. A CPU
 /// that is short of room for misses drops requests, so the second must come early enough to make up for the first.
 const AHEAD_ROWS: usize = 12;
+/// A block for this many IDs serves a small section. To clear one of the usual size takes longer than to look them up.
+const FEW_IDS: usize = 32;
 
 pub(crate) struct Store {
     /// With the present learning rate.
@@ -103,23 +105,34 @@ impl Store {
 
     /// Writes the weights of the IDs at these positions to the same positions among the rows in `out`, which are zeros.
     pub(crate) fn gather(&self, ids: &[[u8; 8]], positions: &[u32], out: &mut [u8]) {
-        let (dim, mut block) = (self.spec.dim as usize, Block::new());
-        for positions in positions.chunks(BLOCK_IDS) {
+        match positions.len() {
+            ..=FEW_IDS => self.gather_in_blocks::<FEW_IDS>(ids, positions, out),
+            _ => self.gather_in_blocks::<BLOCK_IDS>(ids, positions, out),
+        }
+    }
+
+    #[inline(never)]
+    fn gather_in_blocks<const IDS: usize>(&self, ids: &[[u8; 8]], positions: &[u32], out: &mut [u8]) {
+        let (dim, mut block) = (self.spec.dim as usize, Block::<IDS>::new());
+        for positions in positions.chunks(IDS) {
             self.find(ids, positions, self.spec.weight_words(), &mut block);
             unrolled!(dim, |dim| self.gather_found(positions, &block, dim, out));
         }
     }
 
     #[inline(always)]
-    fn gather_found(&self, positions: &[u32], block: &Block, dim: usize, out: &mut [u8]) {
+    fn gather_found<const IDS: usize>(
+        &self,
+        positions: &[u32],
+        block: &Block<IDS>,
+        dim: usize,
+        out: &mut [u8],
+    ) {
         let (row_bytes, mut buffer) = (4 * self.spec.wire.words(dim as u32) as usize, Vec::new());
         for (nth, (position, found)) in positions.iter().zip(&block.found).enumerate() {
             if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
                 prefetch_near(Spot::of(out, *ahead as usize * row_bytes), row_bytes);
-                prefetch_near(
-                    block.records[(nth + AHEAD_ROWS) % BLOCK_IDS],
-                    4 * self.spec.storage.words(dim),
-                );
+                prefetch_near(block.records[(nth + AHEAD_ROWS) % IDS], 4 * self.spec.storage.words(dim));
             }
             let weights = match found {
                 Some((_, row)) => self.spec.storage.read(self.records.get(*row as usize), dim, &mut buffer),
@@ -135,8 +148,16 @@ impl Store {
 
     /// Applies the gradients at these positions, creating the rows that are missing and admitted. An ID may repeat.
     pub(crate) fn update(&mut self, section: &Section, positions: &[u32], at: Moment) {
-        let (dim, mut block, mut scratch) = (self.spec.dim as usize, Block::new(), Scratch::default());
-        for positions in positions.chunks(BLOCK_IDS) {
+        match positions.len() {
+            ..=FEW_IDS => self.update_in_blocks::<FEW_IDS>(section, positions, at),
+            _ => self.update_in_blocks::<BLOCK_IDS>(section, positions, at),
+        }
+    }
+
+    #[inline(never)]
+    fn update_in_blocks<const IDS: usize>(&mut self, section: &Section, positions: &[u32], at: Moment) {
+        let (dim, mut block, mut scratch) = (self.spec.dim as usize, Block::<IDS>::new(), Scratch::default());
+        for positions in positions.chunks(IDS) {
             positions.iter().take(AHEAD_ROWS).for_each(|position| prefetch_unaligned(section.row(*position)));
             self.find(section.ids, positions, self.records.width(), &mut block);
             unrolled!(dim, |dim| self.update_found(&block, (section, positions), dim, at, &mut scratch));
@@ -157,9 +178,9 @@ impl Store {
     }
 
     #[inline(always)]
-    fn update_found(
+    fn update_found<const IDS: usize>(
         &mut self,
-        block: &Block,
+        block: &Block<IDS>,
         (section, positions): (&Section, &[u32]),
         dim: usize,
         at: Moment,
@@ -169,10 +190,7 @@ impl Store {
             if let Some(ahead) = positions.get(nth + AHEAD_ROWS) {
                 // In a stripe the next gradient is not the neighbour, so nothing else asks for this one's last line.
                 prefetch_unaligned(section.row(*ahead));
-                prefetch_near(
-                    block.records[(nth + AHEAD_ROWS) % BLOCK_IDS],
-                    4 * self.spec.storage.words(dim),
-                );
+                prefetch_near(block.records[(nth + AHEAD_ROWS) % IDS], 4 * self.spec.storage.words(dim));
             }
             if let Some(found) = found {
                 self.update_row(*found, section.row(*position), dim, at, scratch);
@@ -198,7 +216,7 @@ impl Store {
 
     /// Notes the age in the rows that these IDs have, and changes nothing else.
     pub(crate) fn keep(&mut self, ids: &[[u8; 8]], positions: &[u32], age_s: u32) {
-        let mut block = Block::new();
+        let mut block = Block::<BLOCK_IDS>::new();
         for positions in positions.chunks(BLOCK_IDS) {
             self.find(ids, positions, 0, &mut block);
             for (_, row) in block.found[..positions.len()].iter().flatten() {
@@ -231,13 +249,19 @@ impl Store {
     }
 
     /// Looks a block of IDs up, and starts the first `floats` of their records on their way.
-    fn find(&self, ids: &[[u8; 8]], positions: &[u32], floats: usize, block: &mut Block) {
+    fn find<const IDS: usize>(
+        &self,
+        ids: &[[u8; 8]],
+        positions: &[u32],
+        floats: usize,
+        block: &mut Block<IDS>,
+    ) {
         for (id, position) in block.ids.iter_mut().zip(positions) {
             *id = u64::from_le_bytes(ids[*position as usize]);
         }
         let ids = &block.ids[..positions.len()];
         block.found[..ids.len()].fill(None);
-        self.index.search_block(
+        self.index.search_block::<IDS>(
             ids,
             #[inline(always)]
             |at, place, row| {
@@ -287,17 +311,17 @@ fn note_age(spec: &TableSpec, record: &mut [f32], age_s: u32) {
 /// The place of an ID's slot, and the number of its record.
 type Found = (Place, u32);
 
-/// The outcome of looking up to [`BLOCK_IDS`] IDs up.
-struct Block {
-    ids: [u64; BLOCK_IDS],
-    found: [Option<Found>; BLOCK_IDS],
+/// The outcome of looking up to so many IDs up.
+struct Block<const IDS: usize> {
+    ids: [u64; IDS],
+    found: [Option<Found>; IDS],
     /// For an ID without a row, whatever was there before.
-    records: [Spot; BLOCK_IDS],
+    records: [Spot; IDS],
 }
 
-impl Block {
+impl<const IDS: usize> Block<IDS> {
     fn new() -> Self {
-        Self { ids: [0; BLOCK_IDS], found: [None; BLOCK_IDS], records: [Spot::NOWHERE; BLOCK_IDS] }
+        Self { ids: [0; IDS], found: [None; IDS], records: [Spot::NOWHERE; IDS] }
     }
 }
 

@@ -133,7 +133,9 @@ impl Driver {
                 self.node.handle_disk(now, event);
             }
             Urgent::Store(StoreEvent::Failed(why)) => return Err(Error::Fatal(why)),
-            Urgent::Rows(shard, ticket, result) => self.node.handle_rows(now, shard, ticket, result),
+            Urgent::Rows(shard, results) => results
+                .into_iter()
+                .for_each(|(ticket, result)| self.node.handle_rows(now, shard, ticket, result)),
             Urgent::Seed(seed, nodes) => self.node.handle_seed(now, &seed, nodes),
             Urgent::Snapshot(reply) => drop(reply.send(self.snapshot(now))),
         }

@@ -29,7 +29,7 @@ const HEAD_SWELLING: usize = 64;
 pub(crate) enum Urgent {
     Frame(Frame, Room),
     Store(StoreEvent),
-    Rows(ShardId, Ticket, RowResult),
+    Rows(ShardId, Vec<(Ticket, RowResult)>),
     Seed(Address, Vec<Identity>),
     Snapshot(oneshot::Sender<Snapshot>),
 }

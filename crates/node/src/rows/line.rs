@@ -1,6 +1,6 @@
 //! Hands one shard's row jobs out to threads, a step at a time, so that the outcome is that of running them in order.
 //!
-//! Jobs begin in order, one at a time. A push or a pull then visits stripes, each only once all earlier jobs are
+//! Jobs begin in order, one at a time, and small pushes many in one step. A push or a pull then visits stripes, each only once all earlier jobs are
 //! through with it. Any other job waits until they are through with all. Results leave in order. No step waits for
 //! another: a thread that finds none to take is free for other work.
 
@@ -14,6 +14,8 @@ const MAX_BEGUN_JOBS: usize = 32;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
+/// Pushes begin in one step while they have no more than this together, which fits in the cache with its rows.
+const MAX_STEP_BYTES: usize = 64 << 10;
 
 pub(super) struct Line {
     waiting: VecDeque<RowJob>,
@@ -40,21 +42,25 @@ pub(super) struct Step {
 }
 
 enum Work {
-    Begin(Box<RowWorker>, RowJob),
+    Begin(Box<RowWorker>, Vec<RowJob>),
     Visit { number: u64, job: BegunJob, stripe: usize },
 }
 
 /// A step that has been run, for [`Line::handle_done`].
 pub(super) enum Done {
-    Began { worker: Box<RowWorker>, job: BegunJob, is_long: bool },
+    Began { worker: Box<RowWorker>, jobs: Vec<BegunJob>, is_long: bool },
     Visited { number: u64, job: BegunJob },
 }
 
 impl Step {
     pub(super) fn run(self) -> Done {
         match self.work {
-            Work::Begin(mut worker, job) => {
-                Done::Began { job: worker.begin(job), worker, is_long: self.is_long }
+            Work::Begin(mut worker, jobs) => {
+                if jobs.len() > 1 {
+                    worker.prefetch(&jobs);
+                }
+                let jobs = jobs.into_iter().map(|job| worker.begin(job)).collect();
+                Done::Began { jobs, worker, is_long: self.is_long }
             }
             Work::Visit { number, mut job, stripe } => {
                 job.visit(stripe);
@@ -73,7 +79,7 @@ impl Line {
         self.waiting.push_back(job);
     }
 
-    /// The jobs whose results have not left.
+    /// The jobs whose results have not left. Those that are beginning count as one.
     pub(super) fn len(&self) -> usize {
         self.waiting.len() + usize::from(self.worker.is_none()) + self.begun.len()
     }
@@ -92,15 +98,27 @@ impl Line {
         let may_begin =
             self.begun.len() < MAX_BEGUN_JOBS && (self.waiting.front()?.may_overlap() || taken == 0);
         let worker = self.worker.take_if(|_| may_begin)?;
-        let job = self.waiting.pop_front().expect("it was just seen");
-        Some(Step { is_long: is_long(&job), work: Work::Begin(worker, job) })
+        let jobs: Vec<_> = self.waiting.drain(..self.small_pushes().max(1)).collect();
+        Some(Step { is_long: is_long(&jobs[0]), work: Work::Begin(worker, jobs) })
+    }
+
+    /// How many of the next jobs are pushes that can begin in one step.
+    fn small_pushes(&self) -> usize {
+        let mut bytes = 0;
+        let fits = |job: &&RowJob| {
+            let RowJob::Apply { batch, .. } = job else { return false };
+            bytes += batch.len();
+            bytes <= MAX_STEP_BYTES
+        };
+        self.waiting.iter().take(MAX_BEGUN_JOBS - self.begun.len()).take_while(fits).count()
     }
 
     pub(super) fn handle_done(&mut self, done: Done) {
         match done {
-            Done::Began { worker, job, is_long } => {
+            Done::Began { worker, jobs, is_long } => {
                 self.worker = Some(worker);
-                self.begun.push_back(Begun { stripes: job.unvisited(), job: Some(job), is_long });
+                let begun = |job: BegunJob| Begun { stripes: job.unvisited(), job: Some(job), is_long };
+                self.begun.extend(jobs.into_iter().map(begun));
             }
             Done::Visited { number, job } => {
                 let begun = &mut self.begun[(number - self.finished) as usize];

@@ -60,8 +60,9 @@ impl Shard {
     fn give_back(&self, done: Done) -> MutexGuard<'_, State> {
         let mut state = self.state();
         state.line.handle_done(done);
-        while let Some((ticket, result)) = state.line.poll_result() {
-            self.inbox.post(Urgent::Rows(self.id, ticket, result));
+        let results: Vec<_> = std::iter::from_fn(|| state.line.poll_result()).collect();
+        if !results.is_empty() {
+            self.inbox.post(Urgent::Rows(self.id, results));
         }
         state
     }

@@ -353,6 +353,11 @@ impl Replica {
         self.meta.id
     }
 
+    /// How far the log is committed, and where it ends.
+    pub(crate) fn log_indexes(&self) -> (u64, u64) {
+        (self.meta.commit, self.log().last().index)
+    }
+
     pub(crate) fn is_durable(&self) -> bool {
         self.durable
     }

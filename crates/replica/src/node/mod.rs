@@ -204,7 +204,11 @@ impl Node {
     /// A shard's [`crate::RowWorker`] has finished a job.
     pub fn handle_rows(&mut self, now: Time, shard: ShardId, ticket: Ticket, result: RowResult) {
         self.set_time(now);
-        self.with(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
+        if matches!(result, RowResult::Gathered(_)) {
+            self.read_from(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
+        } else {
+            self.with(shard, |replica, cx| replica.handle_rows(cx, ticket, result));
+        }
     }
 
     /// Sets the keys with which it signs and checks clients' claims. They follow the cluster's secrets.
@@ -422,6 +426,20 @@ impl Node {
         if let Some((replica, cx)) = self.touch(shard) {
             act(replica, cx);
         }
+    }
+
+    /// As [`Node::with`], for a step of a pull. That leaves the replica nothing further to do, unless its claims
+    /// were news. Returns whether there is a replica.
+    fn read_from(&mut self, shard: ShardId, act: impl FnOnce(&mut Replica, &mut Context)) -> bool {
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|it| it.fate().is_none()) else {
+            return false;
+        };
+        let before = replica.log_indexes();
+        act(replica, &mut self.cx);
+        if replica.log_indexes() != before {
+            self.touched.insert(shard);
+        }
+        true
     }
 
     /// The node's copy of the map, once it belongs to a cluster.

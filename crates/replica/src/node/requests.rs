@@ -90,7 +90,8 @@ impl Node {
             Op::Pull { shard, claims, tables_version, keys, .. } => {
                 let pull =
                     Pull { asker, arrived: self.cx.now, claims, tables_version, wanted: Wanted::Keys(keys) };
-                return self.hand_to(shard, |replica, cx| replica.handle_pull(cx, pull));
+                let is_here = self.read_from(shard, |replica, cx| replica.handle_pull(cx, pull));
+                return (!is_here).then_some(Err(Decline::NotHere));
             }
             Op::Scan { shard, claims, from, cut } => {
                 let (tables_version, wanted) = (from.table.0, Wanted::Page(from, cut));

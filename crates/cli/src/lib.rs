@@ -4,6 +4,7 @@
 //! success, 1 for failure and 2 for a wrong command line.
 
 mod admin;
+mod allocator;
 mod args;
 mod follow;
 mod serve;
@@ -14,12 +15,10 @@ use std::ffi::OsString;
 use std::io::{self, Write};
 
 use clap::Parser;
-/// For `#[global_allocator]`. The system's allocator maps and unmaps every large buffer, and a node would
-/// spend its time on page faults.
-pub use mimalloc::MiMalloc as Allocator;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::prelude::*;
 
+pub use crate::allocator::Allocator;
 use crate::args::{Cli, Command};
 
 /// A failure's message is all that the command line does with it.

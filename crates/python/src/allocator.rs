@@ -3,10 +3,11 @@
 //! The allocator serves this module alone, not Python or NumPy. It holds its locks across a fork, so the child of
 //! a threaded process can use it.
 
-use mimalloc::{MiMalloc, sys};
+use embedps_cli::Allocator;
+use mimalloc::sys;
 
 #[global_allocator]
-static ALLOCATOR: MiMalloc = MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// A freed buffer of this size or more goes back to the kernel at once, and a smaller one after some seconds.
 const MAX_KEPT_KIB: std::ffi::c_long = 1 << 20;

@@ -72,14 +72,6 @@ impl RowWorker {
         self.begin(job).finish()
     }
 
-    /// Prepares for pushes that are about to begin one after another. See [`Rows::prefetch`].
-    pub fn prefetch(&self, jobs: &[RowJob]) {
-        self.rows.prefetch(jobs.iter().filter_map(|job| match job {
-            RowJob::Apply { batch, .. } => Some(&batch[..]),
-            _ => None,
-        }));
-    }
-
     /// Begins the next job. Unless it [may overlap](RowJob::may_overlap), no earlier one has a stripe left.
     pub fn begin(&mut self, job: RowJob) -> BegunJob {
         let rows = &mut self.rows;

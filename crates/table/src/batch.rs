@@ -9,7 +9,6 @@
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
 
-use crate::cpu::{CACHE_LINE_BYTES, Spot, prefetch};
 use crate::{TableId, TableSet, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
@@ -139,12 +138,6 @@ pub fn skipping(batch: &[u8], tables: &TableSet, is_skipped: impl Fn(TableId) ->
         rest.extend_from_slice(values.as_flattened());
     }
     rest
-}
-
-/// Starts loading the two ends of a batch, where the first section's header is, and that of a short last one.
-pub fn prefetch_headers(batch: &[u8]) {
-    const END_BYTES: usize = 2 * CACHE_LINE_BYTES;
-    prefetch(&[Spot::of(batch, 0), Spot::of(batch, batch.len().saturating_sub(END_BYTES))], END_BYTES);
 }
 
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {

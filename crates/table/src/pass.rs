@@ -4,24 +4,12 @@
 //! thread. If each stripe is visited by the passes in the order in which they began, every row sees the pushes in
 //! the order of the log, and a pull sees all of each push before it and nothing of a later one.
 
-use std::borrow::Cow;
-
 use bytes::Bytes;
 
 use crate::batch::{Action, HEADER_BYTES, Section, sections};
 use crate::hash::Order;
 use crate::store::{Moment, Store};
 use crate::stripes::{Stripes, Striping, stripe_of};
-
-/// Spares a small section the allocation of its own.
-static FIRST_POSITIONS: [u32; 128] = {
-    let (mut positions, mut at) = ([0; 128], 0);
-    while at < positions.len() {
-        positions[at] = at as u32;
-        at += 1;
-    }
-    positions
-};
 
 /// What is left of a push or a pull once the tables that are not divided have had their part.
 pub struct Pass<B> {
@@ -71,12 +59,9 @@ impl<B: AsRef<[u8]>> Pass<B> {
     pub(crate) fn add(&mut self, table: &Stripes, order: Order, place: Place, below_hash: Option<u32>) {
         let Some(section) = section_at(&self.batch, place) else { return };
         let hash = |position: u32| order.cursor_hash(u64::from_le_bytes(section.ids[position as usize]));
-        let mut positions = match FIRST_POSITIONS.get(..section.ids.len()) {
-            Some(few) => Cow::Borrowed(few),
-            None => (0..section.ids.len() as u32).collect(),
-        };
+        let mut positions: Vec<u32> = (0..section.ids.len() as u32).collect();
         if let Some(below_hash) = below_hash {
-            positions.to_mut().retain(|position| hash(*position) < below_hash);
+            positions.retain(|position| hash(*position) < below_hash);
         }
         if table.count() == 1 {
             return act(
@@ -95,7 +80,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
             starts[stripe + 1] += starts[stripe];
         }
         let (mut next, mut sorted) = (starts, vec![0; positions.len()]);
-        for (position, stripe) in positions.iter().copied().zip(stripes.into_iter().map(usize::from)) {
+        for (position, stripe) in positions.into_iter().zip(stripes.into_iter().map(usize::from)) {
             sorted[next[stripe]] = position;
             next[stripe] += 1;
         }

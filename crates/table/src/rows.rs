@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
-use crate::batch::{self, Action};
+use crate::batch::Action;
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::hash::Order;
 use crate::pass::{Pass, Place, located_sections};
@@ -138,24 +138,6 @@ impl Rows {
             pass.add(table, self.order, Place { batch_bytes, row_bytes: 0 }, below_hash);
         }
         pass
-    }
-
-    /// Fetches into the cache the rows of small batches that are about to be applied. It changes nothing.
-    ///
-    /// Alone, each would wait for its own few misses. A divided table is left out, since others may be at work on it.
-    pub fn prefetch<'a>(&self, batches: impl Iterator<Item = &'a [u8]> + Clone) {
-        batches.clone().for_each(batch::prefetch_headers);
-        let mut ids = BTreeMap::<TableId, Vec<u64>>::new();
-        for section in batches.flat_map(batch::sections).flatten() {
-            ids.entry(section.table)
-                .or_default()
-                .extend(section.ids.iter().map(|id| u64::from_le_bytes(*id)));
-        }
-        for (table, ids) in ids {
-            if let Some(table) = self.tables.get(&table).filter(|table| table.count() == 1) {
-                table.store(0).prefetch(&ids);
-            }
-        }
     }
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.

@@ -14,7 +14,7 @@ const MAX_BEGUN_JOBS: usize = 32;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const LONG_KEYS_BYTES: usize = 128 << 10;
-/// Pushes begin in one step while they have no more than this together, which fits in the cache with its rows.
+/// Pushes begin in one step while they have no more than this together, and so take a small part of a turn.
 const MAX_STEP_BYTES: usize = 64 << 10;
 
 pub(super) struct Line {
@@ -56,9 +56,6 @@ impl Step {
     pub(super) fn run(self) -> Done {
         match self.work {
             Work::Begin(mut worker, jobs) => {
-                if jobs.len() > 1 {
-                    worker.prefetch(&jobs);
-                }
                 let jobs = jobs.into_iter().map(|job| worker.begin(job)).collect();
                 Done::Began { jobs, worker, is_long: self.is_long }
             }

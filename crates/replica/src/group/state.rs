@@ -27,8 +27,6 @@ use crate::push::writers::Writers;
 
 /// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
 pub(super) const MAX_REIGNS: usize = 1024;
-/// By the time that an entry is committed, its payload has left the cache.
-const PREFETCHED_ENTRIES: u64 = 2;
 
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -68,9 +66,6 @@ impl Replica {
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
         {
             self.applied += 1;
-            if let Some(ahead) = self.log().cached_after(self.applied + PREFETCHED_ENTRIES).next() {
-                batch::prefetch_headers(&ahead.payload);
-            }
             self.state.lineage.extend(entry.position, MAX_REIGNS);
             let outcome = self.apply(cx, &entry);
             if let Some(leader) = &mut self.leader {

@@ -225,17 +225,6 @@ impl Store {
         }
     }
 
-    /// Starts the slots and records of these IDs on their way into the cache.
-    pub(crate) fn prefetch(&self, ids: &[u64]) {
-        let mut records = [Spot::NOWHERE; BLOCK_IDS];
-        for ids in ids.chunks(BLOCK_IDS) {
-            self.index.search_block::<BLOCK_IDS>(ids, |at, _, row| {
-                records[at] = Spot::of(self.records.get(row), 0)
-            });
-            prefetch(&records[..ids.len()], self.records.width() * size_of::<f32>());
-        }
-    }
-
     /// Counts a push of an ID that had no row when its block began.
     fn admits(&mut self, id: u64) -> bool {
         let (Some(counts), Some(rule)) = (&mut self.counts, self.spec.admission) else { return true };

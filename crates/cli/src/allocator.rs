@@ -12,10 +12,14 @@ use std::ptr::null_mut;
 
 use mimalloc::MiMalloc;
 
-/// Small blocks are aligned to this, and their sizes are multiples of it.
+/// Small blocks are aligned to this.
 const STEP_BYTES: usize = 16;
-const SIZES: usize = 32;
-/// Of each size, so that a thread keeps at most 124 KiB.
+/// The first sizes are a step apart, up to 512 bytes.
+const EVEN_SIZES: usize = 32;
+const EVEN_BYTES: usize = EVEN_SIZES * STEP_BYTES;
+/// Then there are four to each doubling, as in mimalloc, up to 16 KiB. That holds the answer to a pull of 64 usual rows.
+const SIZES: usize = EVEN_SIZES + 5 * 4;
+/// Of each size, so that a thread keeps at most 1.6 MiB.
 const KEPT_BLOCKS: usize = 15;
 
 /// For `#[global_allocator]`.
@@ -67,13 +71,20 @@ impl Drop for Kept {
 /// The number of the small size that serves this layout, if one does.
 #[inline]
 fn small_size(layout: Layout) -> Option<usize> {
-    let size = layout.size().wrapping_sub(1) / STEP_BYTES;
+    let size = match layout.size().checked_sub(1)? {
+        last @ ..EVEN_BYTES => last / STEP_BYTES,
+        last => EVEN_SIZES + (last / EVEN_BYTES).ilog2() as usize * 4 + (last >> (last.ilog2() - 2)) % 4,
+    };
     (size < SIZES && layout.align() <= STEP_BYTES).then_some(size)
 }
 
 #[inline]
 fn layout_of(size: usize) -> Layout {
-    Layout::from_size_align((size + 1) * STEP_BYTES, STEP_BYTES).expect("it is small")
+    let bytes = match size.checked_sub(EVEN_SIZES) {
+        None => (size + 1) * STEP_BYTES,
+        Some(beyond) => (EVEN_BYTES / 4 * (5 + beyond % 4)) << (beyond / 4),
+    };
+    Layout::from_size_align(bytes, STEP_BYTES).expect("it is small")
 }
 
 // SAFETY: every block comes from mimalloc, with the caller's layout or with that of its small size, which is no smaller
@@ -133,7 +144,7 @@ mod tests {
         let mut held: Vec<(*mut u8, Layout, u8)> = Vec::new();
         for step in 0..50_000u64 {
             let draw = |salt: u64, below: usize| embedps_table::mix(step << 8 | salt) as usize % below;
-            let (bytes, fill) = (1 + draw(0, 600), step as u8);
+            let (bytes, fill) = (1 + draw(0, 1 << draw(5, 16)), step as u8);
             // SAFETY: each block is used within its layout, and is given back once, with that layout.
             unsafe {
                 let holds =
@@ -161,6 +172,14 @@ mod tests {
                 block.write_bytes(fill, bytes);
                 held.push((block, layout, fill));
             }
+        }
+    }
+
+    #[test]
+    fn a_layout_gets_the_least_size_that_holds_it() {
+        for bytes in 1..20_000 {
+            let least = (0..SIZES).find(|size| layout_of(*size).size() >= bytes);
+            assert_eq!(small_size(Layout::from_size_align(bytes, 1).unwrap()), least);
         }
     }
 

@@ -107,3 +107,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
 - [105: Three thousand workers share one allowance](105-crowds.md)
 - [103: The training thread's wait, measured](103-pytorch-measured.md)
+- [104: What a small part costs](104-the-cost-of-a-part.md)

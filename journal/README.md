@@ -105,6 +105,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [091: A silence is bounded, and leaves a trace](091-silences.md)
 - [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
 - [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
+- [097: What a row costs, beside the prototype](097-what-a-row-costs.md)
+- [098: Large requests take turns](098-large-requests-take-turns.md)
+- [099: Cores, one shard and the peers](099-cores-and-peers.md)
 - [105: Three thousand workers share one allowance](105-crowds.md)
 - [103: The training thread's wait, measured](103-pytorch-measured.md)
 - [104: What a small part costs](104-the-cost-of-a-part.md)

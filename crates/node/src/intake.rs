@@ -1,7 +1,7 @@
 //! Lets in one large request at a time for each thread, so that the node finishes old work before it takes on new.
 //!
-//! Bytes that are sent on and applied within a millisecond of being read are still in the CPU's cache, and cost a fifth
-//! of those that have waited. If every connection were read in each round, a busy node would hold tens of megabytes, and its
+//! Bytes that are sent on and applied within a millisecond of being read are still in the CPU's cache, and are cheaper
+//! to copy than those that have waited. If every connection were read in each round, a busy node would hold tens of megabytes, and its
 //! clients would outnumber the few peers whose entries it must confirm. So a backlog is left in the clients' sockets.
 //!
 //! A turn is never held while its connection waits, so a slow sender holds up nobody.

@@ -105,6 +105,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [091: A silence is bounded, and leaves a trace](091-silences.md)
 - [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
 - [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
+- [094: Overload is not slowness](094-overload-is-not-slowness.md)
+- [095: Which rules on slow nodes could go](095-what-could-go.md)
+- [096: The top rate, lone pushes and faults, measured again](096-slow-nodes-measured.md)
 - [097: What a row costs, beside the prototype](097-what-a-row-costs.md)
 - [098: Large requests take turns](098-large-requests-take-turns.md)
 - [099: Cores, one shard and the peers](099-cores-and-peers.md)

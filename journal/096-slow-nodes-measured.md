@@ -1,0 +1,35 @@
+# 096: The top rate, lone pushes and faults, measured again
+
+**Method.** b37f62a and the code after [094](094-overload-is-not-slowness.md) took turns, three times each, on a quiet 32-core machine, with the commands of
+[078](078-what-the-redesign-measured.md). No run is left out, and all kept the promises. The newer code was a working state that differs from what landed: it
+could save up six turns, not four, and it lacked two rules on delays that [then had to stay](095-what-could-go.md).
+
+| times are in ms | | b37f62a | now |
+|---|---|---|---|
+| unpaced, in memory | million rows a second | 3.40 / 3.06 / 3.38 | 3.12 / 3.62 / 3.14 |
+| | p99 acknowledgement | 1,701 / 378 / 311 | 66 / 53 / 63 |
+| unpaced, on disk | million rows a second | 2.61 / 2.30 / 1.91 | 1.97 / 2.16 / 2.37 |
+| | p99 acknowledgement | 525 / 401 / 1,437 | 144 / 128 / 171 |
+| both | elections | 0 | 0 |
+| 40 lone pushes, six runs | median acknowledgement | 2.2 to 2.5 | 2.2 to 2.7 |
+| | longest | 3.0 to 3.5 | **4.0 to 19** |
+| 96 workers, at about four times the top rate | worst served worker, over the median | | 1.00 / 0.94 / 0.94 |
+
+    embedps bench --rows 2000000 --warmup 1s --seconds 6 --workers 96 --drop-overdue    # the last row
+
+By the medians the top rate is 7% lower in memory and 6% on disk, where it was 23% and 16%. Both lie within b37f62a's own range, so three runs show neither a loss nor
+that there is none. The lone push's median is 4% longer.
+
+## The tail of a lone push
+
+It waits for a turn. One step takes five or six on each node, since its own parts, the other leaders' entries and their confirmations come at different moments, and
+only four can be saved up. The fifth waits 15 ms.
+
+| turns saved up | longest of 40 pushes, ms | |
+|---|---|---|
+| 4 | 18 / 28 / 18, in 078 | Kept |
+| 6 (525bd57) | 4.0 to 19, in six runs | `two_voters_commit_nothing_beyond_the_promotion_of_a_fourth_from_an_earlier_term` no longer reaches the state that it is about |
+| 16 | 16 / 2.7 / 3.3 | `a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second` fails: a node keeps its shards at 102 to 116 ms a push |
+
+Sixteen is the better design, but that story shows a gap which has to be closed first. A node that only just keeps up may keep its shards, or lose them late. With ten seeds in
+place of its four, the story's two mildest cases fail 3 times of 20 with sixteen turns, **and as often with four.** No push waited over 0.4 s in those runs.

@@ -24,3 +24,6 @@ thousands spend theirs at one node. Read tokens do not count towards a trainer's
 at a random time within a minute, and it is 5 s. `LatestMap` had ignored the client's version, so each table that a worker opened cost the catalog's leader a whole map.
 
 **The price.** Among 3,000, a worker that only pushes notices a hung leader after 3 s, and may need 6 s more to find the next.
+
+**Found by a second reader.** A probe names the leader of one shard, and the first shard to ask got it. So the 32 shards of a dead node took 96 s to find, and shards that stayed
+without a leader kept another's from being found at all. They now take turns, and one new leader lets the rest ask at once. That was not measured again on the 64 machines.

@@ -262,6 +262,7 @@ impl Core {
             self.pushes.wake(cx, shard);
             self.tables.wake(cx, shard);
             self.writers.wake(cx, shard);
+            cx.ask_the_unasked(from);
         }
         match topic {
             Topic::Map => cx.handle_map(from, response.result),

@@ -43,6 +43,8 @@ struct Node {
     timed: Option<(Attempt, Time)>,
     is_deferred: bool,
     probe_sent_at: Option<Time>,
+    /// Shards without a leader whose questions came too soon after a probe. They get the next probes, in this order.
+    unasked: VecDeque<ShardId>,
     /// Since when it has been probed without a break, and without an answer.
     watched_since: Option<Time>,
     /// Why its connection failed, until it is heard from again.
@@ -248,11 +250,15 @@ impl Context {
 
     /// Sends what a probe sends, without holding a silence against the node. Says whether it was allowed.
     pub(super) fn ask_who_leads(&mut self, address: &Address, shard: ShardId) -> bool {
-        let node = self.nodes.node(address);
+        let (lacks_leader, node) = (self.lacks_leader(shard), self.nodes.node(address));
         if !node.may_be_probed(self.now, self.crowd.period(&self.limits)) {
+            if lacks_leader && !node.unasked.contains(&shard) {
+                node.unasked.push_back(shard);
+            }
             return false;
         }
         if !node.owes_answer() || self.budget.borrow(Retry::Probe, &self.limits) {
+            let shard = self.next_unasked(address).unwrap_or(shard);
             self.send_probe(address, shard);
             return true;
         }
@@ -270,6 +276,27 @@ impl Context {
             }
         }
         false
+    }
+
+    /// The node has named a new leader. A node that fails takes all its shards with it, so it most likely knows of more.
+    pub(super) fn ask_the_unasked(&mut self, address: &Address) {
+        while let Some(shard) = self.next_unasked(address) {
+            self.send_probe(address, shard);
+        }
+    }
+
+    fn next_unasked(&mut self, address: &Address) -> Option<ShardId> {
+        loop {
+            let shard = self.nodes.node(address).unasked.pop_front()?;
+            if self.lacks_leader(shard) {
+                return Some(shard);
+            }
+        }
+    }
+
+    fn lacks_leader(&self, shard: ShardId) -> bool {
+        let leader = self.routes.get(&shard).and_then(|route| route.leader.as_ref());
+        leader.is_none_or(|leader| self.nodes.is_doubted(&leader.node))
     }
 
     fn send_probe(&mut self, address: &Address, shard: ShardId) {

@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod catalog;
+mod crowd;
 mod detour;
 mod entry;
 mod many_faults;

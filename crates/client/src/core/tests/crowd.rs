@@ -1,0 +1,58 @@
+//! Among thousands, a client may seldom probe a node, and a probe names the leader of only one shard.
+
+use embedps_protocol::SessionId;
+
+use super::*;
+
+/// Between two probes of one node, among 3,000 clients.
+const PERIOD_MS: u64 = 6000;
+/// For the next search after a probe has become possible.
+const SLACK_MS: u64 = 1000;
+
+/// `a` leads all shards, and dies with a push for each. Half a second later `b` leads those that are `elected`.
+/// Returns how long it is until they have all been sent to `b`.
+fn fail_over_ms(shards: u32, elected: impl Fn(u32) -> bool) -> u64 {
+    let mut story = Story::new(shards, Limits::default());
+    story.clients = 3000;
+    story.push(&Vec::from_iter(0..shards), Skip::Nothing).unwrap();
+    while let opens @ [_, ..] = &story.take()[..] {
+        for open in opens {
+            let Op::OpenSession { key, .. } = open.1.op else { continue };
+            story.reply(open, Ok(Answer::Session(SessionId { index: 1, key })));
+        }
+    }
+    story.running.clear();
+    story.disconnect(&"a".into());
+
+    let mut awaited = Vec::from_iter((0..shards).filter(|shard| elected(*shard)));
+    for ms in (0..120_000).step_by(10) {
+        for sent in std::mem::take(&mut story.swallowed).into_iter().filter(|sent| sent.0 != "a".into()) {
+            let Op::FindLeader { shard } = sent.1.op else { continue };
+            let (term, node) = if ms >= 500 && elected(shard.0) { (2, "b") } else { (1, "a") };
+            story.leader = LeaderHint { term, node: node.into() };
+            story.reply(&sent, Ok(Answer::Done));
+        }
+        for (node, request) in story.take() {
+            awaited.retain(|shard| node != "b".into() || request.op.relayable_to() != Some(ShardId(*shard)));
+        }
+        if awaited.is_empty() {
+            return ms;
+        }
+        story.wait_ms(10);
+    }
+    panic!("the leaders of shards {awaited:?} are never found");
+}
+
+#[test]
+fn the_heirs_to_all_shards_of_a_dead_node_are_found_in_one_period() {
+    let took_ms = fail_over_ms(32, |_| true);
+    assert!(took_ms <= PERIOD_MS + SLACK_MS, "{took_ms} ms");
+}
+
+#[test]
+fn shards_that_stay_without_a_leader_do_not_use_up_the_probes_of_another() {
+    for elected in 0..8 {
+        let took_ms = fail_over_ms(8, |shard| shard == elected);
+        assert!(took_ms <= 8 * (PERIOD_MS + SLACK_MS), "{took_ms} ms");
+    }
+}

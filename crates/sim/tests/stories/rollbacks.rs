@@ -1,6 +1,7 @@
 //! A majority goes back to old disks, and somebody knows. Or somebody only says so.
 
 use embedps_protocol::{Claim, Decline, HistoryId, Op, Position, Reign, ShardId, SignedClaim};
+use embedps_replica::Limits;
 use embedps_sim::{Host, Image, Plan, World, ms};
 
 use crate::{SHARD, assert_no_errors, cast, tell};
@@ -233,7 +234,8 @@ fn former_members_hear_their_seeds_before_they_serve() {
                 world.delay(former, present, ms(250));
             }
             [1, 2].into_iter().zip(&left).for_each(|(node, left)| world.move_back(node, left));
-            for _ in 0..100 {
+            let until = world.now() + Limits::default().arrival_time + ms(2000);
+            while world.now() < until {
                 world.run_for(ms(20));
                 assert!(!world.read_from(1, SHARD) && !world.read_from(2, SHARD), "an old state is served");
             }

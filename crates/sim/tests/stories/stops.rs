@@ -117,7 +117,7 @@ fn a_crash_after_the_next_start_does_not_bring_back_what_a_stop_left() {
         (0..3).for_each(|node| world.crash(node));
         assert!(world.expect_refusal().contains(&SHARD), "what a stop left outlives the next start");
         (0..3).for_each(|node| world.start(node));
-        world.run_for(ms(3000));
+        world.run_for(Limits::default().arrival_time + ms(3000));
         world.recover();
     });
 }
@@ -132,7 +132,7 @@ fn crash_after_a_start_on_a_full_disk(catalog_patience: Duration) {
         stop(world, &[0]);
         world.set_disk(0, DiskHealth::Full);
         world.start(0);
-        world.run_for(ms(3000));
+        world.run_for(Limits::default().arrival_time + ms(3000));
         world.crash(0);
     });
 }
@@ -168,7 +168,7 @@ fn a_crash_of_each_node_while_it_is_alone_loses_nothing() {
         stop(world, &[0, 1, 2]);
         for node in 0..3 {
             world.start(node);
-            world.run_for(ms(2000));
+            world.run_for(Limits::default().arrival_time + ms(2000));
             world.crash(node);
         }
     });
@@ -190,7 +190,7 @@ fn a_stop_that_is_cut_short_counts_as_a_crash() {
         }
         assert!(world.expect_refusal().contains(&SHARD));
         [b, c].into_iter().for_each(|node| world.start(node));
-        world.run_for(ms(3000));
+        world.run_for(Limits::default().arrival_time + ms(3000));
         world.recover();
     });
 }

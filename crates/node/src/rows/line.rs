@@ -3,6 +3,8 @@
 //! Jobs begin in order, one at a time, and small pushes many in one step. A push or a pull then visits stripes, each only once all earlier jobs are
 //! through with it. Any other job waits until they are through with all. Results leave in order. No step waits for
 //! another: a thread that finds none to take is free for other work.
+//!
+//! The one exception is that pulls may be put off. They then show more of the committed pushes, never fewer.
 
 use std::collections::VecDeque;
 
@@ -74,6 +76,24 @@ impl Line {
 
     pub(super) fn handle_job(&mut self, job: RowJob) {
         self.waiting.push_back(job);
+    }
+
+    /// Moves the pulls that wait behind the newest job, and returns how many they are. It does nothing unless all that
+    /// stays ahead of that job is soon done, and leaves the tables as those pulls expect them.
+    pub(super) fn put_off_pulls(&mut self) -> Option<usize> {
+        let is_pull = |job: &RowJob| matches!(job, RowJob::Gather { .. });
+        let may_pass = |job: &RowJob| {
+            matches!(job, RowJob::Apply { .. } | RowJob::Cut { .. } | RowJob::Measure { .. }) && !is_long(job)
+        };
+        let is_at_hand = self.worker.is_some() && self.begun.iter().all(|it| it.job.is_some() && !it.is_long);
+        if !is_at_hand || !self.waiting.iter().all(|job| is_pull(job) || may_pass(job)) {
+            return None;
+        }
+        let newest = self.waiting.pop_back()?;
+        self.waiting.make_contiguous().sort_by_key(is_pull);
+        let ahead = self.waiting.partition_point(|job| !is_pull(job));
+        self.waiting.insert(ahead, newest);
+        Some(self.waiting.len() - ahead - 1)
     }
 
     /// The jobs whose results have not left. Those that are beginning count as one.
@@ -194,6 +214,32 @@ mod tests {
                 _ => RowJob::Apply { ticket, index, batch: batch(Action::Update, 2) },
             }
         }))
+    }
+
+    #[test]
+    fn a_pull_that_passes_others_sees_every_push_before_it_and_so_do_they() {
+        let (mut passed, mut refused) = (0, 0);
+        for (seed, first) in (0..40).flat_map(|seed| (2..390).step_by(6).map(move |first| (seed, first))) {
+            let (mut jobs, mut worker) = (jobs(seed), RowWorker::default());
+            jobs.by_ref().take(first).for_each(|job| drop(worker.run(job)));
+            let mut line = Line::new(worker);
+            jobs.take(5).for_each(|job| line.handle_job(job));
+            line.handle_job(RowJob::Gather { ticket: Ticket(0), keys: Default::default() });
+            let describe = |line: &Line| Vec::from_iter(line.waiting.iter().map(|job| format!("{job:?}")));
+            let before = describe(&line);
+            let Some(behind) = line.put_off_pulls() else {
+                assert_eq!(describe(&line), before);
+                refused += 1;
+                continue;
+            };
+            assert!(!before.iter().any(|job| job.starts_with("Sweep")), "it passes what may take long");
+            let (pulls, others): (Vec<_>, Vec<_>) =
+                before[..5].iter().cloned().partition(|job| job.starts_with("Gather"));
+            assert_eq!(behind, pulls.len());
+            assert_eq!(describe(&line), [&others, &before[5..], &pulls].concat(), "a pull passes a push");
+            passed += behind;
+        }
+        assert!(passed > 100 && refused > 100, "{passed}, {refused}");
     }
 
     #[test]

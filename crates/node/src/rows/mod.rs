@@ -5,6 +5,9 @@
 //! while there are threads without one, so a hot shard takes little from its neighbours. A step too long for a turn
 //! goes to a thread that the kernel can interrupt.
 //!
+//! Where there is one thread, each turn comes after those of all busy connections. So a short pull takes none: it is
+//! run at once, after the few pushes before it and ahead of the other pulls.
+//!
 //! The lines have no bound here, because the node bounds in bytes the work that it hands out.
 
 mod line;
@@ -28,6 +31,8 @@ const TURN: Duration = Duration::from_millis(1);
 const TURNS_IN_A_ROW: usize = 8;
 /// Some 128 rows, which take about ten microseconds.
 const SHORT_KEYS_BYTES: usize = 1 << 10;
+/// With one thread, the driver's time is no dearer than any other.
+const SHORT_KEYS_BYTES_ON_ONE_THREAD: usize = 4 << 10;
 
 pub(crate) struct Rows {
     shards: BTreeMap<ShardId, Arc<Shard>>,
@@ -91,11 +96,17 @@ impl Rows {
             let line = Line::new(RowWorker::new(Striping::for_threads(self.threads)));
             Arc::new(Shard { id, state: Mutex::new(State { line, tasks: 0 }), inbox: self.inbox.clone() })
         });
-        let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= SHORT_KEYS_BYTES);
+        let short_bytes = if self.threads == 1 { SHORT_KEYS_BYTES_ON_ONE_THREAD } else { SHORT_KEYS_BYTES };
+        let is_short = matches!(&job, RowJob::Gather { keys, .. } if keys.len() <= short_bytes);
         let mut state = shard.state();
         state.line.handle_job(job);
-        if is_short && state.line.len() == 1 {
-            while let Some(step) = state.line.poll_step() {
+        if is_short
+            && (self.threads == 1 || state.line.len() == 1)
+            && let Some(behind) = state.line.put_off_pulls()
+        {
+            while state.line.len() > behind
+                && let Some(step) = state.line.poll_step()
+            {
                 drop(state);
                 state = shard.give_back(step.run());
             }

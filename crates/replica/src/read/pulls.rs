@@ -101,9 +101,10 @@ impl Pulls {
         self.gathering.push_back((ticket, asker, room));
     }
 
-    /// Who has asked for these rows, if they are still awaited.
+    /// Who has asked for these rows, if they are still awaited. Short pulls may be done before earlier ones.
     pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<Asker> {
-        let (_, asker, room) = self.gathering.pop_front_if(|(ours, ..)| *ours == ticket)?;
+        let place = self.gathering.iter().position(|(ours, ..)| *ours == ticket)?;
+        let (_, asker, room) = self.gathering.remove(place)?;
         self.pending_bytes -= room.bytes;
         Some(asker)
     }

@@ -27,6 +27,22 @@ BUGS = [
         RustTest("crates/store/src/tests/damage.rs", "no_flipped_bit_goes_unnoticed", "lost in silence"),
     ),
     Bug(
+        "checkpoint-overwritten-early",
+        "A checkpoint's file is used again while a power cut could still bring its name back.",
+        [
+            Edit(
+                "crates/store/src/checkpoint.rs",
+                "if ok {\n                        self.disk.sync(&self.folder)?;",
+                "if ok {",
+            )
+        ],
+        RustTest(
+            "crates/store/src/tests/checkpoints.rs",
+            "a_checkpoint_is_overwritten_only_once_its_replacement_is_durable",
+            "is not durable",
+        ),
+    ),
+    Bug(
         "random-admission",
         "Each replica throws dice of its own over whether a push counts towards a new row.",
         [

@@ -165,7 +165,7 @@ fn a_checkpoint_is_overwritten_only_once_its_replacement_is_durable() {
     running.draft(A, 12);
     let after_rename = steps.try_iter().skip_while(|(action, _)| *action != Action::Rename);
     let mut before_write = after_rename.take_while(|(action, _)| *action != Action::Write);
-    assert!(before_write.any(|step| step == (Action::Sync, true)));
+    assert!(before_write.any(|step| step == (Action::Sync, true)), "the new name is not durable");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use embedps_protocol::codec::{self, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::Error;
-use crate::traffic::Meter;
+use crate::traffic::{Meter, TURN_BYTES};
 
 /// Small, because a node has one for each of thousands of clients.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -101,16 +101,11 @@ impl Reader {
         }
     }
 
-    /// Lets other tasks run whenever it has moved so many bytes.
-    pub fn limit_turns(&mut self, bytes: usize) {
-        self.meter.max_turn_bytes = bytes;
-    }
-
     async fn fill(&mut self) -> Result<(), Error> {
         let read_bytes = match &mut self.partial {
             Some((message, length)) if *length >= BUFFER_BYTES => {
                 let missing = *length - message.len();
-                self.stream.read_buf(&mut message.limit(missing.min(self.meter.max_turn_bytes))).await?
+                self.stream.read_buf(&mut message.limit(missing.min(TURN_BYTES))).await?
             }
             _ => {
                 self.buffer.reserve(BUFFER_BYTES - self.buffer.len());

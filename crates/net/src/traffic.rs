@@ -15,7 +15,7 @@ static PACKETS: AtomicU64 = AtomicU64::new(0);
 const PACKETS_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a connection may move before other tasks get a turn: well under a millisecond of copying.
-const TURN_BYTES: usize = 1 << 20;
+pub(crate) const TURN_BYTES: usize = 1 << 20;
 
 /// Totals over all connections of the process, without their handshakes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,17 +79,16 @@ pub(crate) struct Meter {
     /// Of this direction alone.
     pub(crate) bytes: u64,
     turn_bytes: usize,
-    pub(crate) max_turn_bytes: usize,
     packets: Option<Arc<Packets>>,
 }
 
 impl Meter {
     pub(crate) fn sending() -> Self {
-        Self { total: &SENT_BYTES, bytes: 0, max_turn_bytes: TURN_BYTES, turn_bytes: 0, packets: None }
+        Self { total: &SENT_BYTES, bytes: 0, turn_bytes: 0, packets: None }
     }
 
     pub(crate) fn receiving() -> Self {
-        Self { total: &RECEIVED_BYTES, bytes: 0, max_turn_bytes: TURN_BYTES, turn_bytes: 0, packets: None }
+        Self { total: &RECEIVED_BYTES, bytes: 0, turn_bytes: 0, packets: None }
     }
 
     pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
@@ -105,7 +104,7 @@ impl Meter {
 
     /// Yields if the turn is used up. Tokio's own budget counts calls, whatever their size.
     pub(crate) async fn share_thread(&mut self) {
-        if self.turn_bytes >= self.max_turn_bytes {
+        if self.turn_bytes >= TURN_BYTES {
             self.turn_bytes = 0;
             tokio::task::yield_now().await;
         }

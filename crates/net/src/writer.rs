@@ -7,7 +7,7 @@ use bytes::{Buf, Bytes};
 use embedps_protocol::codec::{self, Message};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::traffic::Meter;
+use crate::traffic::{Meter, TURN_BYTES};
 use crate::{Error, Outbox, outbox};
 
 const MAX_SLICES: usize = 256;
@@ -50,14 +50,9 @@ impl Writer {
         }
     }
 
-    /// Lets other tasks run whenever it has moved so many bytes.
-    pub fn limit_turns(&mut self, bytes: usize) {
-        self.meter.max_turn_bytes = bytes;
-    }
-
     async fn write_some(&mut self) -> Result<usize, Error> {
         self.meter.share_thread().await;
-        let mut room = self.meter.max_turn_bytes;
+        let mut room = TURN_BYTES;
         let slices: Vec<_> = (self.batch.iter().take(MAX_SLICES))
             .map_while(|chunk| {
                 let slice = &chunk[..chunk.len().min(room)];

@@ -31,9 +31,6 @@ const SHORT_BYTES: usize = 320;
 const MAX_UNREAD_SHORT_CHUNKS: usize = 512;
 /// What a longer answer takes in an outbox beside its bytes.
 const OVERHEAD_BYTES: usize = 256;
-/// What a connection moves before others get the thread. A small request waits for a turn of each busy one, and so does
-/// its answer.
-const TURN_BYTES: usize = 256 << 10;
 
 /// Where the responses go.
 pub(crate) struct Clients {
@@ -176,8 +173,6 @@ pub(crate) async fn serve(
     inbox: &Inbox,
 ) -> Result<(), Error> {
     let open = Open { id, outlet: Outlet::new(from, guest.role, guest.reserve()), inbox };
-    reader.limit_turns(TURN_BYTES);
-    writer.limit_turns(TURN_BYTES);
     inbox.opened(id, open.outlet.clone());
     tokio::select! {
         result = read_requests(&open, &guest, &mut reader) => result,

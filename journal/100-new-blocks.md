@@ -23,7 +23,22 @@ deleting its predecessor kept the disk busy for about 60 ms, since the filesyste
   had also counted as idle.
 - **The floor's file grows** (5eccd7a). It went round in 4 GB, and so never met the slow periods.
 
-RESULTS
+## Measured
+
+`embedps bench --workers 6`, which is 0.64 million rows a second. Each run kept the promises, and all 24 replicas completed a checkpoint in it.
+
+| | slow periods | p99 step wait, ms | p99 acknowledgement, ms | elections | disk bytes a row | server ns a row |
+|---|---|--:|--:|--:|--:|--:|
+| before, a new cluster, 100 s | 39 and 21 s | **6,486** | **2,835** | 3 | 961 | 1,745 |
+| after, a new cluster, 80 s | 30 and 15 s | 8.9 | **365** | 3 | 982 | 1,820 |
+| after, a new cluster on another machine, 90 s | none | 6.5 | 26 | 0 | 1,004 | 1,919 |
+| three more runs of 90 s on that cluster | none | 7.2, 7.9, 6.7 | 28, 27, 27 | 0 | 961 | 2,065, 2,055, 1,984 |
+
+The logs took 44 GB, and a restart 9.1 s. So the load is sustained three times of three **on a cluster whose logs have stopped growing, and once of twice on a new one.** The machine of the good runs had no slow period
+even while its logs grew, so they do not show that the changes were needed there. In a slow period the log alone takes 460 MB/s, which is about all there is, so a new cluster will miss now and then. The first two rows predate the fix for
+needless elections (f9fcfff).
+
+The same load in memory cost 1,297 ns a row, in 20 s on the machine of the second row, with few checkpoints. So **the disk costs about 520 ns more, where the target is 250.**
 
 ## Where the bytes go
 

@@ -23,7 +23,7 @@ The p99 waits of `--workload bursts`, in ms, with 48 workers in memory and 32 on
 | that, and clients' connections read 64 KiB in a turn, in place of 1 MiB | 31, 33 | **444, 426** | 21 | 278 |
 
 - **Kept,** since it took the time in the node down to 5 or 6 ms, and cost the large steps nothing that shows. Pulls that are passed see more pushes, never fewer. With several threads nothing changes.
-- **Shorter turns** meet the target, but large steps wait four times as long in memory, and 6% fewer rows get through. Turns of 256 KiB in both directions (TURNS, removed again) gained nothing on a busy machine.
+- **Shorter turns** meet the target, but large steps wait four times as long in memory, and 6% fewer rows get through. Turns of 256 KiB in both directions (c1bd796, removed again) gained nothing on a busy machine.
 - **Two large transfers at a time,** for reading and for writing, doubled the large pulls' p99 there, and was never committed.
 
 All this predates letting in one large request at a time (6f8f49a), which also shortens the rounds. The two have not been timed together.

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use embedps_protocol::{Answer, Op, PushTag, Role, SessionId, ShardId};
-use embedps_table::batch;
+use embedps_protocol::{Answer, CutStep, Op, PushTag, Role, SessionId, ShardId, WriterOp, WriterState};
+use embedps_table::{TableId, batch};
 
 use crate::harness::{Cluster, MIB, PATIENCE, scaled};
 
@@ -126,4 +126,48 @@ async fn pulls_that_were_held_must_find_room_for_their_rows() {
     }
     let gathered_bytes = cluster.report(0).await.counters.pulled_rows * 4096;
     assert!(gathered_bytes < 10 * 32 * MIB, "{} MiB were gathered in ten goes", gathered_bytes / MIB);
+}
+
+#[tokio::test]
+async fn a_cut_takes_no_memory_for_the_tables_that_it_named_in_vain() {
+    let mut cluster = Cluster::start(3, 1, 256 * MIB).await;
+    // The leader keeps the entries for it.
+    cluster.nodes.kill(2).unwrap();
+    // Each takes one byte in the request, and eight in memory.
+    let step = CutStep::Take { key: 0, tables: vec![TableId(0); 60_000] };
+    for _ in 0..100 {
+        cluster.insist(SHARD, Role::Train, vec![Op::Cut { shard: SHARD, step: step.clone() }; 8]).await;
+    }
+    cluster.nodes.restart(2).unwrap();
+    cluster.assert_within_memory().await;
+}
+
+#[tokio::test]
+async fn small_questions_about_a_large_writer_stay_within_the_limit() {
+    let mut cluster = Cluster::start(3, 1, 256 * MIB).await;
+    // A token could get there too, with a batch for each of as many tables.
+    let positions = (0..4096).map(|nth| (TableId(u64::MAX - nth), 1)).collect();
+    let writers = vec![WriterState { name: "w".into(), holder: None, positions }];
+    let op = |op| Op::Writers { shard: SHARD, op };
+    let raised = cluster.insist(SHARD, Role::Owner, vec![op(WriterOp::Raise { writers })]).await;
+    assert!(matches!(raised[..], [Answer::Writers(_)]), "{raised:?}");
+    let leader = cluster.leader(SHARD).await;
+    let mut trainers = Vec::new();
+    for _ in 0..20 {
+        trainers.push(cluster.dial(leader, Role::Train).await);
+    }
+    // So that all that is let into the log is then applied at once.
+    let followers = (0..3).filter(|node| *node != leader);
+    followers.clone().for_each(|node| cluster.nodes.pause(node).unwrap());
+    for _ in 0..300 {
+        for trainer in &mut trainers {
+            trainer.send(op(WriterOp::Look { name: "w".into() })).await;
+        }
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    followers.for_each(|node| cluster.nodes.resume(node).unwrap());
+    cluster.insist(SHARD, Role::Train, vec![op(WriterOp::Look { name: "w".into() })]).await;
+    // At least half of the limit is for rows, and there are none.
+    let peak_bytes = cluster.report(leader).await.counters.peak_resident_bytes;
+    assert!(peak_bytes < 128 * MIB, "the leader has taken {} MiB", peak_bytes / MIB);
 }

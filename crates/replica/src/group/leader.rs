@@ -245,8 +245,14 @@ impl Replica {
             }
             match entry {
                 Ok((command, payload)) => {
+                    // The answers to all that is let in may be made at once.
+                    let answer_bytes = match &command {
+                        Command::Writers { op, .. } => self.state.writers.answer_bytes(op),
+                        _ => 0,
+                    };
                     // A repeat has left its rows behind, and must not take the place of a new push.
-                    let cost_bytes = REQUEST_COST_BYTES + command.extra_bytes() + payload.len();
+                    let cost_bytes =
+                        REQUEST_COST_BYTES + command.extra_bytes() + payload.len() + answer_bytes;
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
                     leader.majority.send(cx.now, index, cost_bytes);

@@ -170,6 +170,8 @@ impl Node {
                     tables.sort_unstable();
                     tables.dedup();
                     tables.retain(|id| map.tables.get(*id).is_some());
+                    // The log counts an entry by what it holds, and not by what it has room for.
+                    tables.shrink_to_fit();
                 }
                 command(shard, Command::Cut(step))
             }

@@ -75,6 +75,17 @@ impl Writers {
         later.map(|(name, writer)| writer.state(name))
     }
 
+    /// About what the answer to this request will take.
+    pub(crate) fn answer_bytes(&self, op: &WriterOp) -> usize {
+        match op {
+            WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
+                self.by_name.get(name).map_or(0, |writer| size_of_val(&*writer.positions))
+            }
+            WriterOp::List { .. } => PAGE_BYTES,
+            WriterOp::Raise { .. } => 0,
+        }
+    }
+
     /// Carries out the entry at `index`.
     pub(crate) fn apply(&mut self, index: u64, op: &WriterOp, max_bytes: u32) -> Result<WriterPage, Refusal> {
         self.max_bytes = max_bytes as usize;

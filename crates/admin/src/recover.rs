@@ -10,7 +10,8 @@ use tokio::time::{Instant, sleep};
 use crate::ask::{SLOW, excuse};
 use crate::text::group_names;
 use crate::{
-    Admin, Error, Force, RETRY_PAUSE, RecoveryPlan, Restart, Silences, Status, Survey, without_repeats,
+    Admin, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryPlan, Restart, Silences, Status, Survey,
+    without_repeats,
 };
 
 /// Together, several times the longest election.
@@ -47,7 +48,7 @@ impl Admin {
         }
     }
 
-    /// Starts the plan's groups anew, and waits until they serve. **It may lose acknowledged pushes.**
+    /// Starts the plan's groups anew, and waits until they serve and the map says so. **It may lose acknowledged pushes.**
     pub async fn recover(
         &self,
         plan: &RecoveryPlan,
@@ -89,7 +90,15 @@ impl Admin {
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
-            let idle = status.groups().filter(|group| !group.serving || group.leader.is_none());
+            let works = |group: &GroupStatus| group.serving && group.leader.is_some();
+            // A catalog that is down can record nothing, and the shards do not need it to serve.
+            let is_unrecorded = |id| {
+                let history = survey.map.placement(id).map(|placement| placement.members.history.id);
+                let replaces =
+                    |it: &Restart| it.shard == id && history.is_some_and(|old| it.replaces.contains(&old));
+                works(&status.catalog) && plan.restarts.iter().any(replaces)
+            };
+            let idle = status.groups().filter(|group| !works(group) || is_unrecorded(group.id));
             let idle: Vec<_> = idle.map(|group| group.id).filter(|id| ids.contains(id)).collect();
             let halted: Vec<_> = status.groups().filter(|group| group.halted).map(|group| group.id).collect();
             if halted.iter().any(|id| ids.contains(id)) {

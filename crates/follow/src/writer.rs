@@ -82,7 +82,7 @@ pub(crate) fn histories(map: &ClusterMap) -> u64 {
     map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.members.history.id.0))
 }
 
-/// A shard that has been recovered serves before the map says so. So this waits until every shard agrees with the map.
+/// A shard that has been recovered serves before the map says so, while `recover` still runs. So this waits until every shard agrees with the map.
 async fn present_histories(client: &Client, admin: &Admin) -> Result<u64, Error> {
     let began = Instant::now();
     loop {

@@ -1,5 +1,8 @@
 //! Nodes come and go, and no push is lost or doubled.
 
+use embedps_admin::Admin;
+use embedps_net::Credentials;
+
 use crate::harness::{Cluster, assert_fails};
 
 #[test]
@@ -80,4 +83,22 @@ fn a_lost_majority_refuses_until_the_loss_is_accepted() {
     cluster.nodes.add_node().unwrap();
     cluster.wait_until_settled();
     cluster.assert_pushes(2);
+}
+
+#[tokio::test]
+async fn the_map_shows_the_new_histories_when_recover_returns() {
+    let mut cluster = Cluster::start(3, "");
+    let admin = Admin::new(cluster.nodes.addresses().to_vec(), Credentials::default());
+    let histories = async || {
+        let map = admin.survey().await.unwrap().map;
+        Vec::from_iter(map.placements().map(|(_, placement)| placement.members.history.id))
+    };
+    cluster.wait_until_settled();
+    let before = histories().await;
+    for node in [0, 1] {
+        cluster.nodes.wipe(node).unwrap();
+        cluster.nodes.restart(node).unwrap();
+    }
+    cluster.succeeds("recover --yes --timeout 60");
+    assert!(histories().await.iter().all(|history| !before.contains(history)), "the map has an old history");
 }

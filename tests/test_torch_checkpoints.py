@@ -104,3 +104,25 @@ def test_a_checkpoint_with_a_damaged_dense_half_restores_nothing(
         with pytest.raises(embedps.SnapshotError, match="dense half is unfinished or damaged"):
             load(trainer.everything(), tmp_path, client)
         assert (trainer.rows.table.pull(IDS.numpy()) == rows).all() and trainer.model[1].weight.equal(weights)
+
+
+def test_a_load_that_fails_for_either_half_leaves_the_other_alone(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    trainer = Trainer(client, name)
+    trainer.train(1)
+    save(trainer.everything(), tmp_path, client, tables=[name]).result(PATIENCE_S)
+    trainer.train(1)
+    client.flush(PATIENCE_S)
+    rows, weights = trainer.rows.table.pull(IDS.numpy()), trainer.model[1].weight.clone()
+
+    for unfit in {"model": nn.Sequential(trainer.rows, nn.Linear(4, 2))}, {"other": torch.zeros(1)}:
+        with pytest.raises(embedps.SnapshotError, match="nothing was restored: the dense half does not fit"):
+            load(unfit, tmp_path, client)
+        assert (trainer.rows.table.pull(IDS.numpy()) == rows).all()
+
+    file = next(tmp_path.glob("rows-*.parquet"))
+    file.write_bytes(file.read_bytes()[::-1])
+    with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*checksum"):
+        load(trainer.everything(), tmp_path, client)
+    assert trainer.model[1].weight.equal(weights), "the dense half was loaded without its rows"

@@ -4,6 +4,7 @@ The dense ones go through `torch.distributed.checkpoint`, into a subfolder with 
 snapshot's manifests name it, so the two halves of different saves are never taken for a pair.
 """
 
+import dataclasses
 import hashlib
 import json
 import os
@@ -75,15 +76,12 @@ def load(
 ) -> Any:
     """Loads `state_dict` in place and restores the rows. Returns the metadata. Every rank must call it.
 
-    Rank 0 restores, and needs the cluster's secret. If that fails the tables are as before, but `state_dict`
-    has been loaded.
+    Rank 0 restores, and needs the cluster's secret. If either half is damaged, or does not fit, both
+    `state_dict` and the tables stay as they were.
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.
     """
-    from torch.distributed.checkpoint.api import CheckpointException
-    from torch.distributed.checkpoint.state_dict_loader import load as load_dense
-
     ranks, timeout = _Ranks(process_group), as_seconds(timeout)
 
     def prepare() -> tuple[str, str]:
@@ -100,17 +98,39 @@ def load(
             renew(client._connection, table._native)
 
     metadata, dense = ranks.together(prepare)
+    # Neither half can be undone. The dense one can be tried out, and so comes last.
+    _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=True)
+    ranks.together(lambda: client.restore(path, timeout) if ranks.own == 0 else None)
+    _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=False)
+    ranks.together(renew_all)
+    return json.loads(metadata)
+
+
+def _load_dense(state_dict: dict[str, Any], folder: str, process_group: Any, is_trial: bool) -> None:
+    """A trial compares the names and shapes, and changes nothing."""
+    from torch.distributed.checkpoint.api import CheckpointException
+    from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
+    from torch.distributed.checkpoint.planner import LoadPlan
+    from torch.distributed.checkpoint.state_dict_loader import load as load_dense
+    from torch.distributed.checkpoint.stateful import Stateful
+
+    class ReadsNothing(DefaultLoadPlanner):
+        def finish_plan(self, new_plan: LoadPlan) -> LoadPlan:
+            return dataclasses.replace(new_plan, items=[])
+
+    planner, failure = None, "the rows are restored, but the dense half could not be loaded; call load again"
+    if is_trial:
+        planner, failure = ReadsNothing(), "nothing was restored: the dense half does not fit"
+        # In one order on all ranks, since `state_dict()` may be a collective call.
+        state_dict = {
+            key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
+        }
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled|load_state_dict restores no rows")
         try:
-            load_dense(state_dict, checkpoint_id=os.path.join(path, dense), process_group=process_group)
+            load_dense(state_dict, checkpoint_id=folder, planner=planner, process_group=process_group)
         except CheckpointException as error:
-            raise SnapshotError(
-                f"no rows were restored, as the dense half cannot be loaded: {error}"
-            ) from error
-    ranks.together(lambda: client.restore(path, timeout) if ranks.own == 0 else None)
-    ranks.together(renew_all)
-    return json.loads(metadata)
+            raise SnapshotError(f"{failure}: {error}") from error
 
 
 class _Dense:

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -421,6 +422,9 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
         "is missing or has the wrong size": lambda: next(bad.glob(last)).unlink(),
         "part 1/2 is missing": (bad / manifest).unlink,
         "cannot be used": lambda: flip(bad / manifest),
+        "has been changed": lambda: (bad / manifest).write_text(
+            (good / manifest).read_text().replace('"admission"', '"admisrion"')
+        ),
         "different metadata": take_later_part,
         "no finished snapshot": lambda: shutil.rmtree(bad),
     }
@@ -527,3 +531,64 @@ def test_a_process_finishes_its_snapshot_before_it_exits(
     )
     subprocess.run([sys.executable, "-c", script], env=cluster.environment, check=True)
     assert client.restore(tmp_path) == 7
+
+
+def test_no_row_expires_while_its_table_is_being_restored(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    cluster, lifetime = start_cluster(1, replicas=1), embedps.Lifetime(expire_after=5)
+    with cluster.connect() as client:
+        tables = [client.table(name, 4, lifetime=lifetime) for name in "ab"]
+        for table in tables:
+            count(table)
+        client.snapshot(remote).result(PATIENCE_S)
+        for table in tables:
+            client.drop_table(table.name)
+        eventually(lambda: stored_rows(cluster) == 0, "the dropped rows to be freed")
+
+        # The listing, the manifest, and the first table's files.
+        s3.hang_after(2 + 4)
+        with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as restore:
+            try:
+                eventually(lambda: stored_rows(cluster) == len(IDS), "the first table to be loaded")
+                time.sleep(8)
+                assert stored_rows(cluster) == len(IDS), "rows have expired before anybody could push to them"
+            finally:
+                s3.wake.set()
+        assert restore.returncode == 0
+        eventually(lambda: stored_rows(cluster) == 0, "the restored rows to expire")
+
+
+def test_what_a_killed_restore_has_left_lets_no_other_fill_a_node(
+    s3: S3, remote: str, start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    node = cluster.nodes[0]
+    with cluster.connect() as client:
+        client.snapshot(remote, tables=counters(client)).result(PATIENCE_S)
+        wide = client.table("wide", 1024)
+        for chunk in np.array_split(np.arange(node.status()["memory_limit_bytes"] * 3 // 5 // 4096), 40):
+            count(wide, chunk).result(PATIENCE_S)
+        client.snapshot(tmp_path).result(PATIENCE_S)
+        s3.hang_after(2)
+        with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as killed:
+            assert s3.hangs.wait(PATIENCE_S)
+            killed.kill()
+        with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*drop the old tables first"):
+            client.restore(tmp_path)
+    assert "at the memory limit" not in node.log.read_text()
+
+
+def test_a_restore_waits_for_the_catalog_by_its_own_timeout(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster()
+    with cluster.connect() as client:
+        client.snapshot(tmp_path, tables=counters(client)).result(PATIENCE_S)
+    for node in cluster.nodes[1:]:
+        node.kill()
+    began = time.monotonic()
+    assert (
+        "nothing was restored" in cluster.run("restore", str(tmp_path), "--timeout", "1", check=False).stderr
+    )
+    assert time.monotonic() - began < 20, "it has waited as long as the commands that have no timeout"

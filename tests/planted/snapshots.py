@@ -62,6 +62,16 @@ BUGS = [
         RustTest(STEPS, AT_ONCE, "an old table stays"),
     ),
     Bug(
+        "staged-rows-expire",
+        "Rows expire while a restore is still loading their table.",
+        [Edit(f"{GROUP}/vetting.rs", "it.staged.is_some()", "@ && false")],
+        PythonTest(
+            "tests/test_snapshots.py",
+            "test_no_row_expires_while_its_table_is_being_restored",
+            "rows have expired",
+        ),
+    ),
+    Bug(
         "late-restore-step",
         "A late copy of a restore's first step empties what a later restore has loaded.",
         [Edit(STEPS, "if tables_version == set.version", "if tables_version <= set.version")],

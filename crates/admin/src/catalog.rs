@@ -113,8 +113,12 @@ impl Admin {
     }
 
     pub(crate) async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
-        let (map, op) = (self.any_map().await?, Op::LatestMap { have: 0 });
-        match self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await? {
+        self.latest_map_within(CATALOG_PATIENCE).await
+    }
+
+    pub(crate) async fn latest_map_within(&self, patience: Duration) -> Result<Arc<ClusterMap>, Error> {
+        let deadline = Instant::now() + patience;
+        match self.ask_catalog(self.any_map().await?, Op::LatestMap { have: 0 }, deadline).await? {
             Answer::Map(MapUpdate::Whole(map)) => Ok(map),
             _ => Err(Error::Invalid("the catalog answered with something else than its map".into())),
         }

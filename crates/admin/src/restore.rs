@@ -29,22 +29,44 @@ pub struct Staged<'a> {
 }
 
 impl Admin {
+    /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
+    pub async fn stage(
+        &self,
+        tables: Vec<(String, TableSpec, f32)>,
+        patience: Duration,
+    ) -> Result<Staged<'_>, Error> {
+        let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
+        let mut staged = Staged { admin: self, key, map: self.latest_map_within(patience).await?, patience };
+        while staged.tables().next().is_none() {
+            if Instant::now() > deadline {
+                return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
+            }
+            let tables_version = staged.map.tables.version;
+            staged.tell(Some(RestoreStep::Begin { key, tables_version, tables: tables.clone() })).await?;
+            staged.map = self.latest_map_within(patience).await?;
+        }
+        Ok(staged)
+    }
+}
+
+impl Staged<'_> {
+    /// In the order in which they were given.
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.map.tables.staged_by(self.key)
+    }
+
     /// Fails if so many more bytes of rows would fill a node, which would then refuse everybody's pushes.
     pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
         if self.check_room_now(bytes).await.is_ok() {
             return Ok(());
         }
-        // The nodes may have yet to hear that the old tables were dropped.
+        // The nodes may have yet to hear that the old tables were dropped, or those of another restore.
         sleep(DROP_TIME).await;
         self.check_room_now(bytes).await
     }
 
     async fn check_room_now(&self, bytes: u64) -> Result<(), Error> {
-        let Survey { map, reports, .. } = self.survey_from(self.latest_map().await?).await;
-        // What another restore has loaded is about to be freed.
-        if map.tables.visible().count() < map.tables.tables.len() {
-            return Ok(());
-        }
+        let Survey { map, reports, .. } = self.admin.survey_from(self.map.clone()).await;
         for (node, report) in &reports {
             let shards = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG).count();
             let needed_bytes = (bytes / map.shards.len() as u64).saturating_mul(shards as u64);
@@ -59,32 +81,6 @@ impl Admin {
             }
         }
         Ok(())
-    }
-
-    /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
-    pub async fn stage(
-        &self,
-        tables: Vec<(String, TableSpec, f32)>,
-        patience: Duration,
-    ) -> Result<Staged<'_>, Error> {
-        let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
-        let mut staged = Staged { admin: self, key, map: self.latest_map().await?, patience };
-        while staged.tables().next().is_none() {
-            if Instant::now() > deadline {
-                return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
-            }
-            let tables_version = staged.map.tables.version;
-            staged.tell(Some(RestoreStep::Begin { key, tables_version, tables: tables.clone() })).await?;
-            staged.map = self.latest_map().await?;
-        }
-        Ok(staged)
-    }
-}
-
-impl Staged<'_> {
-    /// In the order in which they were given.
-    pub fn tables(&self) -> impl Iterator<Item = &Table> {
-        self.map.tables.staged_by(self.key)
     }
 
     /// Gives each shard its writers' positions in the tables.
@@ -123,7 +119,7 @@ impl Staged<'_> {
     /// whether they are in place.
     pub async fn finish(&self) -> Result<Option<Vec<Table>>, Error> {
         self.tell(Some(RestoreStep::Finish { key: self.key })).await?;
-        let map = self.admin.latest_map().await?;
+        let map = self.admin.latest_map_within(self.patience).await?;
         // Somebody may have dropped one since.
         let placed: Vec<_> = self.tables().filter_map(|table| map.tables.get(table.id)).cloned().collect();
         Ok(Some(placed).filter(|placed| !placed.is_empty()))

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use embedps_table::{Table, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 use crate::Part;
@@ -156,17 +157,30 @@ impl<T: Subject> Manifest<T> {
     }
 
     fn parse(name: &str, json: impl Read) -> Result<Self> {
-        let mut manifest: Self = serde_json::from_reader(json)?;
+        let found: Value = serde_json::from_reader(json)?;
+        let mut manifest = Self::deserialize(&found)?;
         ensure!(
             manifest.format == FORMAT,
             "its format is {}; use the embedps that wrote it",
             manifest.format
         );
         let checksum = std::mem::take(&mut manifest.sha256);
-        let is_intact = checksum == manifest.checksum()?;
+        // The checksum covers only what has been understood.
+        let is_intact =
+            checksum == manifest.checksum()? && has_only_keys_of(&found, &serde_json::to_value(&manifest)?);
         let is_in_place = name == manifest.part.manifest_name() || name == manifest.part.choice_name();
         ensure!(is_intact && is_in_place, "it has been changed");
         Ok(manifest)
+    }
+}
+
+fn has_only_keys_of(found: &Value, known: &Value) -> bool {
+    match found {
+        Value::Object(fields) => {
+            fields.iter().all(|(key, it)| known.get(key).is_some_and(|known| has_only_keys_of(it, known)))
+        }
+        Value::Array(items) => items.iter().enumerate().all(|(at, it)| has_only_keys_of(it, &known[at])),
+        _ => true,
     }
 }
 

@@ -13,7 +13,7 @@ use crate::Job;
 use crate::columns::Widths;
 use crate::folder::Folder;
 use crate::import::{Source, load};
-use crate::manifest::{Described, Listed, Manifest};
+use crate::manifest::{Listed, Manifest};
 use crate::positions::ShardPositions;
 use crate::snapshot::{Notes, Snapshot};
 
@@ -38,11 +38,6 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
         positions.check_agreement().context(UNCHANGED)?;
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
-    let bytes = |it: &Described| {
-        let rows = files_of(&parts, &it.table).fold(0, |sum, file| file.rows.saturating_add(sum));
-        rows.saturating_mul(it.definition.row_memory_bytes())
-    };
-    job.admin.check_room(tables.iter().map(bytes).fold(0, u64::saturating_add)).await.context(UNCHANGED)?;
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
     let staged = job.admin.stage(tables, job.patience).await.context(UNCHANGED)?;
 
@@ -99,6 +94,12 @@ async fn load_all(
     positions: &ShardPositions,
     staged: &Staged<'_>,
 ) -> Result<u64> {
+    let bytes = |table: &Table| {
+        let rows = files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
+        rows.saturating_mul(table.spec.row_memory_bytes())
+    };
+    // Only now, because staging has freed what an earlier restore had loaded.
+    staged.check_room(staged.tables().map(bytes).fold(0, u64::saturating_add)).await?;
     staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
     let mut all_rows = 0;
     for table in staged.tables() {
@@ -120,6 +121,7 @@ mod tests {
 
     use super::*;
     use crate::Part;
+    use crate::manifest::Described;
 
     async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
         let path = tempfile::tempdir().unwrap();

@@ -105,6 +105,10 @@ impl Replica {
             return;
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };
+        // No push can keep a row alive while its table is being restored.
+        if self.state.tables.tables.iter().any(|it| it.staged.is_some() && it.spec.expire_after_s.is_some()) {
+            return;
+        }
         let (age_s, leader) = (self.state.age_s, self.leader_mut());
         if let Some(sweep) = leader.aging.poll(cx.now, age_s, rows, leader.oldest_unanswered()) {
             self.propose(cx, Command::Sweep(sweep), Bytes::new());

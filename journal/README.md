@@ -102,6 +102,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [087: A snapshot is a cut in each shard's log](087-cuts.md)
 - [088: A restore loads hidden tables, and swaps them in the catalog](088-restore.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
+- [090: What a second reader found in snapshots, restores, writers and following](090-review-of-a-models-life.md)
 - [091: A silence is bounded, and leaves a trace](091-silences.md)
 - [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
 - [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)

@@ -33,3 +33,17 @@ only four can be saved up. The fifth waits 15 ms.
 
 Sixteen is the better design, but that story shows a gap which has to be closed first. A node that only just keeps up may keep its shards, or lose them late. With ten seeds in
 place of its four, the story's two mildest cases fail 3 times of 20 with sixteen turns, **and as often with four.** No push waited over 0.4 s in those runs.
+
+## Faults
+
+These are of 30e2513, and [the benchmarks](../docs/benchmarks.md#what-does-a-failing-server-cost) have the table and the commands. A kill, a pause and a cut met the targets in three runs of three,
+on disk and in memory, and so did a slowed node in memory. **A slowed node on disk missed them in twelve of twelve:**
+
+| elections | longest step wait, ms | longest acknowledgement, ms |
+|---|---|---|
+| none | 2,063 / 652 / 1,532 / 561 / 1,908 | 2,751 / 2,157 / 2,606 / 1,976 / 2,686 |
+| two | 742 / 17 / 13 / 114 / 733 / 1,456 / 229 | 2,340 / 1,528 / 1,185 / 1,712 / 2,235 / 2,807 / 1,827 |
+
+078's three good runs had three workers, and these have four. The cause is not measured. The suspect is the measure itself: a leader's delay counts an entry from
+when it enters the log, and grants let in only what the node can work off. So the backlog of a node that is just short of keeping up stays in its inbox and at the clients, where
+no delay counts it. The next thing to try is to count the age of the oldest request or offer in the inbox, while the node is saturated.

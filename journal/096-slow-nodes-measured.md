@@ -44,6 +44,9 @@ on disk and in memory, and so did a slowed node in memory. **A slowed node on di
 | none | 2,063 / 652 / 1,532 / 561 / 1,908 | 2,751 / 2,157 / 2,606 / 1,976 / 2,686 |
 | two | 742 / 17 / 13 / 114 / 733 / 1,456 / 229 | 2,340 / 1,528 / 1,185 / 1,712 / 2,235 / 2,807 / 1,827 |
 
-078's three good runs had three workers, and these have four. The cause is not measured. The suspect is the measure itself: a leader's delay counts an entry from
-when it enters the log, and grants let in only what the node can work off. So the backlog of a node that is just short of keeping up stays in its inbox and at the clients, where
-no delay counts it. The next thing to try is to count the age of the oldest request or offer in the inbox, while the node is saturated.
+078's three good runs had three workers and the whole table, and these have four. The cause is not established. Single runs on a shared machine give two leads:
+
+- **It may be a regression from [094](094-overload-is-not-slowness.md).** With no node ever saturated, two runs had longest acknowledgements of 567 and 757 ms. Four with the rule, at
+  three or four workers, had 1,420 to 2,708, though the machine was busier then.
+- A leader's delay counts an entry from when it enters the log, and grants let in only what the node can work off. So a backlog stays in the inbox, where no delay counts it.
+  Counting the inbox's oldest request or offer while the node is saturated gave 969 ms, in one run.

@@ -15,7 +15,6 @@ mod lag;
 mod latency;
 mod map;
 mod nodes;
-mod precedence;
 mod pull;
 mod push;
 mod routes;
@@ -35,7 +34,6 @@ use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
 pub use self::nodes::Pace;
-use self::precedence::Precedence;
 use self::pull::Pulls;
 use self::push::Pushes;
 pub use self::tables::TableCall;
@@ -107,7 +105,6 @@ pub struct Core {
     pushes: Pushes,
     tables: TableCalls,
     writers: WriterCalls,
-    precedence: Precedence,
     closed: bool,
     /// Why it takes no more calls, though it is open.
     misdirected: Option<String>,
@@ -124,7 +121,6 @@ impl Core {
             pushes: Pushes::default(),
             tables: TableCalls::default(),
             writers: WriterCalls::default(),
-            precedence: Precedence::default(),
             closed: false,
             misdirected: None,
         }
@@ -155,7 +151,6 @@ impl Core {
     /// Starts a pull, which ends in [`Output::Pulled`].
     pub fn pull(&mut self, now: Time, plan: &PullPlan, skip: Skip, timeout: Duration) -> CallId {
         let call = self.begin(now);
-        self.precedence.pull_began(now, call);
         match self.check(&plan.tables) {
             Ok(()) => self.pulls.start(&mut self.cx, call, plan, skip, now + timeout),
             Err(error) => self.cx.outputs.push(Output::Pulled(call, Err(error))),
@@ -169,10 +164,7 @@ impl Core {
     pub fn push(&mut self, now: Time, plan: &PushPlan, skip: Skip) -> Result<(CallId, Vec<Outage>), Error> {
         let call = self.begin(now);
         self.check(&plan.tables)?;
-        let skipped = self.pushes.admit(&mut self.cx, call, plan, skip)?;
-        let bytes = plan.parts.iter().map(|(_, batch)| batch.len()).sum();
-        self.precedence.push_began(now, bytes);
-        Ok((call, skipped))
+        Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip)?))
     }
 
     /// Starts a call to the catalog, which ends in [`Output::Tables`].
@@ -211,7 +203,6 @@ impl Core {
     pub fn close(&mut self, now: Time) {
         self.cx.now = now;
         self.closed = true;
-        self.precedence.release();
         self.pulls.close(&mut self.cx);
         self.pushes.close(&mut self.cx);
         self.tables.close(&mut self.cx);
@@ -313,13 +304,12 @@ impl Core {
                 cx.timers.set(task, next.max(now + Duration::from_micros(1)));
             }
         }
-        self.precedence.filter(now, &mut cx.outputs);
         cx.outputs.drain(..)
     }
 
     /// When to poll next if nothing else happens.
     pub fn next_tick(&self) -> Option<Time> {
-        self.cx.timers.next().into_iter().chain(self.precedence.deadline()).min()
+        self.cx.timers.next()
     }
 
     /// What the client has done so far.

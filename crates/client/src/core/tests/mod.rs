@@ -6,7 +6,6 @@ mod crowd;
 mod detour;
 mod entry;
 mod many_faults;
-mod precedence;
 mod pulls;
 mod pushes;
 mod slow_link;

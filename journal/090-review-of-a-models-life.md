@@ -13,6 +13,7 @@ Each of these had a test that failed first.
 | A paused leader cost the cut a timeout of 5 s. | The other voters are asked after 100 ms, and the first request stays under way. With one of three nodes paused just before the call, the cut took 0.47 to 0.58 s in three runs. | A shorter timeout would take a second cut on a leader that is only slow. |
 | `embedps.torch.load` loaded the dense half before the rows could fail. | A planner that reads nothing tries the names and shapes, then come the rows, and then the dense half. | A copy to go back to would double the dense memory. |
 | `recover` returned before the map showed the new histories. | It waits for that, unless the catalog is down. | The follower still asks the shards, because it can meet a recovered one while the command runs. |
+| A `recover` during a restore lost staged rows or writers' positions unnoticed, if the client sent that shard nothing more. Half a table was put in place, with success. | The restore asks every shard for its history before it loads, before the catalog's change and after it, and fails if one differs. | The catalog could drop staged tables when it records a new history, but a recovered shard serves before that. No check can keep a `recover` from falling just before the change. That is no different from one just after it, and the third check reports it. |
 
 **The floor of 64 MiB stays,** though it passes a fifth on a node with under 320 MiB of rows. One step can change every row of a small table, so without it
 no snapshot of such a table would survive training. The bound is there to protect the node, and the floor counts only as far as the memory limit leaves room.

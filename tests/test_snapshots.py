@@ -485,6 +485,52 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
     cluster.verify()
 
 
+@pytest.mark.parametrize("in_last_step", [False, True])
+def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
+    s3: S3, remote: str, start_cluster: StartCluster, in_last_step: bool
+) -> None:
+    cluster = start_cluster(3, shards=2, replicas=1)
+    lost, catalog = cluster.leader(0), cluster.catalog_leader()
+    assert len({lost, catalog, cluster.leader(1)}) == 3
+    with cluster.connect() as client:
+        first, second = client.table("a", 4), client.table("b", 4)
+        elsewhere = IDS[second.shard_of(IDS) == 1]
+        count(first)
+        count(second, elsewhere)
+        client.snapshot(remote).result(PATIENCE_S)
+        for name in "ab":
+            client.drop_table(name)
+    eventually(lambda: stored_rows(cluster) == 0, "the dropped rows to be freed")
+
+    # The listing, the manifest, and the first table's files.
+    s3.hang_after(2 + 2)
+    command = [PROGRAM, "restore", remote]
+    with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as restore:
+        try:
+            eventually(lambda: stored_rows(cluster) == len(IDS), "the first table to be loaded")
+            time.sleep(1)  # for the acknowledgements
+            if in_last_step:
+                catalog.pause()
+                s3.wake.set()
+                time.sleep(3)
+            lost.wipe()
+            lost.start()
+            catalog.resume()
+            cluster.run("recover", "--yes")
+        finally:
+            s3.wake.set()
+        _, said = restore.communicate(timeout=PATIENCE_S)
+    assert restore.returncode == 1, "a half-loaded table passes for restored"
+    assert "shard 0 has been through" in said
+    # On a loaded machine, the restore may not have got as far as its last step.
+    is_in_place = in_last_step and "the tables are in place" in said
+    assert ("nothing was restored" in said) != is_in_place, "a half-loaded table was put in place"
+    with cluster.connect() as client:
+        assert list(client.tables()) == (["a", "b"] if is_in_place else [])
+        client.restore(remote)
+        assert counts(client.table("a")) == {1}
+
+
 def test_a_restore_that_would_fill_a_node_is_not_begun(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
     node = cluster.nodes[0]

@@ -6,6 +6,7 @@ STEPS = "crates/protocol/src/snapshot.rs"
 RESTORE = "crates/export/src/restore.rs"
 POSITIONS = "crates/export/src/positions.rs"
 AS_THEY_WERE = RustTest("crates/table/tests/frozen.rs", "frozen_rows_are_read_as_they_were", "have changed")
+RECOVERED = "test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows"
 AT_ONCE = "staged_tables_are_hidden_until_all_take_their_places_at_once"
 
 BUGS = [
@@ -70,6 +71,18 @@ BUGS = [
             "test_no_row_expires_while_its_table_is_being_restored",
             "rows have expired",
         ),
+    ),
+    Bug(
+        "restore-outlives-recover",
+        "A restore puts its tables in place though a shard has lost their rows in a `recover`.",
+        [Edit(RESTORE, "staged.check_histories().await?;", "")],
+        PythonTest("tests/test_snapshots.py", RECOVERED, "was put in place"),
+    ),
+    Bug(
+        "recover-in-last-step",
+        "A restore reports success though a shard was recovered during its last step.",
+        [Edit(RESTORE, "staged.check_histories().await.context(", "Some(()).context(")],
+        PythonTest("tests/test_snapshots.py", RECOVERED, "passes for restored"),
     ),
     Bug(
         "late-restore-step",

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{ClusterMap, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState};
+use embedps_protocol::{
+    ClusterMap, HistoryId, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState,
+};
 use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -25,6 +27,8 @@ pub struct Staged<'a> {
     admin: &'a Admin,
     key: u64,
     map: Arc<ClusterMap>,
+    /// Of each shard, before anything was loaded.
+    histories: Vec<HistoryId>,
     patience: Duration,
 }
 
@@ -35,8 +39,10 @@ impl Admin {
         tables: Vec<(String, TableSpec, f32)>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
+        let map = self.latest_map_within(patience).await?;
+        let histories = self.histories(&map, patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
-        let mut staged = Staged { admin: self, key, map: self.latest_map_within(patience).await?, patience };
+        let mut staged = Staged { admin: self, key, map, histories, patience };
         while staged.tables().next().is_none() {
             if Instant::now() > deadline {
                 return Err(Error::TimedOut { what: "the catalog", why: "its tables keep changing".into() });
@@ -46,6 +52,13 @@ impl Admin {
             staged.map = self.latest_map_within(patience).await?;
         }
         Ok(staged)
+    }
+
+    /// Asks the shards, because one that has been recovered serves before the map says so.
+    async fn histories(&self, map: &Arc<ClusterMap>, patience: Duration) -> Result<Vec<HistoryId>, Error> {
+        let asks = stream::iter(map.shard_ids())
+            .map(async |shard| Ok(self.scan(map.clone(), shard, patience).await?.history()));
+        asks.buffered(PARALLEL_REQUESTS).try_collect().await
     }
 }
 
@@ -98,6 +111,17 @@ impl Staged<'_> {
             Ok(())
         });
         asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
+    }
+
+    /// Fails if a shard has been recovered since the tables were staged, and so may have lost what it was given.
+    pub async fn check_histories(&self) -> Result<(), Error> {
+        let present = self.admin.histories(&self.map, self.patience).await?;
+        match present.iter().zip(&self.histories).position(|(now, then)| now != then) {
+            None => Ok(()),
+            Some(shard) => Err(Error::Invalid(format!(
+                "shard {shard} has been through an `embedps recover`, and may have lost some of the snapshot's rows"
+            ))),
+        }
     }
 
     /// Tells the catalog, for as long as it is awaited, that the tables are still wanted.

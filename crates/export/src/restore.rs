@@ -62,6 +62,8 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
     };
     let waiting = staged.await_shards(&tables).await;
     waiting.context("the tables are restored, but a shard has yet to hear of that")?;
+    // A shard can be recovered between its last answer and the catalog's change, and no rule of the catalog could see that.
+    staged.check_histories().await.context("the tables are in place, but may not be whole; run it again")?;
     Ok(Restored { metadata: notes.metadata.clone(), tables, rows })
 }
 
@@ -112,6 +114,8 @@ async fn load_all(
         job.client.losses().take().is_empty(),
         "a shard has lost some of the rows in an `embedps recover`"
     );
+    // The client hears of a loss only from a shard to which it sends more.
+    staged.check_histories().await?;
     Ok(all_rows)
 }
 

@@ -31,7 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 #[allow(missing_docs)]
 pub enum Error {
     #[error(
-        "this follower is fenced, because another has been started for a table of its own; that one goes on"
+        "this follower is fenced, because another has been started for a table of its own, or an `embedps recover` \
+         at --to has made a shard forget this one; start it again only if no other follower runs"
     )]
     Fenced,
     #[error("{0}")]

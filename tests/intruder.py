@@ -13,7 +13,7 @@ import pytest
 from cluster import Cluster
 from web import needs
 
-WIRE_VERSION = 6
+WIRE_VERSION = 7
 # The claims of crates/net/src/handshake.rs.
 AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5
 

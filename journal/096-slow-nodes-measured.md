@@ -44,9 +44,37 @@ on disk and in memory, and so did a slowed node in memory. **A slowed node on di
 | none | 2,063 / 652 / 1,532 / 561 / 1,908 | 2,751 / 2,157 / 2,606 / 1,976 / 2,686 |
 | two | 742 / 17 / 13 / 114 / 733 / 1,456 / 229 | 2,340 / 1,528 / 1,185 / 1,712 / 2,235 / 2,807 / 1,827 |
 
-078's three good runs had three workers and the whole table, and these have four. The cause is not established. Single runs on a shared machine give two leads:
+078's three good runs had three workers and the whole table, and these have four. Single runs on a shared machine gave two leads, and both were wrong:
 
 - **It may be a regression from [094](094-overload-is-not-slowness.md).** With no node ever saturated, two runs had longest acknowledgements of 567 and 757 ms. Four with the rule, at
   three or four workers, had 1,420 to 2,708, though the machine was busier then.
 - A leader's delay counts an entry from when it enters the log, and grants let in only what the node can work off. So a backlog stays in the inbox, where no delay counts it.
   Counting the inbox's oldest request or offer while the node is saturated gave 969 ms, in one run.
+
+## The cause
+
+A trace showed the slowed node saturated, at 110 to 170 thousandths of a core where its idle peers used 250. Its inbox was nearly always empty, and its delay could stay near
+50 ms, under the margin, while acknowledgements grew past a second. We infer that **the backlog waits at the workers,** held there by grants. In another run, a peer's delay of 39 ms,
+left from the preload, made most voters count as slow. That cost a second's wait, which began anew at each break.
+
+Switches in a throwaway commit compared the options on the quiet machine, with 2 million rows and 3.5 s of slowness:
+
+| | longest acknowledgement, ms | elections |
+|---|---|---|
+| 09de470 | 557 / 294 / 330 | 4 / 0 / 3 |
+| 23497f0 | 584 / 1,262 / 390 | 0 / 0 / 0 |
+| that, with no node ever saturated | 283 / 1,478 / 1,334 | 0 / 0 / 0 |
+| **A saturated leader that gets less CPU is judged by that beside idle heirs too, at a quarter of the margin** (kept) | 225 / 439 / 176 | 0 / 2 / 0 |
+| that, and its round trips explain less of its entries' age | 344 / 411 / 381 | 1 / 2 / 2 |
+
+So 094's rule is not the cause. 09de470 did meet the target, and three runs neither show a regression nor exclude one. We did not switch off 949e6a0 or the client's changes.
+Then the full command, in turns:
+
+| | longest step wait, ms | longest acknowledgement, ms |
+|---|---|---|
+| 23497f0 | 464 / 807 / 394 | 2,038 / 2,243 / 1,980 |
+| with the rule | 13 / 14 / 12 / 13 / 13 / 14 | 555 / 263 / 560 / 370 / 391 / 663 |
+
+Each had two elections. Three unpaced runs in memory had none, at 3.47, 3.58 and 3.19 million rows a second.
+
+**Left.** Pushes do not say how long they waited at their worker. If they did, the delay would count the whole backlog, whatever holds the node back.

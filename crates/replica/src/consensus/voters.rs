@@ -9,7 +9,7 @@ use crate::link::Health;
 /// A node is slow if its delay exceeds this many times its peers', by a margin. Among equal
 /// nodes, one may well have twice the work of another.
 const SLOW_FACTOR: u32 = 3;
-/// Among saturated nodes, one that uses less than this share of its peers' CPU time is held back by more than its load.
+/// A saturated node that uses less than this share of its peers' CPU time is held back by more than its load.
 const STARVED_SHARE: f64 = 0.75;
 
 pub(crate) struct Voters {
@@ -54,16 +54,16 @@ impl Voters {
 
     /// The leader's delay, if it is slow, and the others could elect a better one without it.
     pub(crate) fn slow_leader(&self, leader: ReplicaId) -> Option<Duration> {
-        let delay = self.get(leader).map(|health| health.recent + health.least_round_trip)?;
-        if delay <= self.margin {
-            return None;
-        }
+        let theirs = self.get(leader)?;
+        let delay = theirs.recent + theirs.least_round_trip;
         let round_trip = self.of_majority(self.without(Some(leader)).map(|health| health.round_trip))?;
         let expected = |it: &Health| it.usual + it.round_trip.max(round_trip);
-        if self.are_saturated(leader) {
-            let theirs = self.get(leader)?;
+        if self.is_judged_by_cpu(leader) {
+            // Grants keep a backlog at the workers, where no delay counts it. So if the heirs have time to spare, the
+            // delay need only show that the leader is still held back, and did not just freeze once.
+            let margin = if self.are_saturated(leader) { self.margin } else { self.margin / 4 };
             let better = self.without(Some(leader)).filter(|it| gets_less_cpu(theirs, it));
-            return (delay > self.of_majority(better.map(expected))? + self.margin).then_some(delay);
+            return (delay > self.of_majority(better.map(expected))? + margin).then_some(delay);
         }
         // One heir will do if it has time to spare. Under overload, the shards would pile up on the least busy node.
         let prompt = self.without(Some(leader)).filter(|it| it.usual <= self.margin / 2).map(expected);
@@ -71,9 +71,22 @@ impl Voters {
         (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
     }
 
+    /// Whether CPU times tell more about the leader than delays do.
+    pub(crate) fn is_judged_by_cpu(&self, leader: ReplicaId) -> bool {
+        self.are_saturated(leader) || self.is_starved(leader)
+    }
+
+    /// Whether the voter has no time to spare, though it gets less CPU time than a majority without it use.
+    fn is_starved(&self, id: ReplicaId) -> bool {
+        self.get(id).is_some_and(|node| {
+            node.is_saturated
+                && self.without(Some(id)).filter(|it| gets_less_cpu(node, it)).count() >= self.majority
+        })
+    }
+
     /// Whether the others could not take on the leader's work without one that has no time to spare. Delays then tell
     /// only where the backlog has gathered.
-    pub(crate) fn are_saturated(&self, leader: ReplicaId) -> bool {
+    fn are_saturated(&self, leader: ReplicaId) -> bool {
         self.without(Some(leader)).filter(|it| !it.is_saturated).count() < self.majority
     }
 
@@ -161,6 +174,20 @@ mod tests {
             voters.slow_leader(LEADER).is_some()
         };
         assert_eq!([is_slow(2000, 1000), is_slow(200, 650), is_slow(150, 650)], [false, true, false]);
+    }
+
+    #[test]
+    fn a_starved_leader_is_slow_at_a_short_delay_if_its_heirs_have_time_to_spare() {
+        let is_slow = |delay, is_saturated, millicores| {
+            let mut voters = voters(&[(delay, 1), (5, 0), (15, 1)]);
+            voters.present.iter_mut().for_each(|(_, it)| it.millicores = 250);
+            (voters.present[0].1.is_saturated, voters.present[0].1.millicores) = (is_saturated, millicores);
+            voters.slow_leader(LEADER).is_some()
+        };
+        assert!(is_slow(50, true, 130));
+        assert!(!is_slow(50, true, 1000), "it only has the most work");
+        assert!(!is_slow(50, false, 130), "it only has the least work");
+        assert!(!is_slow(20, true, 130), "it is no longer held back");
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Replica {
         let has_lasted =
             self.complaints.suspect(cx.now, self.meta.term, delay.is_some()) >= 4 * cx.limits.slow_span;
         let Some(delay) =
-            delay.filter(|_| has_lasted || voters.are_saturated(leader) || !voters.are_mostly_slow())
+            delay.filter(|_| has_lasted || voters.is_judged_by_cpu(leader) || !voters.are_mostly_slow())
         else {
             return;
         };

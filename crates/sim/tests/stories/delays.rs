@@ -46,6 +46,30 @@ fn a_slowed_node_loses_its_shards_before_a_push_has_waited_a_second() {
     }
 }
 
+/// With so little room at the leader, pushes wait at the workers, and its delay stays short.
+#[test]
+fn a_slowed_node_whose_backlog_waits_at_the_workers_keeps_up_or_loses_its_shards() {
+    let stage = |plan: &mut Plan| {
+        busy(4)(plan);
+        plan.client_limits.max_unacknowledged = 16;
+        (plan.limits.pending_push_bytes, plan.limits.working_push_bytes) = (4 << 10, 1 << 10);
+    };
+    tell(stage, |world| {
+        world.running().into_iter().for_each(|node| world.slow_down(node, 2));
+        world.run_for(ms(2000));
+        let ([slowed, ..], since) = (cast(world), world.now());
+        world.slow_down(slowed, 30);
+        let has_lost = world.run_until(ms(4000), |world| terms_led_by(world, slowed).is_empty());
+        for shard in world.shards() {
+            let service = world.service(shard, since);
+            assert!(
+                service.slowest_push < if has_lost { ms(1000) } else { PROMPT_AMONG_BUSY },
+                "{service:?}"
+            );
+        }
+    });
+}
+
 #[test]
 fn leaders_stay_when_all_nodes_are_equally_busy() {
     for times in [10, 20, 35] {

@@ -41,6 +41,18 @@ about 50 s. The figure is the rise in CPU for a pull part with the idea off. Its
 
 The second and third runs of the row line's step also had the prefetch off. With no watch at all, a part cost 4.6% less, but neither its stopwatches nor its hot IDs showed alone.
 
+**Measured** afterwards on a quiet machine, three runs each in turn, unpaced, with 2 million rows. `3c9d83c` holds other work too.
+
+| | b37f62a | 3c9d83c |
+|---|---|---|
+| small steps: server ns a row | 4,196 / 4,095 / 4,096 | 3,748 / 3,722 / 3,721 |
+| million rows a second | 0.80 / 0.81 / 0.82 | 0.91 / 0.91 / 0.91 |
+| p99 acknowledgement, ms | 26 / 26 / 26 | 43 / 37 / 39 |
+| the standard job on disk: server ns a row | 1,393 / 1,606 / 1,758 | 1,461 / 1,540 / 1,321 |
+| million rows a second | 2.77 / 2.39 / 2.20 | 2.64 / 2.52 / 2.87 |
+
+That is 91% of the old cost, where the target was 40%.
+
 **Not tried.** One log entry for all of a turn's pushes to a shard, and one message for all of a node's parts. The work for each entry
 is about a tenth of the profile, and an index for each push is what claims, stamps and bookmarks rest on. A node's parts already share one packet.
 

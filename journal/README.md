@@ -112,9 +112,11 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [097: What a row costs, beside the prototype](097-what-a-row-costs.md)
 - [098: Large requests take turns](098-large-requests-take-turns.md)
 - [099: Cores, one shard and the peers](099-cores-and-peers.md)
-- [105: Three thousand workers share one allowance](105-crowds.md)
 - [100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way](100-new-blocks.md)
 - [101: Logging on a majority and checkpoints in turn, prototyped and removed](101-majority-logs-prototyped.md)
 - [102: Other traffic after grants, and short pulls that pass long ones](102-other-traffic-again.md)
 - [103: The training thread's wait, measured](103-pytorch-measured.md)
 - [104: What a small part costs](104-the-cost-of-a-part.md)
+- [105: Three thousand workers share one allowance](105-crowds.md)
+- [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
+- [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)

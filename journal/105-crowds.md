@@ -23,6 +23,9 @@ thousands spend theirs at one node. Read tokens do not count towards a trainer's
 **The start.** Each client called every seed a second time, to compare their clusters, and gave up on that after 500 ms to call again. A seed was saturated for 16 s. Members are now compared
 at a random time within a minute, and it is 5 s. `LatestMap` had ignored the client's version, so each table that a worker opened cost the catalog's leader a whole map.
 
+**A reader's find.** A probe names one shard, so with one in 6 s a worker whose window was full took 96 s to find the heirs of a dead node's 32 shards. Shards without a leader now
+take turns, and one new leader releases the other questions (`24f682a`).
+
 **The price.** Among 3,000, a worker that only pushes notices a hung leader after 3 s, and may need 6 s more to find the next.
 
 **Found by a second reader.** A probe names the leader of one shard, and the first shard to ask got it. So the 32 shards of a dead node took 96 s to find, and shards that stayed

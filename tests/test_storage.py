@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import StartCluster, eventually
+from cluster import Cluster, StartCluster, eventually
 
 IDS = np.arange(3000)
 GRADIENTS = np.random.default_rng(0).standard_normal((len(IDS), 7), dtype=np.float32)
@@ -20,6 +20,14 @@ def test_storage_is_part_of_the_definition(client: embedps.Client, name: str) ->
         client.table(name, storage="float32")
     with pytest.raises(ValueError, match="float32 or float16"):
         client.table(name + "-other", dim=2, storage="int8")  # type: ignore[arg-type]
+
+
+def test_status_counts_two_bytes_for_a_float16_weight(
+    cluster: Cluster, client: embedps.Client, name: str
+) -> None:
+    client.table(name, dim=8, storage="float16").assign(IDS, np.ones((len(IDS), 8), np.float32)).result()
+    (shown,) = (table for table in cluster.status()["tables"] if table["name"] == name)
+    assert shown["weight_bytes"] == shown["rows"] * 8 * 2 > 0
 
 
 def test_assigned_weights_are_rounded_as_numpy_does_and_small_steps_add_up(

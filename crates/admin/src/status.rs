@@ -190,7 +190,7 @@ impl Status {
             name: table.name.clone(),
             spec: table.present_spec(),
             rows: rows.get(&table.id).copied().unwrap_or(0),
-            weight_bytes: rows.get(&table.id).map_or(0, |rows| rows * u64::from(table.spec.dim) * 4),
+            weight_bytes: rows.get(&table.id).map_or(0, |rows| rows * table.spec.weight_words() as u64 * 4),
         });
 
         let takes_pushes = shards.iter().chain([&catalog]).all(|group| group.takes_pushes);

@@ -186,7 +186,7 @@ impl TableSpec {
     }
 
     /// The 4-byte words of the stored weights.
-    pub(crate) fn weight_words(&self) -> usize {
+    pub fn weight_words(&self) -> usize {
         self.storage.words(self.dim as usize)
     }
 

@@ -36,7 +36,8 @@ pub use plan::{Force, RecoveryPlan, Restart, Source};
 pub use restore::{RENEWAL_PERIOD, Staged};
 pub use scan::{CutLease, Scan};
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
-pub use survey::{Silence, Silences, Survey};
+use survey::Silences;
+pub use survey::Survey;
 pub use text::tables_text;
 pub use verify::{Verdict, Verification};
 

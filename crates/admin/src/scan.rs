@@ -16,6 +16,9 @@ use embedps_table::{Cursor, TableId};
 use crate::caller::Caller;
 use crate::{Admin, Error};
 
+/// Enough to follow a shard that has moved. The next renewal tries again.
+const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+
 /// A scan under way.
 pub struct Scan<'a> {
     caller: Caller<'a>,
@@ -67,9 +70,6 @@ impl Admin {
         CutLease { caller: Caller::new(self, map, shard, RENEWAL_PATIENCE), key }
     }
 }
-
-/// Enough to follow a shard that has moved. The next renewal tries again.
-const RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 
 impl<'a> Scan<'a> {
     async fn begin(mut caller: Caller<'a>, op: Op) -> Result<Self, Error> {

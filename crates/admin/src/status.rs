@@ -148,7 +148,7 @@ impl Status {
     }
 
     /// As [`Self::assemble`], where it is known why some nodes gave no report.
-    pub fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
+    pub(crate) fn assemble_with(map: &ClusterMap, reports: &Reports, silences: &Silences) -> Self {
         let groups = groups(map, reports);
         let mut shards: Vec<_> = groups.values().map(|group| GroupStatus::of(group, reports)).collect();
         let healthy = shards.iter().all(|group| group.healthy);

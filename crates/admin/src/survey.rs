@@ -20,19 +20,19 @@ const PARALLEL_NODES: usize = 256;
 pub struct Survey {
     pub map: Arc<ClusterMap>,
     pub reports: Reports,
-    pub silences: Silences,
+    pub(crate) silences: Silences,
 }
 
 /// Of each node that was asked and gave no report.
-pub type Silences = BTreeMap<Address, Silence>;
+pub(crate) type Silences = BTreeMap<Address, Silence>;
 
 /// Why a node gave no report.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Silence {
+pub(crate) struct Silence {
     /// In words.
-    pub why: String,
+    pub(crate) why: String,
     /// Whether a node runs there, and turned this command away. It may well be serving.
-    pub turned_away: bool,
+    pub(crate) turned_away: bool,
 }
 
 impl Survey {

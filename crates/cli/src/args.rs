@@ -22,6 +22,7 @@ Environment:
   EMBEDPS_TLS_CA      Turns TLS on: a PEM file with the authorities that sign the nodes' certificates
   EMBEDPS_TLS_CERT    For a node under TLS: a PEM file with its certificate
   EMBEDPS_TLS_KEY     For a node under TLS: a PEM file with its private key
+  EMBEDPS_MARK_DIR    For a node: a folder in memory for the mark that proves its disk current [default: /dev/shm]
   EMBEDPS_LOG         How much to log: error, warn, info (the default) or debug
   EMBEDPS_LOG_JSON    If set, each line of the log is a JSON object";
 

@@ -127,7 +127,7 @@ impl Core {
     }
 
     /// Takes the sessions' keys from `draw`. The seeded generator is for replays, and not made to keep secrets.
-    pub fn with_session_keys(mut self, draw: fn() -> u64) -> Self {
+    pub(crate) fn with_session_keys(mut self, draw: fn() -> u64) -> Self {
         self.cx.draw_key = Some(draw);
         self
     }
@@ -138,13 +138,13 @@ impl Core {
     }
 
     /// What the seeds that gave no map said instead.
-    pub fn seed_declines(&self) -> impl Iterator<Item = (&Address, &Decline)> {
+    pub(crate) fn seed_declines(&self) -> impl Iterator<Item = (&Address, &Decline)> {
         self.cx.map.declines.iter()
     }
 
     /// The seeds have turned out to span two clusters, so this may be the wrong one. Calls that have begun go on, and
     /// later ones fail with this reason.
-    pub fn refuse_calls(&mut self, reason: String) {
+    pub(crate) fn refuse_calls(&mut self, reason: String) {
         self.misdirected = Some(reason);
     }
 
@@ -188,7 +188,7 @@ impl Core {
     }
 
     /// Forgets a call. A push cannot be taken back.
-    pub fn cancel(&mut self, call: CallId) {
+    pub(crate) fn cancel(&mut self, call: CallId) {
         self.pulls.cancel(&mut self.cx, call);
         self.tables.cancel(call);
         self.writers.cancel(call);
@@ -211,7 +211,7 @@ impl Core {
     }
 
     /// Whether [`Core::close`] has been called, and its requests have been answered.
-    pub fn is_closed(&self) -> bool {
+    pub(crate) fn is_closed(&self) -> bool {
         self.closed && self.pushes.closing.is_empty()
     }
 
@@ -278,7 +278,7 @@ impl Core {
     }
 
     /// Whether the node has been probed, and has said nothing since.
-    pub fn awaits_probe(&self, node: &Address) -> bool {
+    pub(crate) fn awaits_probe(&self, node: &Address) -> bool {
         self.cx.nodes.is_doubted(node)
     }
 

@@ -93,7 +93,7 @@ impl PullPlan {
     }
 
     /// Asks for the same rows of the tables that restores have put in the places of its own. Says whether there are any.
-    pub fn follow_restores(&mut self, known: &TableSet) -> bool {
+    pub(crate) fn follow_restores(&mut self, known: &TableSet) -> bool {
         let successor = |id| self.tables.iter().find(|it| it.id == id).and_then(|it| known.successor(it));
         if self.tables.iter().all(|table| known.successor(table).is_none()) {
             return false;

@@ -1,6 +1,6 @@
 # 009: The baseline
 
-The tag `baseline`, 0dce4835aaf9172577d03ff22afdac9521de558e, is the whole system as it stood before the work on speed.
+The *baseline*, commit 0dce4835aaf9172577d03ff22afdac9521de558e, is the whole system as it stood before the work on speed.
 Later commits are timed in turn with it, because like runs on one machine differ by a fifth or more.
 
 Its figures on the standard workload, on a virtual AMD EPYC of 32 cores, with four for the servers. The commands and the

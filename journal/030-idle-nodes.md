@@ -31,4 +31,4 @@ repair of 200 nodes out of 1,000 took fewer than ten versions in the simulator.
 
 **Guessed wrong.** A quarter of the packets was expected to mean about a quarter of the CPU time. It fell by a third, and
 wake-ups by half: the node still wakes for each tick, which is the next thing to remove. The busiest node meets the
-target with little to spare. The numbers are in [benchmarks/results/scale.md](../benchmarks/results/scale.md).
+target with little to spare. The numbers are in `benchmarks/results/scale.md`, which 9a108be still has, as it does the scripts in `benchmarks/scale`.

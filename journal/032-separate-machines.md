@@ -4,7 +4,7 @@
 
 **What ran.** Six, and later 16. Requests for more were refused for lack of capacity. So fan-out on a real network,
 3,000 workers on separate machines and the loss of 1% of a large cluster are all untested, and the scripts in
-`benchmarks/machines` have never run on more than 16. [The results](../benchmarks/results/machines/README.md) have the
+`benchmarks/machines` have never run on more than 16. `git show 9a108be:benchmarks/results/machines/README.md` has the
 figures. No promise was broken.
 
 **What broke at 16.** The capacity: 36% of the network's limit, where the target is 70%. The limit is what a core moves when it

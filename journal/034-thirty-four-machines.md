@@ -2,7 +2,7 @@
 
 **Problem.** The same as in [032](032-separate-machines.md). Seven more requests for 64 one-core VMs were refused for lack
 of capacity, so 256 and 1,000 were not asked for. 34 could be had, once, for twenty minutes.
-[The results](../benchmarks/results/machines/README.md) have the figures, at `61709b4`.
+`git show 9a108be:benchmarks/results/machines/README.md` has the figures, at `61709b4`.
 
 **Changed.**
 

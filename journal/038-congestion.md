@@ -52,7 +52,7 @@ while nodes are killed and cut off.
 - A slow follower that meets lasting congestion costs that for 4 s in every 34.
 - Distance looks like congestion, from a round trip of 25 ms. At 600 ms every follower looked behind too, and a worker got no acknowledgement for 20 s.
   So beyond 200 ms, only trailing the best follower counts.
-- On 64 overloaded machines, servers with this skipped 39% more steps, but as many more before any spell ([the runs](../benchmarks/results/machines/README.md)).
+- On 64 overloaded machines, servers with this skipped 39% more steps, but as many more before any spell (the runs: `git show 9a108be:benchmarks/results/machines/README.md`).
 - Between spells the stragglers fall behind again, so `status` goes back and forth. The cure is still more bandwidth.
 
 **Guessed wrong.** That a saturated leader has a queue of pushes to show for it; the workers were waiting for their acknowledgements instead.

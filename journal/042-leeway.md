@@ -16,7 +16,7 @@ The client then asks once in that time, at most 8 s, and allows as long for the 
 earns this, so a fault in a calm cluster is found as soon as ever.
 
 **Measured** on one set of 64 one-core VMs, each run on a new cluster: 40 s of steps, and then up to two minutes for the last pushes
-([the runs](../benchmarks/results/machines/README.md#many-workers)). All kept the promises.
+(the runs: `git show 9a108be:benchmarks/results/machines/README.md`). All kept the promises.
 
 | | the run took, s | pushes left in doubt | errors | parts sent again, thousands |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # 069: Stripes
 
-**Problem.** The brief's shard takes 28 million rows a second. One of ours took 3.3 million on nodes of six cores, since one task
+**Problem.** A shard of [the largest design](../docs/sizing.md) takes 28 million rows a second. One of ours took 3.3 million on nodes of six cores, since one task
 worked on its rows ([019](019-threads.md)).
 
 ## Options

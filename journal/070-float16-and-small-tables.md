@@ -2,7 +2,7 @@
 
 ## Float16
 
-**Problem.** The brief's model takes 19 TB in three replicas, and 256 of a row's 290 bytes are weights.
+**Problem.** The model of [the largest design](../docs/sizing.md) takes 19 TB in three replicas, and 256 of a row's 290 bytes are weights.
 
 | form | why, or why not |
 |---|---|

@@ -1,7 +1,7 @@
 # 074: Placement weighs bytes
 
 **Problem.** The planner counted replicas, and knew of memory only once a node was at its limit. A full voter makes its
-shards refuse pushes, so a repair, a drain, a hot shard or one small node could stop training (issue 25, at b37f62a).
+shards refuse pushes, so a repair, a drain, a hot shard or one small node could stop training (at b37f62a).
 
 **Options.**
 

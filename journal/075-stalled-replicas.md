@@ -1,7 +1,7 @@
 # 075: A replica is judged by what it gains
 
 **Problem.** A node counted as alive while it announced itself. With a full disk, a crash at every start, or no way to call it,
-its replicas were never rebuilt, and one more failure stopped pushes (issue 25).
+its replicas were never rebuilt, and one more failure stopped pushes.
 
 **Options.**
 

@@ -1,7 +1,7 @@
 # 076: Parts that own their state, and a replica that wires them
 
 **Problem.** One folder held a replica's 34 files, and 28 of them extended one struct and reached into each other's fields. Fourteen
-knew the Raft library. Several words had two or three meanings (issue 17).
+knew the Raft library. Several words had two or three meanings.
 
 **Options.**
 

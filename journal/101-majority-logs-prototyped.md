@@ -30,7 +30,7 @@ Before the pause its p99 acknowledgement was 203 ms, so it did not clearly meet 
 
 **Choice: none of them.**
 
-- *Majority* saves a quarter, but a failover must first write whole shards. Those had 0.5 GB, and the brief's have 10. A fault that now costs half a second would cost ten or more, on the disk that was
+- *Majority* saves a quarter, but a failover must first write whole shards. Those had 0.5 GB, and the largest design's have 10. A fault that now costs half a second would cost ten or more, on the disk that was
   the limit to begin with. And after a crash of its process, the third replica could not serve until it had fetched minutes of log from a peer.
 - *In turn* saves an eighth, and leaves the rows whole on one disk. The loss of that minority would lose saved pushes, against promise 1.
 - *Rarer* saves as much and breaks nothing, but takes three times the log and the replay at a restart. The standard job's four logs would need 150 GB. And the longer a log

@@ -3,7 +3,6 @@
 Machines are numbered from 0: the servers, then the workers' machines, then one observer, which
 forms the cluster, merges the results and keeps them. Set EMBEDPS_TOKEN on all. Phases, in order:
 
-    network               measure the machines' own network limit
     floor NAME RUN...     measure the floor with --fanout, a build of fanout_floor.c, which says what a RUN is
     start                 start the servers, and a record of each machine's CPU; also after a reboot
     form [OPTION...]      form the cluster, with these options of `embedps init`, and fill the table
@@ -15,7 +14,6 @@ import argparse
 import json
 import os
 import resource
-import statistics
 import subprocess
 import sys
 import time
@@ -23,10 +21,7 @@ from pathlib import Path
 
 import meeting
 
-import network
-
 SERVER_PORT = 7400
-RING_PORT = 7401
 # Guests of one meeting must not walk into the last, so meetings take turns at two ports.
 BEFORE_PORT = 7402
 AFTER_PORT = 7403
@@ -45,27 +40,6 @@ class Machine:
         self.seeds = ",".join(f"{server}:{SERVER_PORT}" for server in self.servers[:3])
         self.table = ["--address", self.seeds, "--rows", str(ROWS_PER_SERVER * len(self.servers))]
         self.share = ["--part", f"{self.part}/{len(self.workers)}"]
-
-    def network(self) -> None:
-        if self.is_observer:
-            guests = len(self.servers) + len(self.workers)
-            meeting.host(BEFORE_PORT, guests, lead_s=1)
-            reports = [report for report, _ in meeting.host(AFTER_PORT, guests)[1]]
-            reports.sort(key=lambda report: report["index"])
-            columns = {name: [report[name] for report in reports] for name in reports[0]}
-            (self.out / "network.json").write_text(json.dumps(columns))
-            for name, values in columns.items():
-                print(name, min(values), statistics.median(values), max(values))
-            return
-        group = (self.servers, self.index) if self.is_server else (self.workers, self.part)
-        ring = network.Ring(*group, RING_PORT)
-        start, _ = meeting.attend(self.observer, BEFORE_PORT, {})
-        report = {
-            "index": self.index,
-            "messages_per_s": round(ring.messages_per_s(start)),
-            "bytes_per_s": round(ring.bytes_per_s(start + network.SECONDS + 1)),
-        }
-        meeting.attend(self.observer, AFTER_PORT, report)
 
     def floor(self, name: str, *runs: str) -> None:
         hosts = self.servers + self.workers
@@ -183,7 +157,7 @@ def main() -> None:
     parser.add_argument("--fanout", default="fanout", help="the floor's program")
     parser.add_argument("--interface", default="eth0", help="on which to count packets")
     parser.add_argument("--lead", default=10, type=int, help="seconds for workers to connect")
-    parser.add_argument("phase", choices=["network", "floor", "start", "form", "load", "health"])
+    parser.add_argument("phase", choices=["floor", "start", "form", "load", "health"])
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

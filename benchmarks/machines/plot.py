@@ -5,7 +5,6 @@ plot.py RESULTS
 
 import json
 import sys
-from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -25,25 +24,6 @@ def frame(axes: Axes, **settings: Any) -> None:
     axes.set(**settings)
     axes.grid(axis="y", color="#e6e6e6")
     axes.spines[["top", "right"]].set_visible(False)
-
-
-def scaling(runs: list[tuple[str, Run]], path: Path) -> None:
-    figure = Figure(figsize=(11, 3.8), dpi=110, layout="constrained")
-    wait, busy, cost = figure.subplots(1, 3)
-    for folder, group in groupby(runs, lambda named: named[0]):
-        same = sorted((run for _, run in group), key=lambda run: run["job"]["workers"])
-        loads = [load(run) for run in same]
-        waits = [run["speed"]["step_wait_ms"]["p99"] or ENDLESS_MS for run in same]
-        wait.plot(loads, waits, "o-", label=folder)
-        busy.plot(loads, [100 * run["server_machines"]["busy_share"][1] for run in same], "o-")
-        cost.plot(loads, [run["speed"]["per_row"]["server_cpu_ns"] / 1e3 for run in same], "o-")
-    across = {"xlabel": "thousand rows a second for each server", "xlim": (0, None)}
-    wait.axhline(50, color="#777777", linestyle=":", label="the target")
-    frame(wait, title="p99 step wait, ms", yscale="log", ylim=(10, 1000), **across)
-    frame(busy, title="The median server's machine, % busy", ylim=(0, 100), **across)
-    frame(cost, title="Server CPU, µs a row", ylim=(0, 1.1 * cost.get_ylim()[1]), **across)
-    figure.legend(loc="outside lower center", ncols=6, frameon=False)
-    figure.savefig(path)
 
 
 def faults(files: list[Path], path: Path) -> None:
@@ -120,12 +100,7 @@ def main() -> None:
     runs = {file: run for file, run in files.items() if "job" in run}
     for file, run in runs.items():
         print(row(f"{file.parent.name}/{file.stem}", run))
-    # The standard job's runs are named after their number of workers.
-    standard = [(it.parent.name, run) for it, run in runs.items() if it.stem.removeprefix("w").isdigit()]
-    if any(results.glob("*/floor.txt")):
-        against_floor({it: run for it, run in runs.items() if it.stem.startswith("w")}, results / "floor.png")
-    else:
-        scaling(standard, results / "scaling.png")
+    against_floor({it: run for it, run in runs.items() if it.stem.startswith("w")}, results / "floor.png")
     faults([file for file in runs if file.stem == "faults"], results / "faults.png")
 
 

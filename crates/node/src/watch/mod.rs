@@ -196,7 +196,8 @@ impl Watch {
     }
 }
 
-const REASONS: [&str; 6] = ["wrong_node", "behind", "no_majority", "busy", "disk_trouble", "other"];
+const REASONS: [&str; 7] =
+    ["wrong_node", "behind", "no_majority", "busy", "rolled_back", "disk_trouble", "other"];
 
 fn reason(decline: &Decline) -> &'static str {
     match decline {
@@ -251,5 +252,21 @@ mod tests {
         watch.polling(at(10_000), at(10_000));
         let activity = watch.activity(at(10_000));
         assert_eq!((activity.loads, activity.pull), (Vec::new(), None));
+    }
+
+    #[test]
+    fn the_series_of_a_decline_exists_before_its_first_event() {
+        let declines = Watch::new(Time::default()).totals.declines;
+        for decline in [
+            Decline::NotLeader,
+            Decline::Behind,
+            Decline::NoMajority { missing: Vec::new() },
+            Decline::Busy,
+            Decline::Halted,
+            Decline::DiskTrouble,
+            Decline::Gap,
+        ] {
+            assert!(declines.get(&[("reason", reason(&decline))]).is_some(), "{decline:?} has no series");
+        }
     }
 }

@@ -102,7 +102,7 @@ fn values<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<f32>, D::Err
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs)]
-pub enum Line {
+enum Line {
     ClockErrorNs(u64),
     Push(Push),
     Pull(Pull),

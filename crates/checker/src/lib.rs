@@ -22,7 +22,7 @@ mod lane;
 pub mod oracle;
 mod verdict;
 
-pub use history::{History, Line, Outcome, Pull, Push, Resume};
+pub use history::{History, Outcome, Pull, Push, Resume};
 pub use verdict::{Kind, Verdict, Violation};
 
 /// Judges the histories of one oracle table together. Each worker's pushes must all be in one of them.

@@ -5,14 +5,14 @@
 //! Weights differ, so a lost push and a doubled one cannot cancel.
 
 /// Float32 holds every integer up to here, so counts and checksums must stay within it.
-pub const MAX_EXACT: i64 = 1 << 24;
+pub(crate) const MAX_EXACT: i64 = 1 << 24;
 
 /// So many pushes in a row have distinct weights. It is prime.
 const CYCLE: u64 = 8191;
 
 /// The worker's count column. Its checksum column is the next. Workers that get the same columns must push to
 /// different rows.
-pub fn column(worker: u32, dim: usize) -> usize {
+pub(crate) fn column(worker: u32, dim: usize) -> usize {
     worker as usize % (dim / 2) * 2
 }
 

@@ -60,10 +60,10 @@ impl Certificates {
 #[allow(missing_docs)]
 impl Sources {
     pub const TOKEN: &str = "EMBEDPS_TOKEN";
-    pub const TOKEN_FILE: &str = "EMBEDPS_TOKEN_FILE";
-    pub const TLS_CA: &str = "EMBEDPS_TLS_CA";
-    pub const TLS_CERT: &str = "EMBEDPS_TLS_CERT";
-    pub const TLS_KEY: &str = "EMBEDPS_TLS_KEY";
+    pub(crate) const TOKEN_FILE: &str = "EMBEDPS_TOKEN_FILE";
+    pub(crate) const TLS_CA: &str = "EMBEDPS_TLS_CA";
+    pub(crate) const TLS_CERT: &str = "EMBEDPS_TLS_CERT";
+    pub(crate) const TLS_KEY: &str = "EMBEDPS_TLS_KEY";
 }
 
 impl Sources {

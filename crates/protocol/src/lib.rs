@@ -32,7 +32,7 @@ pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
-pub use room::{Shortfall, memory_limit_for, row_limit_bytes};
+pub use room::{Shortfall, row_limit_bytes};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};

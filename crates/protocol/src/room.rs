@@ -12,7 +12,7 @@ pub fn row_limit_bytes(memory_limit_bytes: u64) -> u64 {
 }
 
 /// A `--memory-limit` that gives rows this much, in whole MiB.
-pub fn memory_limit_for(row_bytes: u64) -> u64 {
+fn memory_limit_for(row_bytes: u64) -> u64 {
     let row_bytes = row_bytes.min(u64::MAX / 32);
     (2 * row_bytes).min(((row_bytes + GIB) * 10).div_ceil(9)).next_multiple_of(1 << 20)
 }

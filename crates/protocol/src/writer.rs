@@ -94,7 +94,7 @@ pub enum WriterOp {
 
 impl WriterOp {
     /// What it takes, in memory or encoded.
-    pub fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         let held_bytes = match self {
             Self::Look { name }
             | Self::List { after: name }

@@ -45,7 +45,6 @@ struct Epoch {
 struct Read {
     shard: ShardId,
     began: Duration,
-    took: Duration,
     served: bool,
 }
 
@@ -55,8 +54,6 @@ struct Read {
 pub struct Service {
     pub pulls_served: usize,
     pub pulls_failed: usize,
-    /// Of the pulls served.
-    pub slowest_pull: Duration,
     pub pushes_saved: usize,
     /// Of the pushes saved.
     pub slowest_push: Duration,
@@ -151,7 +148,7 @@ impl Ledger {
     }
 
     pub(crate) fn read(&mut self, (began, now): (Duration, Duration), shard: ShardId, served: bool) {
-        self.reads.push(Read { shard, began, took: now - began, served });
+        self.reads.push(Read { shard, began, served });
     }
 
     /// Notes the oracle rows in a batch that a replica applies.
@@ -221,7 +218,6 @@ impl World {
         for read in self.ledger.reads.iter().filter(|read| read.shard == shard && read.began >= since) {
             if read.served {
                 service.pulls_served += 1;
-                service.slowest_pull = service.slowest_pull.max(read.took);
             } else {
                 service.pulls_failed += 1;
             }

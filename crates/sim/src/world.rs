@@ -131,7 +131,7 @@ impl World {
     }
 
     /// Of the time of every message so far, and of its bytes if the plan uses the codec.
-    pub fn fingerprint(&self) -> u64 {
+    pub(crate) fn fingerprint(&self) -> u64 {
         self.fingerprint
     }
 

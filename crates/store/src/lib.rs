@@ -42,7 +42,7 @@ use crate::mark::Mark;
 use crate::outbox::Outbox;
 
 /// The version of the files in a data folder. A folder of another version is refused.
-pub const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 5;
 
 /// What the store tells its owner, from its own threads.
 #[derive(Clone, Debug)]

@@ -15,7 +15,7 @@ const USUAL_ROW_BYTES: usize = 256;
 /// How a shard's tables are divided.
 #[derive(Clone, Copy, Debug)]
 pub struct Striping {
-    /// Rounded up to a power of two, and at most [`Self::MAX_STRIPES`].
+    /// Rounded up to a power of two, and at most 16.
     pub stripes: usize,
     /// A table with fewer rows is not divided. Dividing one copies this many.
     pub min_rows: usize,
@@ -23,7 +23,7 @@ pub struct Striping {
 
 impl Striping {
     /// With more, a usual push would have too few rows in each for their misses to overlap.
-    pub const MAX_STRIPES: usize = 16;
+    pub(crate) const MAX_STRIPES: usize = 16;
     /// For one thread.
     pub const NONE: Self = Self { stripes: 1, min_rows: usize::MAX };
 

@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_proof_needs_a_majority_whose_commits_are_applied_and_lasts_from_the_question() {
-        let member = |id| Member { id: ReplicaId(id), node: format!("node{id}:1").as_str().into() };
+        let member = |id| Member { id: ReplicaId(id), node: format!("a:{id}").as_str().into() };
         let members = Membership { voters: (1..=3).map(member).collect(), ..Membership::default() };
         let mut proofs = Proofs::default();
         proofs.begin(7, at(1000), ReplicaId(1), commit(4));
@@ -151,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_proof_ends_in_time_on_a_clock_that_runs_two_percent_slow() {
-        let voters = vec![Member { id: ReplicaId(1), node: "node1:1".into() }];
+        let voters = vec![Member { id: ReplicaId(1), node: "a:1".into() }];
         let mut proofs = Proofs::default();
         proofs.begin(7, at(1000), ReplicaId(1), commit(4));
         proofs.conclude(&Membership { voters, ..Membership::default() }, |_| true);

@@ -14,13 +14,13 @@ use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clients::Clients;
-use crate::http::Snapshot;
 use crate::identity::OwnIdentity;
 use crate::inbox::{FromClient, Inputs, Urgent};
+use crate::outlets::Clients;
 use crate::peers::Peers;
 use crate::rows::Rows;
 use crate::seeds::Seeds;
+use crate::view::View;
 use crate::watch::Watch;
 use crate::{Error, audit, machine};
 
@@ -137,15 +137,15 @@ impl Driver {
                 .into_iter()
                 .for_each(|(ticket, result)| self.node.handle_rows(now, shard, ticket, result)),
             Urgent::Seed(seed, nodes) => self.node.handle_seed(now, &seed, nodes),
-            Urgent::Snapshot(reply) => drop(reply.send(self.snapshot(now))),
+            Urgent::View(reply) => drop(reply.send(self.view(now))),
         }
         Ok(())
     }
 
-    fn snapshot(&self, now: Time) -> Snapshot {
+    fn view(&self, now: Time) -> View {
         let mut report = self.node.report(now);
         complete(&mut report, &self.watch, &self.store, now);
-        Snapshot {
+        View {
             report,
             map: self.node.map().cloned(),
             totals: self.watch.totals.clone(),

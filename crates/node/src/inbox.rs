@@ -15,9 +15,9 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::clients::Outlet;
-use crate::http::Snapshot;
 use crate::intake::{Intake, Turn};
+use crate::outlets::Outlet;
+use crate::view::View;
 
 /// What a message costs beyond its bytes on the wire, once it is decoded and queued.
 const OVERHEAD_BYTES: usize = 512;
@@ -31,7 +31,7 @@ pub(crate) enum Urgent {
     Store(StoreEvent),
     Rows(ShardId, Vec<(Ticket, RowResult)>),
     Seed(Address, Vec<Identity>),
-    Snapshot(oneshot::Sender<Snapshot>),
+    View(oneshot::Sender<View>),
 }
 
 /// In the order in which it happened on each connection.
@@ -130,10 +130,10 @@ impl Inbox {
     }
 
     /// `None` if the driver has ended.
-    pub(crate) async fn snapshot(&self) -> Option<Snapshot> {
-        let (reply, snapshot) = oneshot::channel();
-        self.post(Urgent::Snapshot(reply));
-        snapshot.await.ok()
+    pub(crate) async fn view(&self) -> Option<View> {
+        let (reply, view) = oneshot::channel();
+        self.post(Urgent::View(reply));
+        view.await.ok()
     }
 
     /// In all three queues.

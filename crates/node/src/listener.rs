@@ -1,6 +1,6 @@
 //! Has each caller prove a secret or a token, and then feeds what it sends to the inbox.
 //!
-//! Handshakes run in a lobby, so their cryptography holds up no row. A connection lasts only as long as the
+//! Handshakes run on the thread for [`strangers`], so their cryptography holds up no row. A connection lasts only as long as the
 //! node holds the secret that it was made with.
 
 use std::io;
@@ -20,9 +20,9 @@ use crate::express::Express;
 use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
 use crate::limits::Budget;
-use crate::lobby::{self, complain};
 use crate::peers::Exchange;
 use crate::quota::Quotas;
+use crate::strangers::{self, complain};
 
 const RELOAD_PERIOD: Duration = Duration::from_secs(1);
 
@@ -63,7 +63,7 @@ pub(crate) fn spawn(
         workers: Handle::current(),
         express,
     });
-    lobby::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
+    strangers::spawn("listener", listener, budget.handshakes(), move |stream, from, number| {
         let door = door.clone();
         async move {
             door.admit(stream, from, ConnectionId(number)).await.map_err(|e| ended(from, &e)).unwrap_or(false)
@@ -79,7 +79,7 @@ impl Door {
         from: SocketAddr,
         id: ConnectionId,
     ) -> Result<bool, Error> {
-        // The workers poll the socket from the start, so that it never has to wait for the lobby's thread later.
+        // The workers poll the socket from the start, so that it never has to wait for the strangers' thread later.
         let stream = {
             let _entered = self.workers.enter();
             TcpStream::from_std(stream.into_std()?)?

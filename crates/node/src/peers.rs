@@ -78,11 +78,11 @@ impl Exchange {
     ) -> Result<(), Error> {
         let Hello { from, process } = reader.read().await?;
         writer.write(self.hello.clone()).await?;
-        let offer = Offer { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
-        if offer.key.0 < self.hello.from {
-            self.accepted().insert(offer.key.clone(), (process, offer.outbox.clone()));
+        let accepted = Accepted { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
+        if accepted.key.0 < self.hello.from {
+            self.accepted().insert(accepted.key.clone(), (process, accepted.outbox.clone()));
         }
-        self.carry(lane, reader, writer, &offer.outbox).await
+        self.carry(lane, reader, writer, &accepted.outbox).await
     }
 
     async fn carry(
@@ -115,20 +115,20 @@ impl Exchange {
 }
 
 /// Withdraws an accepted connection when it ends, even if its task was cancelled.
-struct Offer<'a> {
+struct Accepted<'a> {
     exchange: &'a Exchange,
     key: (Address, Lane),
     outbox: Outbox,
 }
 
-impl Drop for Offer<'_> {
+impl Drop for Accepted<'_> {
     fn drop(&mut self) {
         self.outbox.close();
         // A newer connection may have taken its place.
-        if let Entry::Occupied(offered) = self.exchange.accepted().entry(self.key.clone())
-            && offered.get().1.is_closed()
+        if let Entry::Occupied(listed) = self.exchange.accepted().entry(self.key.clone())
+            && listed.get().1.is_closed()
         {
-            offered.remove();
+            listed.remove();
         }
     }
 }

@@ -19,7 +19,7 @@ use embedps_protocol::{Request, Role};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::lobby::complain;
+use crate::strangers::complain;
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;

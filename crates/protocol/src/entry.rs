@@ -5,24 +5,7 @@ use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
-use crate::{Change, CutStep, History, Loss, Member, Progress, Reign, ShardId, WriterOp, WriterTag};
-
-/// A place in a log. Of two logs, the one that ends at the greater position is the more up to date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub struct Position {
-    pub term: u64,
-    pub index: u64,
-    /// Of the leader that made the entry. Two positions that are equal in this too name the same entry.
-    pub reign: Reign,
-}
-
-impl Position {
-    /// Whether it is that entry, or a later one of the same leader. Every log that holds it then holds the other.
-    pub fn covers(self, other: Self) -> bool {
-        (self.term, self.reign) == (other.term, other.reign) && self.index >= other.index
-    }
-}
+use crate::{Change, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterTag};
 
 /// One client's stream of pushes to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -14,11 +14,7 @@ use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::{Address, ClusterId, Position, ShardId};
-
-/// Drawn at random by each leader, to tell it from another that had the same term before a rollback.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Reign(#[serde(with = "postcard::fixint::le")] pub u32);
+use crate::{Address, ClusterId, Position, Reign, ShardId};
 
 /// Drawn at random by `embedps recover`. The history that `embedps init` begins has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod history;
 mod map;
 mod names;
 pub mod peer;
+mod position;
 mod report;
 mod request;
 mod role;
@@ -20,15 +21,16 @@ mod time;
 mod writer;
 
 pub use activity::{Activity, Event, HotId, Load};
-pub use entry::{Command, Entry, Position, PushTag, Refusal, SessionId};
+pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use history::{
-    Claim, ClaimKeys, History, HistoryId, Holder, Lineage, Loss, Progress, Reign, SignedClaim, Verdict,
+    Claim, ClaimKeys, History, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
 pub use map::{
     Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,
     NodeState, Placement, Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
+pub use position::{Position, Reign};
 pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;

@@ -13,16 +13,14 @@ use embedps_protocol::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use crate::asker::{Asker, Route};
 use crate::disk::{CheckpointOp, Found, LogOp, Record, Ticket};
 use crate::grants::Congestion;
 use crate::link::{Delays, Links};
 use crate::push::Bundles;
 use crate::reserve::Reserve;
 use crate::trust::Arrival;
-use crate::{Config, ConnectionId, Limits, Output, RowJob};
-
-/// What a queued request is charged besides its bytes, so that empty ones are bounded too.
-pub(crate) const REQUEST_COST_BYTES: usize = 256;
+use crate::{Config, Limits, Output, RowJob};
 
 /// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
 const QUEUES_PER_REPLICA: usize = 3;
@@ -30,25 +28,8 @@ const QUEUES_PER_REPLICA: usize = 3;
 const ANNOUNCERS_PER_PERIOD: usize = 32;
 /// It stays short enough for the default grace to hold several.
 const MAX_ANNOUNCE_STRETCH: usize = 10;
-
-/// Where the response to a request goes.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Asker {
-    pub(crate) connection: ConnectionId,
-    pub(crate) id: u64,
-    pub(crate) route: Route,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Route {
-    Direct,
-    /// The client uses this node as a relay.
-    Gathered,
-    /// The connection is one of that process's.
-    Relay {
-        process: u64,
-    },
-}
+/// After this many announcements without a word, a node counts as down.
+const SILENT_ANNOUNCEMENTS: u32 = 4;
 
 pub(crate) struct Context {
     pub(crate) now: Time,
@@ -206,6 +187,11 @@ impl Context {
         self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).clamp(1, MAX_ANNOUNCE_STRETCH) as u32
     }
 
+    /// For how long a node may be silent in a cluster of this size, before it counts as down.
+    pub(crate) fn down_after(&self, nodes: usize) -> Duration {
+        self.announce_period(nodes) * SILENT_ANNOUNCEMENTS
+    }
+
     pub(crate) fn respond(&mut self, to: Asker, leader: Option<LeaderHint>, result: Result<Answer, Decline>) {
         let map = self.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_))));
         let map_claim = map.map(|map| self.sign(ShardId::CATALOG, map.claim()).into());
@@ -229,7 +215,7 @@ impl Context {
                 }
             }
             Route::Direct => self.outputs.push(Output::Response(to.connection, response)),
-            Route::Gathered => {
+            Route::EntryNode => {
                 let send = |response| self.outputs.push(Output::Response(to.connection, response));
                 self.bundles.answer(to.connection, response, send);
             }

@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod asker;
 mod catalog;
 mod config;
 mod consensus;

@@ -37,6 +37,12 @@ impl Order {
     }
 }
 
+/// The stripe, of `count`, that has a cursor's hash.
+#[inline(always)]
+pub(crate) fn stripe_of(cursor_hash: u32, count: usize) -> usize {
+    ((u64::from(cursor_hash) * count as u64) >> u32::BITS) as usize
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

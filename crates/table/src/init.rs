@@ -6,8 +6,8 @@
 use std::f32::consts::{FRAC_1_SQRT_2, LN_2, PI};
 
 use crate::cpu::vectorized;
+use crate::floats::at_most;
 use crate::hash::STEP;
-use crate::optimizer::at_most;
 use crate::{Init, TableSpec, mix};
 
 /// One draw of 64 bits yields two values. This many draws are made together, to fill a vector.

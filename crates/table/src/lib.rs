@@ -15,6 +15,7 @@ pub mod batch;
 mod changes;
 pub mod cpu;
 mod expiry;
+mod floats;
 mod hash;
 mod index;
 mod init;

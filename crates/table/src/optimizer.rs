@@ -1,5 +1,6 @@
 //! Applies one gradient to one row, with the same bits on every CPU, and never leaves a value that is not finite.
 
+use crate::floats::at_most;
 use crate::{Optimizer, TableSpec};
 
 /// Squares are summed in this many running sums, whatever the width of the CPU's vectors. Rounding depends
@@ -149,12 +150,6 @@ fn sum_of_squares(values: &[[u8; 4]]) -> f32 {
 fn saturate(value: f32) -> f32 {
     let value = at_most(value, f32::MAX);
     if value > f32::MIN { value } else { f32::MIN }
-}
-
-/// Unlike `f32::min`, this is one instruction, and which of two zeros it returns is defined.
-#[inline(always)]
-pub(crate) fn at_most(value: f32, limit: f32) -> f32 {
-    if value < limit { value } else { limit }
 }
 
 #[cfg(test)]

@@ -7,9 +7,9 @@
 use bytes::Bytes;
 
 use crate::batch::{Action, HEADER_BYTES, Section, sections};
-use crate::hash::Order;
+use crate::hash::{Order, stripe_of};
 use crate::store::{Moment, Store};
-use crate::stripes::{Stripes, Striping, stripe_of};
+use crate::stripes::{Stripes, Striping};
 
 /// What is left of a push or a pull once the tables that are not divided have had their part.
 pub struct Pass<B> {

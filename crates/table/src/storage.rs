@@ -8,9 +8,9 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 use serde::{Deserialize, Serialize};
 
+use crate::floats::at_most;
 use crate::hash::STEP;
 use crate::mix;
-use crate::optimizer::at_most;
 
 const MAX_FLOAT16: f32 = 65504.0;
 /// Below this, float16 values are evenly spaced.

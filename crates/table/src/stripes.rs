@@ -132,9 +132,3 @@ impl Stripes {
         size_of::<Self>() + self.all().map(|store| store.memory_bytes()).sum::<usize>()
     }
 }
-
-/// The stripe, of `count`, that has a cursor's hash.
-#[inline(always)]
-pub(crate) fn stripe_of(cursor_hash: u32, count: usize) -> usize {
-    ((u64::from(cursor_hash) * count as u64) >> u32::BITS) as usize
-}

@@ -8,7 +8,7 @@ use bytemuck::cast_slice;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::vectorized;
-use crate::optimizer::at_most;
+use crate::floats::at_most;
 
 const MAX_BFLOAT16: f32 = f32::from_bits(0x7f7f_0000);
 /// Times any byte, it is finite.

@@ -12,17 +12,18 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::{Snapshot, readiness};
+use super::readiness;
+use crate::view::View;
 use crate::watch::{Timed, Totals};
 
 /// The slowest this many get a series.
 const MAX_PEERS: usize = 8;
 
-pub(super) fn text(snapshot: &Snapshot, inbox_bytes: usize) -> String {
-    let (mut registry, node) = (Registry::with_prefix("embedps"), &snapshot.report);
+pub(super) fn text(view: &View, inbox_bytes: usize) -> String {
+    let (mut registry, node) = (Registry::with_prefix("embedps"), &view.report);
     register_counters(&mut registry, node);
-    register_totals(&mut registry, &snapshot.totals);
-    register_node(&mut registry, snapshot);
+    register_totals(&mut registry, &view.totals);
+    register_node(&mut registry, view);
     register_replicas(&mut registry, node);
 
     let sum =
@@ -33,8 +34,8 @@ pub(super) fn text(snapshot: &Snapshot, inbox_bytes: usize) -> String {
         ("pushes", sum(|gauges| gauges.push_bytes)),
         ("apply", sum(|gauges| gauges.apply_bytes)),
         ("changes", sum(|gauges| gauges.change_bytes)),
-        ("to_clients", snapshot.response_bytes as f64),
-        ("to_peers", snapshot.peer_bytes as f64),
+        ("to_clients", view.response_bytes as f64),
+        ("to_peers", view.peer_bytes as f64),
     ];
     registry.register("queue_bytes", "Waiting in each of the node's queues", family("queue", queues));
 
@@ -86,17 +87,17 @@ fn register_totals(registry: &mut Registry, totals: &Totals) {
 }
 
 #[rustfmt::skip]
-fn register_node(registry: &mut Registry, snapshot: &Snapshot) {
-    let node = &snapshot.report;
-    let is_ready = readiness::judge(node, snapshot.map.as_deref()).is_ok();
+fn register_node(registry: &mut Registry, view: &View) {
+    let node = &view.report;
+    let is_ready = readiness::judge(node, view.map.as_deref()).is_ok();
     let pulled = node.activity.loads.iter().map(|(shard, load)| (load.pulled_rows_per_s as u64, *shard));
     let (busiest_rows_per_s, busiest) = pulled.max().unwrap_or((0, ShardId(0)));
-    let groups = snapshot.map.as_ref().map_or(0, |map| map.placements().count() as u64);
+    let groups = view.map.as_ref().map_or(0, |map| map.placements().count() as u64);
     for (name, value, help) in [
         ("cluster_shards", groups, "In the whole cluster, the catalog included; 0 before init"),
-        ("certificate_expiry_timestamp_seconds", snapshot.certificate_expiry_s.unwrap_or(0),
+        ("certificate_expiry_timestamp_seconds", view.certificate_expiry_s.unwrap_or(0),
             "When the certificate in use ends; 0 without TLS"),
-        ("credentials_rejected", snapshot.are_credentials_rejected.into(),
+        ("credentials_rejected", view.are_credentials_rejected.into(),
             "1 while a renewed certificate or secret is of no use, so that the old one stays"),
         ("uptime_seconds", node.uptime.as_secs(), "Since the node started"),
         ("ready", is_ready.into(), "1 while /readyz says so"),

@@ -1,4 +1,4 @@
-//! The HTTP port: metrics, probes and the status page. Nothing here changes anything, or shows a row.
+//! The HTTP port: metrics, health checks and the status page. Nothing here changes anything, or shows a row.
 //!
 //! Anyone may ask, so asking must be cheap for the cluster. The server has a thread of its own, and answers
 //! from caches: however many ask, the driver is asked a few times a second, and the other nodes every few
@@ -21,7 +21,6 @@ use axum::response::{Html, IntoResponse};
 use axum::routing::get;
 use embedps_admin::Admin;
 use embedps_net::Credentials;
-use embedps_protocol::{ClusterMap, NodeReport};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -29,40 +28,26 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::cache::Cache;
 use crate::inbox::Inbox;
-use crate::lobby;
-use crate::watch::Totals;
+use crate::strangers;
+use crate::view::View;
 
 /// From the first byte of the request to the last of the response.
 const CONNECTION_LIFE: Duration = Duration::from_secs(30);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const USE_HTTPS: &[u8] = b"HTTP/1.0 400 Bad Request\r\n\r\nThis node uses TLS; use https://\n";
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(2);
-const SNAPSHOT_LIFE: Duration = Duration::from_millis(250);
+const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
+const VIEW_LIFE: Duration = Duration::from_millis(250);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PAGE: &str = include_str!("page.html");
 /// The page can load nothing, and talk to nobody but this node.
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'";
-
-/// The node at one moment, as its driver sees it.
-pub(crate) struct Snapshot {
-    pub(crate) report: NodeReport,
-    pub(crate) map: Option<Arc<ClusterMap>>,
-    pub(crate) totals: Totals,
-    /// Waiting to be written to clients.
-    pub(crate) response_bytes: usize,
-    /// Waiting to be written to other nodes.
-    pub(crate) peer_bytes: usize,
-    /// Since 1970.
-    pub(crate) certificate_expiry_s: Option<u64>,
-    pub(crate) are_credentials_rejected: bool,
-}
 
 struct Site {
     inbox: Inbox,
     credentials: Credentials,
     is_loopback: bool,
     admin: Admin,
-    snapshot: Cache<Option<Arc<Snapshot>>>,
+    view: Cache<Option<Arc<View>>>,
     survey: Cache<survey::Pages>,
 }
 
@@ -84,7 +69,7 @@ pub(crate) fn spawn(
         credentials: credentials.clone(),
         is_loopback: listener.local_addr()?.ip().is_loopback(),
         admin: Admin::new(Vec::new(), credentials.clone()),
-        snapshot: Cache::new(),
+        view: Cache::new(),
         survey: Cache::new(),
     };
     let routes = Router::new()
@@ -113,7 +98,7 @@ fn serve(
     credentials: Credentials,
     routes: Router,
 ) -> io::Result<()> {
-    lobby::spawn("http", listener, connections, move |stream, _, _| {
+    strangers::spawn("http", listener, connections, move |stream, _, _| {
         let answering = answer(stream, credentials.clone(), routes.clone());
         // Anybody may ask here, so an answer shows nothing about the caller.
         async {
@@ -132,12 +117,12 @@ async fn answer(stream: TcpStream, credentials: Credentials, routes: Router) {
 }
 
 impl Site {
-    async fn snapshot(&self) -> Result<Arc<Snapshot>, Unwell> {
+    async fn view(&self) -> Result<Arc<View>, Unwell> {
         let inbox = self.inbox.clone();
         let take = async move {
-            tokio::time::timeout(SNAPSHOT_TIMEOUT, inbox.snapshot()).await.ok().flatten().map(Arc::new)
+            tokio::time::timeout(VIEW_TIMEOUT, inbox.view()).await.ok().flatten().map(Arc::new)
         };
-        self.snapshot.get(SNAPSHOT_LIFE, take).await.ok_or_else(|| unwell("the node does not answer"))
+        self.view.get(VIEW_LIFE, take).await.ok_or_else(|| unwell("the node does not answer"))
     }
 
     /// Anyone can derive the key of the empty secret, so without a secret only this machine sees IDs.
@@ -152,22 +137,22 @@ impl Site {
 
 /// Whether the process works. A restart would bring back no peer and empty no disk, so neither counts here.
 async fn health(State(site): State<Arc<Site>>) -> Result<&'static str, Unwell> {
-    site.snapshot().await.map(|_| "ok\n")
+    site.view().await.map(|_| "ok\n")
 }
 
 async fn ready(State(site): State<Arc<Site>>) -> Result<&'static str, Unwell> {
-    let snapshot = site.snapshot().await?;
-    readiness::judge(&snapshot.report, snapshot.map.as_deref()).map_err(|why| unwell(&why))?;
+    let view = site.view().await?;
+    readiness::judge(&view.report, view.map.as_deref()).map_err(|why| unwell(&why))?;
     Ok("ready\n")
 }
 
 async fn metrics(State(site): State<Arc<Site>>) -> Result<impl IntoResponse, Unwell> {
-    let snapshot = site.snapshot().await?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::text(&snapshot, site.inbox.queued_bytes())))
+    let view = site.view().await?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], metrics::text(&view, site.inbox.queued_bytes())))
 }
 
 async fn status(State(site): State<Arc<Site>>, headers: HeaderMap) -> Result<impl IntoResponse, Unwell> {
-    let map = site.snapshot().await?.map.clone().ok_or_else(|| unwell(readiness::NO_CLUSTER))?;
+    let map = site.view().await?.map.clone().ok_or_else(|| unwell(readiness::NO_CLUSTER))?;
     let (life, surveyor) = (survey::life(&map), site.clone());
     let pages = site.survey.get(life, async move { survey::take(&surveyor.admin, map).await }).await;
     let json = if site.may_see_ids(&headers) { pages.with_ids } else { pages.for_strangers };

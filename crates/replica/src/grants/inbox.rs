@@ -16,7 +16,7 @@ use std::time::Duration;
 use embedps_protocol::{PushTag, SessionId, Time};
 
 use super::line::Line;
-use crate::context::REQUEST_COST_BYTES;
+use crate::asker::REQUEST_COST_BYTES;
 use crate::reserve::{Loan, Reserve};
 
 /// What a waiting offer takes.

@@ -5,7 +5,8 @@ use embedps_table::Cursor;
 
 use super::{Replica, Stage};
 use crate::RowJob;
-use crate::context::{Asker, Context};
+use crate::asker::Asker;
+use crate::context::Context;
 
 impl Replica {
     pub(super) fn apply_cut(&mut self, cx: &mut Context, index: u64, step: &CutStep) {

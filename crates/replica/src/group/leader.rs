@@ -15,8 +15,9 @@ use embedps_protocol::{
 };
 
 use super::Replica;
+use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::Stalls;
-use crate::context::{Asker, Context, REQUEST_COST_BYTES};
+use crate::context::Context;
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds};
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;

@@ -4,7 +4,8 @@ use embedps_protocol::{Answer, Claims, Decline, MapUpdate, Position, SignedClaim
 
 use super::{Replica, Stage};
 use crate::RowJob;
-use crate::context::{Asker, Context};
+use crate::asker::Asker;
+use crate::context::Context;
 use crate::disk::Ticket;
 use crate::read::{Barrier, Pull, Room, Wanted, changes};
 use crate::trust::Probation;

@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Replica, Stage};
 use crate::RowJob;
+use crate::asker::Asker;
 use crate::catalog::Records;
 use crate::consensus::{Role, is_sound};
-use crate::context::{Asker, Context};
+use crate::context::Context;
 use crate::disk::Ticket;
 use crate::push::Outcome;
 use crate::push::sessions::{Intent, Sessions, Verdict};

@@ -12,8 +12,6 @@ use super::seeds::Seeds;
 use crate::context::Context;
 use crate::{Config, Output};
 
-/// After this many announcements without a word, a node counts as down.
-pub(super) const SILENT_ANNOUNCEMENTS: u32 = 4;
 /// For this many announcements after its start, a node exits if its seeds are of another cluster.
 const STARTUP_ANNOUNCEMENTS: u32 = 20;
 /// Every so many announcements go to the seeds as well, which are then looked up again. If they have all come back
@@ -24,7 +22,7 @@ const EAGER_ANNOUNCEMENTS: u32 = 4;
 
 /// How long a node may be silent, or a replica stalled. Announcements must have had their chance, whatever is set.
 pub(super) fn grace(cx: &Context, map: &ClusterMap) -> Duration {
-    map.settings.grace.max(cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS)
+    map.settings.grace.max(cx.down_after(map.nodes.len()))
 }
 
 pub(super) struct Discovery {

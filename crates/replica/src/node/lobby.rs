@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use embedps_protocol::peer::{LobbyNote, Note};
 use embedps_protocol::{Address, Decline, NodeInfo, Time};
 
-use super::discovery::SILENT_ANNOUNCEMENTS;
 use super::seeds::Seeds;
 use crate::context::Context;
 
@@ -138,7 +137,7 @@ impl Lobby {
 
     /// This node's own bid ends too, if `init` has gone away or a better host has come.
     fn forget_the_silent(&mut self, cx: &Context) {
-        let silence = cx.announce_period(self.guests.len()) * SILENT_ANNOUNCEMENTS;
+        let silence = cx.down_after(self.guests.len());
         self.guests.retain(|_, guest| cx.now - guest.heard <= silence);
         if cx.now - self.last_asked > silence || self.host(cx) != cx.address {
             self.pledge.take_if(|(host, _)| *host == cx.address);

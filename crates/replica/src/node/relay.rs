@@ -13,7 +13,7 @@ use embedps_protocol::{Address, Decline, Op, Response, ShardId};
 
 use super::Node;
 use crate::ConnectionId;
-use crate::context::{Asker, Route};
+use crate::asker::{Asker, Route};
 use crate::push::Proposal;
 
 impl Node {
@@ -32,7 +32,7 @@ impl Node {
 
     /// The leader to which the asker's request should be passed on, if any. It is passed on at most once.
     pub(super) fn next_stop(&self, asker: Asker, shard: ShardId) -> Option<Address> {
-        if asker.route != Route::Gathered || self.cx.stopping {
+        if asker.route != Route::EntryNode || self.cx.stopping {
             return None;
         }
         let replica = self.replicas.get(&shard).filter(|it| it.fate().is_none() && !it.is_leader())?;
@@ -63,7 +63,7 @@ impl Node {
         if process == self.discovery.process {
             self.cx.cover("push answered through a relay");
             let asker =
-                Asker { connection: ConnectionId(connection), id: response.id, route: Route::Gathered };
+                Asker { connection: ConnectionId(connection), id: response.id, route: Route::EntryNode };
             self.cx.respond_with_claim(asker, response.leader, response.map_claim, response.result);
         }
     }

@@ -12,8 +12,8 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
+use crate::asker::{Asker, Route};
 use crate::consensus::MAX_INDEX;
-use crate::context::{Asker, Route};
 use crate::group::{Replica, Takeover};
 use crate::push::sessions::opening;
 use crate::push::{Proposal, writers};
@@ -42,7 +42,7 @@ impl Node {
         screened: Option<Screened>,
     ) {
         self.set_time(now);
-        let route = if request.relay { Route::Gathered } else { Route::Direct };
+        let route = if request.relay { Route::EntryNode } else { Route::Direct };
         let asker = Asker { connection: from, id: request.id, route };
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
             let released = self.cx.bundles.add(now, from, request.id);

@@ -13,7 +13,7 @@ use embedps_protocol::{
 };
 
 use super::Node;
-use super::discovery::{SILENT_ANNOUNCEMENTS, grace};
+use super::discovery::grace;
 use crate::catalog::placement::{self, Facts, Heat, Quarantine, Usage};
 use crate::context::Context;
 
@@ -71,7 +71,7 @@ impl Steward {
 
     /// Until every node has had time to find this leader, the ones that are up are not known.
     fn knows_who_is_up(&self, cx: &Context, map: &ClusterMap) -> bool {
-        cx.now - self.since >= down_after(cx, map)
+        cx.now - self.since >= cx.down_after(map.nodes.len())
     }
 
     fn facts(&self, cx: &Context, map: &ClusterMap) -> Facts {
@@ -85,7 +85,7 @@ impl Steward {
     }
 
     fn up(&self, cx: &Context, map: &ClusterMap) -> impl Iterator<Item = (&Address, &Heard)> + use<'_> {
-        let (now, down_after) = (cx.now, down_after(cx, map));
+        let (now, down_after) = (cx.now, cx.down_after(map.nodes.len()));
         self.heard.iter().filter(move |(_, heard)| now - heard.at <= down_after)
     }
 
@@ -184,10 +184,6 @@ impl Steward {
         }
         changes
     }
-}
-
-fn down_after(cx: &Context, map: &ClusterMap) -> Duration {
-    cx.announce_period(map.nodes.len()) * SILENT_ANNOUNCEMENTS
 }
 
 fn is_empty(map: &ClusterMap, node: &Address) -> bool {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, WriterTag};
 
 use super::screening::Screened;
-use crate::context::REQUEST_COST_BYTES;
+use crate::asker::REQUEST_COST_BYTES;
 use crate::grants::Pusher;
 
 /// What a client wants in the log.

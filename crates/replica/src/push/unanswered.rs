@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use embedps_protocol::{Answer, Time, spare};
 
-use crate::context::Asker;
+use crate::asker::Asker;
 use crate::reserve::Loan;
 
 pub(crate) struct Pending {

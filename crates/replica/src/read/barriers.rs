@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use embedps_protocol::Time;
 
-use crate::context::{Asker, REQUEST_COST_BYTES};
+use crate::asker::{Asker, REQUEST_COST_BYTES};
 
 /// Oldest first.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use embedps_table::{ChangeQuery, Cursor, TableSet, batch};
 
 use super::changes;
 use crate::Limits;
-use crate::context::{Asker, REQUEST_COST_BYTES};
+use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::disk::Ticket;
 use crate::reserve::{Loan, Reserve};
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::{Store, Whole};
 use crate::cpu::{Spot, prefetch};
+use crate::hash::stripe_of;
 use crate::index::{BLOCK_IDS, Index, Slot};
-use crate::stripes::stripe_of;
 
 /// The record of the IDs that had no row.
 const NO_ROW: usize = 0;

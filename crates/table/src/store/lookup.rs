@@ -3,8 +3,8 @@
 use super::{AHEAD_ROWS, Whole};
 use crate::Wire;
 use crate::cpu::{Spot, prefetch, vectorized};
+use crate::hash::stripe_of;
 use crate::index::BLOCK_IDS;
-use crate::stripes::stripe_of;
 
 /// An ID and its record.
 type Row<'a> = (u64, &'a [f32]);

@@ -11,9 +11,8 @@ use bytemuck::{bytes_of, cast_slice, cast_slice_mut};
 use super::{AHEAD_ROWS, Store, record_floats};
 use crate::admission::{self, Counts, ENCODED_BUCKET_BYTES};
 use crate::cpu::{Spot, prefetch};
-use crate::hash::{Order, STEP};
+use crate::hash::{Order, STEP, stripe_of};
 use crate::index::Slot;
-use crate::stripes::stripe_of;
 use crate::{BadPiece, Storage, TableSpec, mix};
 
 const ID_BYTES: usize = size_of::<u64>();

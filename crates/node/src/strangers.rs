@@ -31,7 +31,7 @@ const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
 type Seat = (IpAddr, u64);
 
 #[derive(Default)]
-struct Lobby {
+struct Strangers {
     /// Also those that have been pushed out and have not yet closed their socket.
     tasks: JoinSet<(Seat, bool)>,
     hosts: BTreeMap<IpAddr, Host>,
@@ -68,38 +68,38 @@ async fn run<F: Future<Output = bool> + Send + 'static>(
     seats: usize,
     attend: impl Fn(TcpStream, SocketAddr, u64) -> F,
 ) {
-    let mut lobby = Lobby::default();
+    let mut strangers = Strangers::default();
     for number in 0.. {
         let accepted = listener.accept().await;
-        while let Some(ended) = lobby.tasks.try_join_next() {
-            lobby.vacate(ended);
+        while let Some(ended) = strangers.tasks.try_join_next() {
+            strangers.vacate(ended);
         }
         match accepted {
             Ok((stream, from)) => {
-                lobby.wait_for_seat(seats).await;
-                if lobby.seated >= seats {
+                strangers.wait_for_seat(seats).await;
+                if strangers.seated >= seats {
                     complain(format_args!(
                         "{seats} strangers are waiting, so the busiest host's are dropped"
                     ));
-                    lobby.push_out();
+                    strangers.push_out();
                 }
-                lobby.seat((from.ip(), number), attend(stream, from, number));
+                strangers.seat((from.ip(), number), attend(stream, from, number));
             }
             Err(error) => {
                 complain(format_args!("cannot accept a connection: {error}; check `ulimit -n`"));
-                (0..lobby.seated.div_ceil(2)).for_each(|_| lobby.push_out());
+                (0..strangers.seated.div_ceil(2)).for_each(|_| strangers.push_out());
                 tokio::time::sleep(ACCEPT_PAUSE).await;
             }
         }
-        while lobby.tasks.len() > seats + seats / 4
-            && let Some(ended) = lobby.tasks.join_next().await
+        while strangers.tasks.len() > seats + seats / 4
+            && let Some(ended) = strangers.tasks.join_next().await
         {
-            lobby.vacate(ended);
+            strangers.vacate(ended);
         }
     }
 }
 
-impl Lobby {
+impl Strangers {
     async fn wait_for_seat(&mut self, seats: usize) {
         if self.seated <= seats / 2 {
             self.patience = MAX_PATIENCE;

@@ -1,0 +1,25 @@
+//! Who has sent a request. Parts keep this while the request waits, and hand it back with their verdict.
+
+use crate::ConnectionId;
+
+/// What a queued request is charged besides its bytes, so that empty ones are bounded too.
+pub(crate) const REQUEST_COST_BYTES: usize = 256;
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Asker {
+    pub(crate) connection: ConnectionId,
+    pub(crate) id: u64,
+    pub(crate) route: Route,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Direct,
+    /// This is the client's entry node, which may pass the request on.
+    EntryNode,
+    /// An entry node has passed it on. The connection is one of that process's.
+    Relay {
+        process: u64,
+    },
+}

@@ -118,6 +118,11 @@ impl Membership {
         self.voters.iter().chain(&self.learners)
     }
 
+    /// The [members](Self::members) besides this one.
+    pub fn others(&self, id: ReplicaId) -> impl Iterator<Item = &Member> + Clone {
+        self.members().filter(move |member| member.id != id)
+    }
+
     /// Whether the replica is a voter or a learner.
     pub fn contains(&self, id: ReplicaId) -> bool {
         self.members().any(|member| member.id == id)

@@ -8,7 +8,7 @@ use embedps_protocol::codec::encoded_bytes;
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
     Address, Answer, Claim, ClaimKeys, ClusterId, ClusterMap, Counters, Decline, LeaderHint, MapDelta,
-    Membership, Response, Settings, ShardId, SignedClaim, Time,
+    Membership, Placement, Response, Settings, ShardId, SignedClaim, Time,
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -142,6 +142,10 @@ impl Context {
 
     pub(crate) fn settings(&self) -> Option<&Settings> {
         self.map.as_ref().map(|map| &map.settings)
+    }
+
+    pub(crate) fn placement(&self, shard: ShardId) -> Option<&Placement> {
+        self.map.as_ref()?.placement(shard)
     }
 
     pub(crate) fn map_version(&self) -> u64 {
@@ -294,7 +298,7 @@ impl Context {
     ///
     /// If nobody gives way for it, the place was this node's own before it lost its disk, and the group has no other.
     pub(crate) fn has_room_to_join(&self, shard: ShardId, members: &Membership) -> bool {
-        let placement = self.map.as_ref().and_then(|map| map.placement(shard));
+        let placement = self.placement(shard);
         let is_returning =
             || placement.is_some_and(|it| members.voters.iter().all(|voter| it.target.contains(&voter.node)));
         shard == ShardId::CATALOG || !self.out_of_memory || (!self.overdrawn && is_returning())

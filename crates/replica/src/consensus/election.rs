@@ -39,7 +39,7 @@ pub(crate) struct ElectionTimer {
 
 /// Silence for this long means that the leader, or a leader's majority, is gone.
 pub(crate) fn timeout(limits: &Limits, round_trip: Duration) -> Duration {
-    (limits.tick * limits.election_ticks as u32).max(2 * round_trip.min(MAX_ROUND_TRIP))
+    limits.election_timeout().max(2 * round_trip.min(MAX_ROUND_TRIP))
 }
 
 impl ElectionTimer {

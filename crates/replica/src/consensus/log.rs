@@ -6,6 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
+use embedps_protocol::peer::{RaftKind, RaftMessage};
 use embedps_protocol::{Command, Entry, Membership, Position};
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
@@ -74,6 +75,15 @@ impl Log {
 
     pub(crate) fn holds(&self, position: Position) -> bool {
         self.position(position.index) == Some(position)
+    }
+
+    /// Raft matches entries by their terms. If a term has had two leaders, it would splice their logs.
+    pub(crate) fn shows_second_leader(&self, message: &RaftMessage) -> bool {
+        let mut positions = message.entries.iter().map(|entry| entry.position).chain([message.position]);
+        let is_twin = |theirs: Position| {
+            self.position(theirs.index).is_some_and(|own| own.term == theirs.term && own != theirs)
+        };
+        message.kind == RaftKind::Append && positions.any(is_twin)
     }
 
     /// Adds the entry, in place of any from its index on.

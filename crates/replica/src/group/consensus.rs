@@ -306,7 +306,7 @@ impl Replica {
     }
 
     fn has_entries_to_send(&self) -> bool {
-        let mut followers = self.state.members.members().filter(|member| member.id != self.meta.id);
+        let mut followers = self.state.members.others(self.meta.id);
         self.leader.is_some() && followers.any(|member| self.engine.has_entries_for(member.id))
     }
 
@@ -321,8 +321,7 @@ impl Replica {
         // A follower must not be the limit where the majority has more room.
         let window = window * leader.majority.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
         let mut has_sent = false;
-        for follower in self.state.members.members().map(|member| member.id).filter(|id| *id != self.meta.id)
-        {
+        for follower in self.state.members.others(self.meta.id).map(|member| member.id) {
             let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
             has_sent |= self.engine.send_entries(follower, window.min(syncing));
         }
@@ -354,7 +353,7 @@ impl Replica {
             has_leader: self.followed().is_some(),
             rank: self.rank(cx, voters),
             round_trip: voters.round_trip(self.last_leader),
-            sync_time: if self.durable { cx.sync_time } else { Default::default() },
+            sync_time: self.sync_time(cx),
         };
         let wait = self.election_timer.wait(&cx.limits, situation, || cx.rng.random());
         let may_stand = self.may_stand(cx);

@@ -230,7 +230,7 @@ impl Replica {
     /// one copy into the next for ever, though it is fast enough to keep up.
     pub(crate) fn trim(&mut self, cx: &mut Context, keep_cache_bytes: usize, keep_log_bytes: u64) {
         let done = self.applied.min(self.log().synced);
-        let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
+        let others = self.meta.members.others(self.meta.id);
         let others = others.filter_map(|member| self.peers.get(member.id)).filter(|peer| !peer.absent);
         let answering = others.clone().filter(|peer| peer.heard_within(cx.election_timeout(), cx.now));
         let answering_have = answering.map(|peer| peer.progress).fold(done, u64::min);

@@ -318,7 +318,7 @@ impl Replica {
         if self.leader.is_none() {
             return;
         }
-        for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
+        for member in self.state.members.others(self.meta.id) {
             let index = self.engine.matched(member.id).min(self.meta.commit);
             if let Some(peer) = self.peers.get_mut(member.id).filter(|peer| peer.told.max(peer.knows) < index)
             {

@@ -145,7 +145,7 @@ impl Replica {
     }
 
     pub(super) fn target<'a>(&self, cx: &'a Context) -> &'a [Address] {
-        cx.map.as_ref().and_then(|map| map.placement(self.shard)).map_or(&[], |placement| &placement.target)
+        cx.placement(self.shard).map_or(&[], |placement| &placement.target)
     }
 
     pub(super) fn handle_joining(&mut self, cx: &mut Context, id: ReplicaId, node: &Address) {

@@ -3,7 +3,6 @@
 use embedps_protocol::peer::{Body, Lives};
 use embedps_protocol::{Claim, Holder, ReplicaId};
 
-use super::peers::Standing;
 use super::{Replica, Sender, Stage};
 use crate::context::Context;
 use crate::transfer::Fetch;
@@ -35,37 +34,10 @@ impl Replica {
             // Any note tells it of its later life.
             return self.tell_members(cx, from);
         }
-        let was_heard =
-            peer.standing != Standing::InGroup && peer.heard_within(cx.election_timeout() / 2, cx.now);
-        if peer.heard.is_some() && !peer.heard_within(cx.election_timeout(), cx.now) {
-            peer.returned = Some(cx.now);
-        }
-        (peer.heard, peer.out_of_memory) = (Some(cx.now), sender.out_of_memory);
-        peer.absent = matches!(body, Body::Absent);
-        peer.reappeared |= peer.absent_since.is_some() && !peer.absent;
-        peer.absent_since = peer.absent.then(|| peer.absent_since.unwrap_or(cx.now));
-        // What its node said before it reappeared may still be on its way, and must not cost the group a voter.
-        let is_gone =
-            !peer.reappeared || peer.absent_since.is_some_and(|since| cx.now - since > cx.election_timeout());
-        if let Body::Away { stuck, headway } = body {
-            peer.headway = headway;
-            peer.stuck_since = stuck.then(|| peer.stuck_since.filter(|_| was_heard).unwrap_or(cx.now));
-        }
-        // One message may be an old one. And of three voters, the one it waits for is needed to replace it too.
-        // A learner can always be replaced.
-        let is_stuck = peer.stuck_since.is_some_and(|since| cx.now - since > cx.election_timeout())
-            && (self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from));
-        peer.standing = match body {
-            Body::Absent if is_gone => Standing::Lost,
-            Body::Away { .. } if is_stuck => Standing::Lost,
-            Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
-
-            Body::Raft(_) | Body::Status(_) => Standing::InGroup,
-            _ => peer.standing,
-        };
-        if peer.standing != Standing::InGroup {
-            peer.fit_since = None;
-        }
+        // Of three voters, the one that a stuck one waits for is needed to replace it too. A learner can always be replaced.
+        let is_replaceable = self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from);
+        peer.out_of_memory = sender.out_of_memory;
+        peer.hear(cx.now, cx.election_timeout(), &body, is_replaceable);
         if !self.meta.members.contains(from)
             && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
         {

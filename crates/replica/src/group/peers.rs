@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::Headway;
+use embedps_protocol::peer::{Body, Headway};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
 use crate::grants::Straggler;
@@ -24,9 +24,9 @@ pub(super) struct Peer {
     /// Whether the last word was from its node, which does not have it.
     pub(super) absent: bool,
     /// Since when its node has said that without a break.
-    pub(super) absent_since: Option<Time>,
+    absent_since: Option<Time>,
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
-    pub(super) reappeared: bool,
+    reappeared: bool,
     pub(super) out_of_memory: bool,
     /// Whether it has asked for a status since the last one.
     pub(super) awaits_status: bool,
@@ -37,7 +37,7 @@ pub(super) struct Peer {
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
-    pub(super) stuck_since: Option<Time>,
+    stuck_since: Option<Time>,
     /// It needs no entry up to here.
     pub(super) progress: u64,
     /// When that last changed.
@@ -63,6 +63,36 @@ pub(super) enum Standing {
 }
 
 impl Peer {
+    /// Takes in what a note shows of its sender's standing. `timeout` is that of elections.
+    pub(super) fn hear(&mut self, now: Time, timeout: Duration, body: &Body, is_replaceable: bool) {
+        let was_heard = self.standing != Standing::InGroup && self.heard_within(timeout / 2, now);
+        if self.heard.is_some() && !self.heard_within(timeout, now) {
+            self.returned = Some(now);
+        }
+        self.heard = Some(now);
+        self.absent = matches!(body, Body::Absent);
+        self.reappeared |= self.absent_since.is_some() && !self.absent;
+        self.absent_since = self.absent.then(|| self.absent_since.unwrap_or(now));
+        // What its node said before it reappeared may still be on its way, and must not cost the group a voter.
+        let is_gone = !self.reappeared || self.absent_since.is_some_and(|since| now - since > timeout);
+        if let Body::Away { stuck, headway } = *body {
+            self.headway = headway;
+            self.stuck_since = stuck.then(|| self.stuck_since.filter(|_| was_heard).unwrap_or(now));
+        }
+        // One message may be an old one.
+        let is_stuck = self.stuck_since.is_some_and(|since| now - since > timeout) && is_replaceable;
+        self.standing = match body {
+            Body::Absent if is_gone => Standing::Lost,
+            Body::Away { .. } if is_stuck => Standing::Lost,
+            Body::Absent | Body::Away { .. } | Body::Joining | Body::Fetch { .. } => Standing::Away,
+            Body::Raft(_) | Body::Status(_) => Standing::InGroup,
+            _ => self.standing,
+        };
+        if self.standing != Standing::InGroup {
+            self.fit_since = None;
+        }
+    }
+
     pub(super) fn note_progress(&mut self, index: u64, now: Time) {
         if std::mem::replace(&mut self.progress, index) != index {
             self.progressed = Some(now);

@@ -224,7 +224,7 @@ impl Replica {
     }
 
     pub(super) fn hurry_members(&self, cx: &mut Context) {
-        let others = self.meta.members.members().filter(|member| member.id != self.meta.id);
+        let others = self.meta.members.others(self.meta.id);
         others.for_each(|member| cx.links.hurry(&member.node));
     }
 }

@@ -13,7 +13,7 @@
 //! pushes, so only an operator may choose, with `embedps recover`.
 
 use bytes::Bytes;
-use embedps_protocol::peer::{Body, RaftKind, RaftMessage};
+use embedps_protocol::peer::Body;
 use embedps_protocol::{
     Address, Claim, ClaimFate, Command, Decline, History, Holder, Loss, Position, Progress, ReplicaId,
     SignedClaim, Verdict,
@@ -120,7 +120,7 @@ impl Replica {
         } else if position.index <= self.meta.commit && self.lacks_entry(&claim) {
             cx.cover("replica hears of another committed entry");
             self.halt(cx, loss());
-        } else if matches!(body, Body::Raft(message) if self.shows_second_leader(message)) {
+        } else if matches!(body, Body::Raft(message) if self.log().shows_second_leader(message)) {
             cx.cover("replica hears of a second leader of a term");
             self.halt(cx, loss());
         } else if self.leader.is_some() && position.term <= self.meta.term && self.lacks_entry(&claim) {
@@ -129,15 +129,6 @@ impl Replica {
             return body.term() > Some(self.meta.term);
         }
         self.meta.halted.is_none()
-    }
-
-    /// Raft matches entries by their terms. If a term has had two leaders, it would splice their logs.
-    fn shows_second_leader(&self, message: &RaftMessage) -> bool {
-        let mut positions = message.entries.iter().map(|entry| entry.position).chain([message.position]);
-        let is_twin = |theirs: Position| {
-            self.log().position(theirs.index).is_some_and(|own| own.term == theirs.term && own != theirs)
-        };
-        message.kind == RaftKind::Append && positions.any(is_twin)
     }
 
     /// Leaves the group for good.
@@ -170,11 +161,11 @@ impl Replica {
 
     fn tell_halted(&mut self, cx: &mut Context) {
         let Some(loss) = &self.meta.halted else { return };
-        for member in self.meta.members.members().filter(|member| member.id != self.meta.id) {
+        for member in self.meta.members.others(self.meta.id) {
             self.send(cx, member.id, Body::Halted(loss.clone()));
         }
         // The map may list other members, which have gone another way or know nothing of this history.
-        let listed = cx.map.as_ref().and_then(|map| map.placement(self.shard)).map(|it| it.members.clone());
+        let listed = cx.placement(self.shard).map(|it| it.members.clone());
         let Some(listed) = listed.filter(|listed| !self.history().replaces(listed.history.id)) else {
             return;
         };

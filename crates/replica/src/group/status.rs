@@ -123,7 +123,7 @@ impl Replica {
         if self.leader.is_none() {
             return;
         }
-        for member in self.state.members.members().filter(|member| member.id != self.meta.id) {
+        for member in self.state.members.others(self.meta.id) {
             let last_append = self.peers.get(member.id).and_then(|peer| peer.append_round);
             if self.engine.matched(member.id) < self.log().synced
                 && self.is_present(cx, member.id)

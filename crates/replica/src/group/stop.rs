@@ -21,7 +21,7 @@ const CALL_TICKS: u64 = 4;
 /// Whether the shard's replicas keep their logs in memory alone, while they are in their group.
 pub(super) fn is_in_memory(cx: &Context, shard: ShardId) -> bool {
     shard != ShardId::CATALOG
-        && cx.map.as_ref().is_some_and(|map| map.settings.durability == Durability::Memory)
+        && cx.settings().is_some_and(|settings| settings.durability == Durability::Memory)
 }
 
 impl Replica {

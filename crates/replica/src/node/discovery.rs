@@ -124,7 +124,7 @@ impl Node {
         }
         let mut groups = Vec::new();
         for (shard, replica) in &self.replicas {
-            let listed = cx.map.as_ref().and_then(|map| map.placement(*shard));
+            let listed = cx.placement(*shard);
             let is_newer = |members: &&Membership| listed.is_none_or(|it| members.is_newer_than(&it.members));
             let newer = replica.members_to_announce(cx).filter(is_newer);
             groups.extend(newer.map(|members| (*shard, members.clone())));

@@ -170,7 +170,7 @@ impl Node {
     }
 
     fn handle_invite(&mut self, node: &Address, shard: ShardId, leader: ReplicaId, members: Membership) {
-        if self.cx.map.as_ref().and_then(|map| map.placement(shard)).is_none() || self.cx.stopping {
+        if self.cx.placement(shard).is_none() || self.cx.stopping {
             return;
         }
         self.bury(shard);

@@ -230,7 +230,7 @@ impl Node {
             |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
         let (id, history, index) = (takeover.id, &takeover.history, takeover.history.first_index);
         self.adopt_map(map);
-        let listed = self.cx.map.as_ref().and_then(|map| map.placement(shard)).map(|it| it.members.clone());
+        let listed = self.cx.placement(shard).map(|it| it.members.clone());
         let is_sound = index < MAX_INDEX / 2 && id.0 != 0 && history.id.0 != 0;
         let Some(listed) = listed.filter(|_| is_sound && history.replaced.len() <= History::MAX_REPLACED)
         else {

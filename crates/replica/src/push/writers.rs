@@ -163,8 +163,7 @@ impl Writers {
     /// Positions go with their tables. Those of a table that the shard has yet to hear of stay.
     pub(crate) fn follow_tables(&mut self, tables: &TableSet) {
         for writer in self.by_name.values_mut() {
-            let is_dropped = |id: TableId| id.0 <= tables.version && tables.get(id).is_none();
-            let dropped = writer.positions.extract_if(.., |(table, _)| is_dropped(*table)).count();
+            let dropped = writer.positions.extract_if(.., |(table, _)| tables.has_dropped(*table)).count();
             writer.positions.shrink_to_fit();
             self.bytes = self.bytes.saturating_sub(dropped * POSITION_BYTES);
         }

@@ -1,4 +1,4 @@
-//! Runs the IO-free [`Node`](embedps_replica::Node) on real sockets, threads and files.
+//! Runs the IO-free [`Node`] on real sockets, threads and files.
 //!
 //! ```text
 //! listener ── a task for each connection ──┐              ┌── clients: a task for each connection

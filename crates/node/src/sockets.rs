@@ -54,7 +54,7 @@ impl Port {
 
 fn bind_to(address: SocketAddr) -> io::Result<(SocketAddr, TcpSocket)> {
     let socket = embedps_net::socket_for(address)?;
-    // The connections of an earlier life may linger on the port.
+    // The connections of an earlier process may linger on the port.
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     Ok((socket.local_addr()?, socket))

@@ -20,7 +20,7 @@ use crate::{Address, ClusterId, Position, Reign, ShardId};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
-/// A group's life from `init` or one `recover` to the next.
+/// A group's time from `init` or one `recover` to the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Which one it is.

@@ -12,7 +12,7 @@ use crate::{
     ReplicaId, Response, ShardId,
 };
 
-/// Two nodes keep a connection for each, so that heartbeats and votes never wait behind rows.
+/// Two nodes keep a connection for each, so that votes never wait behind rows, nor statuses behind slow ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small and urgent.

@@ -121,7 +121,7 @@ pub enum Op {
     AwaitTables { shard: ShardId, tables_version: u64 },
     /// As [`Op::Pull`], for [`Answer::Changes`].
     Changes { shard: ShardId, claims: Claims, query: Box<ChangeQuery> },
-    /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's credit, or before several.
+    /// To the leader, for [`Answer::Granted`], before a push that exceeds the session's standing grant, or before several.
     Offer { shard: ShardId, tag: PushTag, bytes: u32 },
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::Repairs`].
     SetRepairs { paused: Option<bool>, grace: Option<Duration> },

@@ -1,3 +1,5 @@
+//! What a node is told at its start: who it is, and its bounds and periods.
+
 use std::time::Duration;
 
 use embedps_protocol::Address;
@@ -19,9 +21,9 @@ pub struct Config {
 /// Every bound and period of a node. None of them bears on safety, so the simulator draws them at random.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// The period of freshness proofs, and the unit of Raft's timers.
+    /// The step of the node's timers. Each begins a round of the freshness proofs.
     pub tick: Duration,
-    /// Silent ticks after which a follower may stand for election. It waits up to half as long again.
+    /// Silent ticks after which a follower may stand for election. The voters then stand one after another.
     pub election_ticks: usize,
     /// The period of a node's announcements to the catalog, in a small cluster.
     pub announce: Duration,
@@ -39,7 +41,7 @@ pub struct Limits {
     pub parcel_timeout: Duration,
     /// For how long a leader and its heir must both have been steady before a handover.
     pub handover_delay: Duration,
-    /// After a cut, some of a node's connections come back this much later than others.
+    /// After a partition, some of a node's connections come back this much later than others.
     pub reconnect_time: Duration,
     /// How long an invited replica waits to be made a member.
     pub invitation_lifetime: Duration,
@@ -53,7 +55,7 @@ pub struct Limits {
     pub arrival_time: Duration,
     /// How long a replica that has restarted waits for the catalog, before it serves unchecked.
     pub catalog_patience: Duration,
-    /// A node is not slow unless its delay exceeds its peers' by this much, besides some times theirs.
+    /// A node is slow only if its delay exceeds a multiple of its peers' by this much.
     pub slow_margin: Duration,
     /// For how long a delay must last before it counts.
     pub slow_span: Duration,
@@ -61,7 +63,7 @@ pub struct Limits {
     pub slow_memory: Duration,
     /// A busy node syncs its log and sends its frames this often.
     pub turn: Duration,
-    /// Or sooner, once this much waits in entries.
+    /// A turn comes sooner once this much waits in entries.
     pub turn_bytes: usize,
     /// How long an acknowledgement may wait for those of the pushes that were relayed with it.
     pub bundle_patience: Duration,

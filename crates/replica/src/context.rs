@@ -130,7 +130,7 @@ impl Context {
         Ticket(self.last_ticket)
     }
 
-    /// A number that no other draw gives, in this life of the node or another. Never 0 or `u64::MAX`.
+    /// A number that no other draw gives, in this run of the node or another. Never 0 or `u64::MAX`.
     pub(crate) fn nonce(&mut self) -> u64 {
         self.rng.random_range(1..u64::MAX)
     }

@@ -1,3 +1,5 @@
+//! Runs the jobs that a replica hands to its rows, wherever the driver has a thread for them.
+
 use bytes::Bytes;
 use embedps_table::{Pass, Rows, Striping};
 

@@ -147,7 +147,7 @@ impl Ledger {
         (id, counts)
     }
 
-    pub(crate) fn read(&mut self, (began, now): (Duration, Duration), shard: ShardId, served: bool) {
+    pub(crate) fn read(&mut self, began: Duration, shard: ShardId, served: bool) {
         self.reads.push(Read { shard, began, served });
     }
 

@@ -1,7 +1,7 @@
 //! Runs the real server and client logic on a simulated network, disks and clocks, under faults.
 //!
 //! One seed decides everything: the shape of the cluster, its limits, the workload, the weather and the
-//! faults. So one seed replays a failure exactly. [`run`] is a whole seed. A story drives a [`World`] by hand:
+//! faults. So one seed replays a failure exactly. [`run()`] is a whole seed. A story drives a [`World`] by hand:
 //!
 //! ```
 //! use embedps_sim::{Plan, World, ms};

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A frame's checksums are seeded by the frame before it, and the first by the shard. So a piece is sound only in
-//! its own place in its own checkpoint, and a draft can overwrite a [spare](crate::spare) file. It gets its final name
+//! its own place in its own checkpoint, and a draft can overwrite a [spare] file. It gets its final name
 //! after its sync.
 
 use std::collections::BTreeMap;

@@ -58,7 +58,7 @@ fn prefetch_runs<const NEAR: bool>(spots: &[Spot], bytes: usize) {
     }
 }
 
-/// As [`prefetch`], for a run that may start within a line and so end in one more, as NumPy's rows do, and a message's.
+/// As `prefetch`, for a run that may start within a line and so end in one more, as NumPy's rows do, and a message's.
 #[inline(always)]
 pub fn prefetch_unaligned<T>(values: &[T]) {
     prefetch(&[Spot::of(values, 0)], size_of_val(values));

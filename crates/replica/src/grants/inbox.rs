@@ -23,6 +23,7 @@ use crate::reserve::{Loan, Reserve};
 const OFFER_BYTES: usize = 512;
 /// However small the inbox, so many offers may wait.
 const MIN_OFFERS: usize = 16;
+/// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
 /// Who is served in turn. Commands that belong to no session share one turn.

@@ -44,7 +44,7 @@ pub(crate) struct Pipe {
     confirmed_bytes: usize,
     /// In the period before.
     earlier_bytes: usize,
-    /// In this cycle.
+    /// Of this cycle so far, and the least delay of a confirmation in them.
     periods: u32,
     least_delay: Option<Duration>,
     /// The least delay of the cycle before.

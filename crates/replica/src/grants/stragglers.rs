@@ -14,7 +14,7 @@ use embedps_protocol::Time;
 
 /// A node is congested if most bytes were late in this many periods in a row. A fault makes only one late.
 const LATE_PERIODS: u32 = 2;
-/// A period is calm if less than this fraction was late.
+/// A period is calm if less than one byte in so many was late.
 const CALM_SHARE: usize = 16;
 /// An attempt to let stragglers catch up ends with a calm period, or after this many.
 const ATTEMPT_PERIODS: u32 = 15;

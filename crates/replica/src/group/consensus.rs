@@ -105,7 +105,7 @@ impl Replica {
                 self.stand_in_term = Some(message.term);
                 return;
             }
-            // They would trickle in for as long as it has any, and each would end the election of its heir.
+            // A leader that was voted out may go on sending, and each message would end the election of its heir.
             RaftKind::Append | RaftKind::Heartbeat
                 if self.complaints.is_upheld(cx.now, message.term, cx.election_timeout()) =>
             {
@@ -238,7 +238,7 @@ impl Replica {
             }
             RaftKind::TimeoutNow => true,
             RaftKind::Append => message.position.index + message.entries.len() as u64 <= self.log().synced,
-            // In memory too it waits for the replica's next advance, to tell what has been committed early.
+            // It is held even in memory mode, until the next advance, so that it can tell what has been committed early.
             RaftKind::AppendResponse => return self.journal.hold(to, Body::Raft(message)),
             _ => false,
         };
@@ -342,9 +342,9 @@ impl Replica {
         self.absorb(cx, Vec::new());
     }
 
-    /// The library restarts the count of ticks, and the [`crate::consensus::ElectionTimer`] says when it is up.
+    /// Stands once the leader has been silent for as long as the [`crate::consensus::ElectionTimer`] allows.
     fn await_leader(&mut self, cx: &mut Context, voters: &Voters) {
-        // Or all ranks would be overdue at once.
+        // Silence is not counted while it may not stand, or all ranks would then be overdue at once.
         if cx.arrival.forbids_standing() && self.followed().is_none() {
             return;
         }

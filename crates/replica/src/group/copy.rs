@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::disk::{Origin, Ticket};
 use crate::transfer::{Copy, Fetch};
 
-/// A copier that takes longer than an election timeout over a parcel gets this fraction of one next. A whole one
+/// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
 /// could outlast its patience, and be sent again and again.
 const SMALL_PARCELS_PER_PARCEL: usize = 16;
 /// A copy starts over if the entries that it lacks outweigh the rows this many times, and would take the present

@@ -151,7 +151,7 @@ impl Replica {
             .filter(|voter| voter.id != self.meta.id && self.is_level(cx, voter.id))
     }
 
-    /// Whether a stopping node should stay up for this replica.
+    /// Whether a stopping node should stay up for this replica: it leads, and has requests to answer or an heir to hand over to.
     pub(crate) fn is_needed(&self, cx: &Context) -> bool {
         self.leader.as_ref().is_some_and(|leader| !leader.is_idle() || self.fit_voters(cx).next().is_some())
     }

@@ -158,7 +158,7 @@ impl Replica {
         }
     }
 
-    /// Reads back an entry that was missed.
+    /// Reads an entry back from the disk, if one was needed and was not in memory.
     pub(super) fn read_back_wanted(&mut self, cx: &mut Context) {
         if let Some(from) = self.log().wanted.take()
             && !self.journal.is_reading()

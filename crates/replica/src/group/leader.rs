@@ -26,7 +26,7 @@ use crate::trust::Probation;
 const SYNCS_PER_ENTRY: u32 = 3;
 /// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
 const USUAL_SYNC_TICKS: u32 = 2;
-/// Beyond this even the working bytes are too many.
+/// With a longer sync, even the working bytes are cut down, in proportion.
 const LONG_SYNC_TICKS: u32 = 8;
 /// An entry waits for a turn on each of two nodes, too.
 pub(super) const TURNS_PER_ENTRY: u32 = 2;
@@ -167,7 +167,7 @@ impl Replica {
         }
     }
 
-    /// Only pushes have claims.
+    /// Declines unless this replica may take a request for the log now. Only pushes have claims.
     fn check_leading(&mut self, cx: &mut Context, claims: Option<&[SignedClaim]>) -> Result<(), Decline> {
         claims.map_or(Ok(()), |claims| self.check_claims(cx, claims))?;
         match self.leader {

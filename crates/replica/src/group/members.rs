@@ -173,7 +173,7 @@ impl Replica {
                 .any(|member| member.node == *node && !self.peers.is_lost(member.id))
     }
 
-    /// The leader's turn at each tick.
+    /// At each tick, a leader takes one step towards the catalog's target.
     pub(super) fn steer(&mut self, cx: &mut Context) {
         self.watch_laggards(cx);
         if self.leader.is_none() || !self.may_change_members(cx) {

@@ -124,7 +124,8 @@ impl Replica {
         self.engine.count_among(&members);
     }
 
-    /// Two that cannot elect must not serve pulls either, or `recover` would take the group for alive.
+    /// With a fourth promotion in the log, two voters cannot elect. They must not serve pulls either, or `recover` would
+    /// take the group for alive.
     pub(super) fn awaits_three_votes(&self, cx: &Context) -> bool {
         self.fourth_promotion(cx).is_some() && self.leader_hint(cx).is_none()
     }

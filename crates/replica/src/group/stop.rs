@@ -67,7 +67,7 @@ impl Replica {
         self.meta.members.is_majority(|id| id == self.meta.id || self.peers.get(id).is_some_and(is_there))
     }
 
-    /// Nobody else speaks first while all are out of their group.
+    /// Makes itself heard while it waits for a majority. After a stop of all, nobody else would speak first.
     pub(super) fn call_for_majority(&self, cx: &mut Context) {
         let is_waiting = self.durable && is_in_memory(cx, self.shard) && matches!(self.stage, Stage::Whole);
         if is_waiting && !cx.stopping && self.takeover.is_none() && cx.ticks.is_multiple_of(CALL_TICKS) {

@@ -8,7 +8,7 @@ use super::peers::{Peer, Standing};
 use crate::context::Context;
 use crate::grants::{Need, PERIODS_TO_GAIN};
 
-/// A sole voter leads its best learner by at most this fraction of a parcel, and of its share of the log.
+/// A sole voter is ahead of its best learner by at most one part in so many of a parcel, or of its share of the log.
 const LEADS_PER_BOUND: usize = 16;
 /// A replica this far behind cannot serve. While it is waited for, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;

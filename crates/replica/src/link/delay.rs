@@ -202,12 +202,13 @@ fn reading_us(now: Time) -> u32 {
 pub(crate) struct Lag(VecDeque<(u64, Time)>);
 
 impl Lag {
-    const MAX_MARKS: usize = 64;
+    const MAX_INDEXES: usize = 64;
 
     /// Returns that time, and the index that it is waiting to reach.
     pub(crate) fn tick(&mut self, now: Time, committed: u64, applied: u64) -> Option<(Duration, u64)> {
         self.0.retain(|(index, _)| (applied + 1..=committed).contains(index));
-        if committed > self.0.back().map_or(applied, |(index, _)| *index) && self.0.len() < Self::MAX_MARKS {
+        if committed > self.0.back().map_or(applied, |(index, _)| *index) && self.0.len() < Self::MAX_INDEXES
+        {
             self.0.push_back((committed, now));
         }
         self.0.front().map(|(index, since)| (now - *since, *index))

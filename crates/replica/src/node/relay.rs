@@ -1,4 +1,4 @@
-//! Passes small pushes on to their leaders, so that a client needs one message for each replica set.
+//! An entry node passes small pushes on to their leaders, so that a client needs one message for each replica set.
 //!
 //! The shards of a set have different leaders, which evens out the bytes. Where pushes are a few rows, messages
 //! cost more than bytes, so a client hands all of a set's pushes to one member. That member sends them on with

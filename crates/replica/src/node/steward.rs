@@ -4,7 +4,6 @@
 //! cost time, but no data.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
@@ -20,7 +19,7 @@ use crate::context::Context;
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
     since: Time,
-    last_round: Time,
+    last_decided: Time,
     /// When a restore last said that it goes on.
     restore_heard: Time,
     heard: BTreeMap<Address, Heard>,
@@ -226,7 +225,7 @@ impl Node {
         };
         let steward = self.steward.get_or_insert_with(|| Steward {
             since: cx.now,
-            last_round: cx.now,
+            last_decided: cx.now,
             restore_heard: cx.now,
             heard: BTreeMap::new(),
             groups: BTreeMap::new(),
@@ -238,11 +237,11 @@ impl Node {
             next_call: cx.now,
             settled: Default::default(),
         });
-        if cx.now - steward.last_round < cx.limits.announce {
+        if cx.now - steward.last_decided < cx.limits.announce {
             return;
         }
         // After a pause of this node, the others' silence is its own fault.
-        if cx.now - std::mem::replace(&mut steward.last_round, cx.now) > cx.limits.announce * 2 {
+        if cx.now - std::mem::replace(&mut steward.last_decided, cx.now) > cx.limits.announce * 2 {
             steward.since = cx.now;
         }
         if let Some(map) = catalog.settled_map() {

@@ -8,7 +8,7 @@ use embedps_table::{ChangeQuery, TableSet};
 
 use crate::Limits;
 
-/// A follower that is away for longer starts over.
+/// A reader that is away for longer starts over.
 const ABSENCE: Duration = Duration::from_secs(3600);
 /// A page is at most so many times a piece of a copy, which is sent with no pause between one and the next.
 const PIECES_PER_PAGE: usize = 4;

@@ -3,12 +3,13 @@
 //! A shard holds on to the log from where its last checkpoint began until its next one is finished. So each has
 //! a deadline, in bytes of log, and they are served in that order at the slowest even pace that misses none.
 
-/// As multiples of the pace that writes all rows once in a span: the most, and the most that is put off for, on a
-/// disk that is only just busy and on any. The rest is for a checkpoint that frees less than planned, having paused.
+/// The fastest pace. This and the next two are multiples of the pace that writes all rows once in a span.
 const MAX_HURRY: f64 = 4.0;
+/// On a disk that is only just busy, checkpoints are put off for as long as this pace would make up for it.
 const CATCH_UP: f64 = 1.5;
+/// The same on the busiest disk. The rest, up to the fastest, is for a checkpoint that has paused and frees less than planned.
 const MAX_CATCH_UP: f64 = 3.0;
-/// On a busy disk, the log may pass its span by this fraction. That is half way to its bound.
+/// On a busy disk, the log may pass its span by one part in so many. That is half way to its bound.
 const OVERDRAFT: u64 = 14;
 
 /// What one shard owes.

@@ -2,7 +2,7 @@
 //!
 //! A leader syncs an entry before it sends it. Of three voters, it and one follower are a majority. So a follower
 //! that syncs an entry of the leader's own term knows it to be committed, and its confirmation says so. That saves
-//! the round in which a majority would be told. It is safe only if
+//! the round trip in which a majority would be told. It is safe only if
 //!
 //! 1. the two are among exactly three voters, and no unapplied change of members comes before the entry;
 //! 2. a voter has answered the follower since it started. Until then it may be an old disk with a stale mark, or not

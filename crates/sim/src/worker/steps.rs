@@ -143,7 +143,7 @@ impl World {
         let served = all.clone().zip(values.chunks(ORACLE_DIM)).filter(|((_, available), _)| *available);
         self.ledger.pulled(span, worker.number, served.map(|(((_, id), _), values)| (*id, values)));
         for (shard, served) in all.map(|((shard, _), served)| (*shard, served)).collect::<BTreeSet<_>>() {
-            self.ledger.read(span, shard, served);
+            self.ledger.read(span.0, shard, served);
             self.count(if served { "worker: pull served" } else { "worker: pull failed" });
         }
         for (row, available) in

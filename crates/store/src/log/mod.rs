@@ -3,7 +3,7 @@
 //! The log is a chain of batches in numbered files. A batch is written only when the one before it is synced, so
 //! a crash can tear the last batch and no other: anything else that is unreadable is damage.
 //!
-//! - [`format`]: what a batch looks like.
+//! - [`mod@format`]: what a batch looks like.
 //! - [`chain`]: finds the batches after a restart, and tells a torn tail from damage.
 //! - [`restart`]: rebuilds the state from them, and settles how far it can be trusted.
 //! - [`index`]: which entries are live, and where.

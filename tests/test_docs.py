@@ -66,3 +66,14 @@ def test_users_pages_cite_no_commits() -> None:
     """History belongs in the journal."""
     for page in PAGES:
         assert re.findall(r"\b(?=\w*\d)(?=\w*[a-f])[0-9a-f]{7}\b", page.read_text()) == [], page
+
+
+def test_the_files_and_functions_that_the_architecture_names_exist() -> None:
+    page, file = (ROOT / "docs/architecture.md").read_text(), ROOT
+    for functions, path in re.findall(r"((?:`\w+` (?:and|in) )*)`([\w/]+(?:\.rs|/))`", page):
+        if path not in ("crates/", "src/", "fuzz/"):
+            crate, _, rest = path.partition("/")
+            file = ROOT / "crates" / crate / "src" / rest if rest else file.with_name(path)
+            assert file.exists(), path
+            for name in re.findall(r"`(\w+)`", functions):
+                assert f"fn {name}(" in file.read_text(), f"{path} has no {name}"

@@ -64,6 +64,19 @@ def test_an_attached_loop_trains_as_plain_pytorch_does(
     torch.testing.assert_close(norms[5:7], norms[:2])
 
 
+def test_gradients_cleared_behind_autograds_back_are_not_pushed(
+    client: embedps.Client, counter: Embedding, ids: Tensor
+) -> None:
+    """A fused optimizer's `zero_grad(set_to_none=False)` on a GPU leaves as little trace as this."""
+    optimizer = attach(torch.optim.SGD(counter.parameters(), 0.1))
+    (5 * counter(ids)).backward()
+    for parameter in counter.parameters():
+        parameter.grad.data.zero_()
+    counter(ids).backward()
+    optimizer.step()
+    assert saved(client, counter) == -1
+
+
 def test_a_step_with_a_closure_pushes(client: embedps.Client, counter: Embedding, ids: Tensor) -> None:
     optimizer = attach(torch.optim.SGD(counter.parameters(), 0.1))
     optimizer.step(lambda: counter(ids).backward())

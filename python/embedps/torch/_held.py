@@ -17,17 +17,17 @@ from embedps.torch._pushing import Gradient, merge
 class Held:
     def __init__(self) -> None:
         self._gradients: list[Gradient] = []
-        # The stand-in's gradient as the last pass left it, and that tensor's count of changes.
+        # The stand-in's gradient as the last pass left it.
         self._left: Tensor | None = None
-        self._version = 0
 
     def before_pass(self, grad: Tensor | None) -> None:
         """Catches up with what was done to the stand-in since the last pass."""
-        if grad is None:
+        if grad is None or not self._gradients:
             self._gradients = []
-        elif self._gradients and grad._version != self._version:
-            # This waits for the device, but only after a skipped step or clipping between passes.
-            factor = 0.0 if grad.item() == 0 else self._factor(grad).item()
+            return
+        # This waits for the device. Not every way of clearing a tensor shows in its count of changes.
+        factor = 0.0 if grad.item() == 0 else self._factor(grad).item()
+        if factor != 1:
             kept = self._gradients if factor else []
             self._gradients = [replace(gradient, values=gradient.values * factor) for gradient in kept]
             self.after_pass(grad)
@@ -40,7 +40,7 @@ class Held:
         self.after_pass(grad)
 
     def after_pass(self, grad: Tensor) -> None:
-        self._left, self._version = grad.clone(), grad._version
+        self._left = grad.clone()
 
     def take(self, grad: Tensor | None) -> list[Gradient]:
         if grad is None or not self._gradients:

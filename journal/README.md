@@ -120,3 +120,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [105: Three thousand workers share one allowance](105-crowds.md)
 - [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
 - [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
+- [108: On a GPU at last](108-on-a-gpu-at-last.md)

@@ -1,12 +1,11 @@
 """Moves tensors between the host and a device, without holding up the stream that computes.
 
-With EMBEDPS_CUDA_STREAMS=1, CUDA copies go through pinned memory on a side stream, one for each direction.
-PyTorch's allocator of pinned memory reuses the buffers, and keeps each until the copies that use it have
-ended. A tensor that crosses streams is recorded with the other one, so that its memory is not reused too
-early. Otherwise the copies are plain ones.
+CUDA copies go through pinned memory on a side stream, one for each direction. PyTorch's allocator of pinned
+memory reuses the buffers, and keeps each until the copies that use it have ended. A tensor that crosses
+streams is recorded with the other one, so that its memory is not reused too early. Other devices get plain
+copies.
 """
 
-import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import cache
@@ -18,8 +17,7 @@ from torch import Tensor
 
 
 def has_streams(device: torch.device) -> bool:
-    # A mistake with streams corrupts gradients without a word, and this code has yet to run on a GPU.
-    return device.type == "cuda" and os.environ.get("EMBEDPS_CUDA_STREAMS") == "1"
+    return bool(device.type == "cuda")
 
 
 @cache
@@ -41,8 +39,6 @@ def uploading(device: torch.device) -> Iterator[None]:
     """What the block makes on the device is complete when it ends. Call `adopt` on it before use."""
     if not has_streams(device):
         yield
-        if device.type == "cuda":
-            torch.cuda.current_stream(device).synchronize()
         return
     with torch.cuda.stream(_side_stream(device, "up")):
         yield

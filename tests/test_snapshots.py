@@ -447,6 +447,20 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
     assert counts(*tables) == {1}
 
 
+def test_an_export_and_a_snapshot_name_the_command_that_loads_them(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    count(client.table(name, dim=1)).result(PATIENCE_S)
+    export, snapshot = str(tmp_path / "export"), str(tmp_path / "snapshot")
+    cluster.run("export", name, export)
+    cluster.run("snapshot", snapshot, name)
+
+    for wrong, folder, right in ("restore", export, "import"), ("import", snapshot, "restore"):
+        refusal = cluster.run(wrong, folder, check=False)
+        assert refusal.returncode == 1
+        assert f"`embedps {right}`" in refusal.stderr and "damaged" not in refusal.stderr
+
+
 def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
     s3: S3, remote: str, start_cluster: StartCluster
 ) -> None:

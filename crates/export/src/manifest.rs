@@ -13,6 +13,7 @@ use sha2::{Digest, Sha256};
 
 use crate::Part;
 use crate::folder::Folder;
+use crate::snapshot::Snapshot;
 
 /// Grows when an older program would misread an export.
 const FORMAT: u32 = 1;
@@ -28,6 +29,10 @@ pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
     const NOUN: &str;
     /// What to do about a part that is missing.
     const TO_FINISH: &str;
+    /// What is easily mistaken for it.
+    type Other: Subject;
+    /// What to tell someone who has taken it for the other.
+    const IF_MISTAKEN: &str;
 }
 
 /// A table, and so the subject of an export.
@@ -47,6 +52,8 @@ impl Described {
 impl Subject for Described {
     const NOUN: &str = "export";
     const TO_FINISH: &str = "; run `embedps export` for it";
+    type Other = Snapshot;
+    const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +135,12 @@ impl<T: Subject> Manifest<T> {
     /// One part's, from the file of that name.
     pub(crate) async fn read_part(folder: &Folder, name: &str) -> Result<Self> {
         let manifest = Self::parse(name, BufReader::new(folder.read(name).await?));
+        if manifest.is_err()
+            && let Ok(json) = folder.read(name).await
+            && Manifest::<T::Other>::parse(name, BufReader::new(json)).is_ok()
+        {
+            bail!(T::Other::IF_MISTAKEN);
+        }
         manifest.with_context(|| format!("the {} is damaged, or is none: {name} cannot be used", T::NOUN))
     }
 

@@ -48,6 +48,8 @@ pub struct Notes {
 impl Subject for Snapshot {
     const NOUN: &str = "snapshot";
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
+    type Other = Described;
+    const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
 }
 
 /// Writes this part's shards of the named tables, or of all, and says what it has done. `on_cut` is called once later

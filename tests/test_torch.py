@@ -47,6 +47,12 @@ def test_the_modules_load_on_first_use() -> None:
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
+def test_a_missing_pytorch_is_named_and_not_a_package_that_comes_with_it() -> None:
+    script = "import sys; sys.modules.update(torch=None, fsspec=None); import embedps.torch"
+    error = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True).stderr
+    assert error.splitlines()[-1].startswith("ModuleNotFoundError: import of torch ")
+
+
 @pytest.mark.parametrize("padding", [None, 0])
 @pytest.mark.parametrize("shape", [(8,), (2, 2, 2), (), (0,)])
 def test_embedding(

@@ -8,6 +8,9 @@
 [[-1.0, -1.0], [-0.5, -0.5]]
 """
 
+# First, so that the error without PyTorch names it, and not a package that comes with it.
+import torch  # noqa: F401
+
 from embedps.torch._checkpoint import load, save
 from embedps.torch._collection import EmbeddingBagCollection, EmbeddingCollection, KeyedTensor
 from embedps.torch._loop import accumulate, prefetch

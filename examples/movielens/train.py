@@ -5,6 +5,7 @@ torchrun --standalone --nproc-per-node 4 examples/movielens/train.py
 
 import argparse
 import json
+import warnings
 
 import torch
 from torch import distributed
@@ -39,7 +40,10 @@ def main() -> None:
             click.loss(parallel, batch).backward()
             optimizer.step()
             if rank == 0 and step % click.STEPS_BETWEEN_TESTS == 0:
-                print(json.dumps({"step": step, "auc": click.auc(model, data.test)}), flush=True)
+                with warnings.catch_warnings():
+                    # The test's rows are pulled on the spot, on purpose.
+                    warnings.filterwarnings("ignore", ".* not prefetched")
+                    print(json.dumps({"step": step, "auc": click.auc(model, data.test)}), flush=True)
     distributed.destroy_process_group()
 
 

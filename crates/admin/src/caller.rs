@@ -1,6 +1,7 @@
 //! Asks one shard's voters in turn until one answers, through elections and moves.
 //!
-//! A voter that is late may be paused, or only slow. So the others are asked meanwhile, and its own request stays under way.
+//! A voter that is late may be paused, or only slow. So the others are asked meanwhile, and its own request stays under way,
+//! though not beyond the caller's patience.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,10 +11,10 @@ use embedps_net::Callee;
 use embedps_protocol::{Address, Answer, ClusterMap, Decline, Op, ShardId};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::ask::{SLOW, excuse};
-use crate::{Admin, Error, RETRY_PAUSE};
+use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
 
 /// Only a leader takes such a request up, so asking the others costs next to nothing.
 const LATE_AFTER: Duration = Duration::from_millis(100);
@@ -27,6 +28,8 @@ pub(crate) struct Caller<'a> {
     pub(crate) shard: ShardId,
     /// For each request. Every voter is asked once, however short it is.
     patience: Duration,
+    /// For each request, after which the voters that are still silent are given up too.
+    limit: Duration,
     /// Picks the voter to ask, and grows when one fails.
     turn: usize,
     /// Picks the node to ask for a newer map.
@@ -37,9 +40,20 @@ impl<'a> Caller<'a> {
     /// It begins with the voter that should lead.
     pub(crate) fn new(admin: &'a Admin, map: Arc<ClusterMap>, shard: ShardId, patience: Duration) -> Self {
         let leader = map.placement(shard).and_then(|placement| placement.target.first()).cloned();
-        let mut caller = Self { admin, map, shard, patience, turn: 0, map_turn: 0 };
+        let limit = patience.max(MIN_PATIENCE);
+        let mut caller = Self { admin, map, shard, patience, limit, turn: 0, map_turn: 0 };
         caller.turn = caller.voters().iter().position(|voter| Some(voter) == leader.as_ref()).unwrap_or(0);
         caller
+    }
+
+    /// Lets each voter that has been asked within the patience take its time.
+    pub(crate) fn hearing_all_out(self) -> Self {
+        Self { limit: self.patience + SLOW, ..self }
+    }
+
+    /// The voter that has just answered.
+    pub(crate) fn voter(&self) -> Option<Address> {
+        self.voters().into_iter().nth(self.turn)
     }
 
     /// Goes on with the next voter.
@@ -53,8 +67,12 @@ impl<'a> Caller<'a> {
         wanted: impl Fn(Answer) -> Option<T>,
     ) -> Result<T, Error> {
         let (deadline, links, shard) = (Instant::now() + self.patience, &self.admin.links, self.shard);
+        let end = Instant::now() + self.limit;
         let late_after = if matches!(op, Op::Scan { .. }) { PAGE_LATE_AFTER } else { LATE_AFTER };
+        // A silent minority must not use up the time of the others.
+        let late_after = late_after.min(self.limit / 4);
         let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeSet::new());
+        let mut maps = FuturesUnordered::new();
         // Of each voter's last reply, and whether that said that it lacks the cut.
         let mut excuses = BTreeMap::<Address, (String, bool)>::new();
         let mut may_ask = true;
@@ -73,15 +91,34 @@ impl<'a> Caller<'a> {
                     asked = Some(node.clone());
                     requests
                         .push(async move { (links.ask(&node, Some(cluster), op.clone(), SLOW).await, node) });
+                } else if may_ask
+                    && maps.is_empty()
+                    && let Some(node) = self.next_to_ask_for_map(&awaited)
+                {
+                    // The shard may have moved.
+                    let (admin, callee) = (self.admin, Callee::Member(Some(self.map.cluster)));
+                    maps.push(async move { admin.map_of(&node, callee).await });
                 }
                 let until = Instant::now() + if asked.is_some() { late_after } else { RETRY_PAUSE };
-                while let Ok(Some((reply, node))) = timeout_at(until, requests.next()).await {
+                loop {
+                    let (reply, node) = tokio::select! {
+                        biased;
+                        Some(replied) = requests.next() => replied,
+                        Some(map) = maps.next() => {
+                            if let Ok(map) = map && map.version > self.map.version {
+                                self.map = map;
+                            }
+                            continue;
+                        }
+                        () = sleep_until(until.min(end)) => break,
+                    };
                     let lacks_cut = matches!(reply, Ok(Err(Decline::NoCut(_))));
                     let why = match reply {
                         Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
                         Ok(Ok(answer)) => match wanted(answer) {
                             Some(value) => {
-                                self.turn = voters.iter().position(|voter| *voter == node).unwrap_or(0);
+                                self.turn =
+                                    self.voters().iter().position(|voter| *voter == node).unwrap_or(0);
                                 return Ok(value);
                             }
                             None => format!("{node}: its answer does not fit the question"),
@@ -94,20 +131,18 @@ impl<'a> Caller<'a> {
                         break;
                     }
                 }
-                if asked.is_none() {
-                    sleep_until(until).await;
-                }
             }
             excuses.retain(|node, _| voters.contains(node));
-            let why = || Vec::from_iter(excuses.values().map(|(why, _)| &**why)).join("; ");
             if excuses.values().filter(|(_, lacks_cut)| *lacks_cut).count() == voters.len().max(1) {
-                return Err(Error::CutLost { shard, why: why() });
+                let why = Vec::from_iter(excuses.values().map(|(why, _)| &**why)).join("; ");
+                return Err(Error::CutLost { shard, why });
             }
             may_ask = Instant::now() < deadline;
-            if may_ask {
-                self.refresh_map(&awaited).await;
-            } else if awaited.is_empty() {
-                let why = format!("shard {shard} does not serve ({})", why());
+            if !may_ask && (awaited.is_empty() || Instant::now() >= end) {
+                let silent = awaited.iter().map(|node| excuse(node, Err(embedps_net::Error::TimedOut)));
+                let heard = excuses.into_iter().filter(|(node, _)| !awaited.contains(node));
+                let whys: Vec<_> = heard.map(|(_, (why, _))| why).chain(silent).collect();
+                let why = format!("shard {shard} does not serve ({})", whys.join("; "));
                 return Err(Error::TimedOut { what: "rows", why });
             }
         }
@@ -119,15 +154,9 @@ impl<'a> Caller<'a> {
         voters.map(|voter| voter.node.clone()).collect()
     }
 
-    /// The shard may have moved.
-    async fn refresh_map(&mut self, silent: &BTreeSet<Address>) {
+    fn next_to_ask_for_map(&mut self, silent: &BTreeSet<Address>) -> Option<Address> {
         self.map_turn += 1;
         let nodes = self.map.nodes.keys().chain(&self.admin.seeds).filter(|node| !silent.contains(node));
-        let Some(node) = nodes.cycle().nth(self.map_turn) else { return };
-        if let Ok(map) = self.admin.map_of(node, Callee::Member(Some(self.map.cluster))).await
-            && map.version > self.map.version
-        {
-            self.map = map;
-        }
+        nodes.cycle().nth(self.map_turn).cloned()
     }
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op};
-use tokio::time::{Instant, sleep};
+use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeState, Op, ShardId};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ask::{SLOW, excuse};
+use crate::caller::Caller;
 use crate::text::listed;
-use crate::{Admin, Error, RETRY_PAUSE, without_repeats};
+use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 
 /// Time enough for several elections.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
@@ -113,40 +114,65 @@ impl Admin {
     }
 
     pub(crate) async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
-        self.latest_map_within(CATALOG_PATIENCE).await
+        self.latest_map_within(self.any_map().await?, CATALOG_PATIENCE).await
     }
 
-    pub(crate) async fn latest_map_within(&self, patience: Duration) -> Result<Arc<ClusterMap>, Error> {
-        let deadline = Instant::now() + patience;
-        match self.ask_catalog(self.any_map().await?, Op::LatestMap { have: 0 }, deadline).await? {
+    pub(crate) async fn latest_map_within(
+        &self,
+        known: Arc<ClusterMap>,
+        patience: Duration,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        match self.ask_catalog(known, Op::LatestMap { have: 0 }, Instant::now() + patience).await? {
             Answer::Map(MapUpdate::Whole(map)) => Ok(map),
             _ => Err(Error::Invalid("the catalog answered with something else than its map".into())),
         }
     }
 
-    /// Finds the leader by a survey, which works however old the map is, and through a `recover`.
+    /// Asks only a node that has just shown that it leads, so that no copy of a change lies in wait at a paused one.
     pub(crate) async fn ask_catalog(
         &self,
         mut map: Arc<ClusterMap>,
         op: Op,
         deadline: Instant,
     ) -> Result<Answer, Error> {
+        const NO_LEADER: &str = "it has no leader; `embedps status` says what is missing";
+        let end = deadline.max(Instant::now() + MIN_PATIENCE);
         loop {
-            let survey = self.survey_from(map).await;
-            let status = survey.status();
-            map = survey.map;
-            let why = match &status.catalog.leader {
-                Some(node) => match self.links.ask(node, Some(map.cluster), op.clone(), SLOW).await {
-                    Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                    Ok(Ok(answer)) => return Ok(answer),
-                    other => excuse(node, other),
-                },
-                None => "it has no leader; `embedps status` says what is missing".into(),
+            let why = match timeout_at(end, self.catalog_leader(&mut map)).await {
+                Ok(Some(node)) => {
+                    let timeout = end.saturating_duration_since(Instant::now()).clamp(MIN_PATIENCE, SLOW);
+                    match self.links.ask(&node, Some(map.cluster), op.clone(), timeout).await {
+                        Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
+                        Ok(Ok(answer)) => return Ok(answer),
+                        other => excuse(&node, other),
+                    }
+                }
+                Ok(None) | Err(_) => NO_LEADER.into(),
             };
-            if Instant::now() >= deadline {
+            if Instant::now() + RETRY_PAUSE >= deadline {
                 return Err(Error::TimedOut { what: "the catalog", why });
             }
             sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// A survey works however old the map is, and through a `recover`. But it waits for every node that hangs, so the
+    /// map's voters are asked meanwhile for what only a leader answers.
+    async fn catalog_leader(&self, map: &mut Arc<ClusterMap>) -> Option<Address> {
+        let mut caller = Caller::new(self, map.clone(), ShardId::CATALOG, SLOW);
+        let probe = Op::LatestMap { have: map.version };
+        let surveying = async {
+            // Mostly the leader has answered by then.
+            sleep(RETRY_PAUSE).await;
+            self.survey_from(map.clone()).await
+        };
+        tokio::select! {
+            Ok(()) = caller.insist(probe, |answer| matches!(answer, Answer::Map(_)).then_some(())) => caller.voter(),
+            survey = surveying => {
+                let leader = survey.status().catalog.leader;
+                *map = survey.map;
+                leader
+            }
         }
     }
 }

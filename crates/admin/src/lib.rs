@@ -47,6 +47,9 @@ pub type Reports = BTreeMap<Address, NodeReport>;
 /// How many shards are asked at once. Each request takes a connection.
 pub const PARALLEL_REQUESTS: usize = 64;
 
+/// However short a caller's patience is, a request has this long, so that a cluster that is well has time to answer.
+pub const MIN_PATIENCE: Duration = Duration::from_secs(1);
+
 /// The wait before something is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 

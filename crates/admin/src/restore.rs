@@ -10,9 +10,10 @@ use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 
+use crate::ask::SLOW;
 use crate::caller::Caller;
 use crate::scan::{saved, writer_page};
-use crate::{Admin, Error, PARALLEL_REQUESTS, Survey};
+use crate::{Admin, Error, MIN_PATIENCE, PARALLEL_REQUESTS, Survey};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
@@ -34,12 +35,14 @@ pub struct Staged<'a> {
 
 impl Admin {
     /// Stages empty tables with these names, definitions and learning rates. That ends any other restore.
+    /// `known` is any map of the cluster.
     pub async fn stage(
         &self,
+        known: Arc<ClusterMap>,
         tables: Vec<(String, TableSpec, f32)>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
-        let map = self.latest_map_within(patience).await?;
+        let map = self.latest_map_within(known, patience).await?;
         let histories = self.histories(&map, patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
         let mut staged = Staged { admin: self, key, map, histories, patience };
@@ -49,7 +52,7 @@ impl Admin {
             }
             let tables_version = staged.map.tables.version;
             staged.tell(Some(RestoreStep::Begin { key, tables_version, tables: tables.clone() })).await?;
-            staged.map = self.latest_map_within(patience).await?;
+            staged.map = self.latest_map_within(staged.map.clone(), patience).await?;
         }
         Ok(staged)
     }
@@ -135,15 +138,17 @@ impl Staged<'_> {
 
     /// Drops the tables. If this fails, the catalog does so after the lease.
     pub async fn abandon(mut self) {
-        self.patience = RENEWAL_PERIOD;
+        self.patience = MIN_PATIENCE;
         let _ = self.tell(Some(RestoreStep::Abandon { key: self.key })).await;
     }
 
     /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error it is not known
     /// whether they are in place.
-    pub async fn finish(&self) -> Result<Option<Vec<Table>>, Error> {
+    pub async fn finish(&mut self) -> Result<Option<Vec<Table>>, Error> {
+        // From here on, giving up leaves the caller in doubt, which is worse than being late.
+        self.patience = self.patience.max(SLOW);
         self.tell(Some(RestoreStep::Finish { key: self.key })).await?;
-        let map = self.admin.latest_map_within(self.patience).await?;
+        let map = self.admin.latest_map_within(self.map.clone(), self.patience).await?;
         // Somebody may have dropped one since.
         let placed: Vec<_> = self.tables().filter_map(|table| map.tables.get(table.id)).cloned().collect();
         Ok(Some(placed).filter(|placed| !placed.is_empty()))

@@ -67,7 +67,7 @@ impl Admin {
 
     /// It may be used before the cut is taken.
     pub fn cut_lease(&self, map: Arc<ClusterMap>, shard: ShardId, key: u64) -> CutLease<'_> {
-        CutLease { caller: Caller::new(self, map, shard, RENEWAL_PATIENCE), key }
+        CutLease { caller: Caller::new(self, map, shard, RENEWAL_PATIENCE).hearing_all_out(), key }
     }
 }
 

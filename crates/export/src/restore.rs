@@ -39,7 +39,7 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
-    let staged = job.admin.stage(tables, job.patience).await.context(UNCHANGED)?;
+    let mut staged = job.admin.stage(job.client.map(), tables, job.patience).await.context(UNCHANGED)?;
 
     let loading = async {
         match select(pin!(load_all(job, &folder, &parts, &positions, &staged)), pin!(staged.keep())).await {

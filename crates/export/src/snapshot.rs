@@ -3,17 +3,18 @@
 //! The files are published as those of an export are, so a part is whole and of one run, or has no manifest.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use embedps_admin::{CutLease, PARALLEL_REQUESTS, RENEWAL_PERIOD, Scan};
 use embedps_protocol::ShardId;
 use embedps_table::{Cursor, Table};
-use futures_util::future::{join, join_all};
+use futures_util::future::{Either, join_all, maybe_done, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::export::{SHARD_HASHES, write_rows};
 use crate::folder::Folder;
@@ -24,6 +25,8 @@ use crate::{Job, PARALLEL_FILES, progress_bar};
 
 /// How soon a shard hears that rows have been read, and stops putting them aside.
 const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
+/// How long a snapshot that has failed tries to release its cuts. The shard that it failed on will hardly answer.
+const RELEASE_TIME: Duration = Duration::from_millis(500);
 /// Of a table's name, in those of its files.
 const MAX_NAME_CHARS: usize = 64;
 
@@ -133,14 +136,20 @@ async fn cut_and_draft(
         });
         drafts.buffer_unordered(PARALLEL_FILES).try_concat().await
     };
-    let writing = async {
-        let files: Result<Vec<Listed>> = writing.await;
-        shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
-        files
-    };
     let lease = |shard| job.admin.cut_lease(map.clone(), shard, key);
     let keeping = join_all(shards.iter().map(|(shard, read_to)| keep(lease(*shard), read_to, &room)));
-    let mut files = join(writing, keeping).await.0?;
+    let mut keeping = pin!(maybe_done(keeping));
+    let files: Result<Vec<Listed>> = {
+        let mut writing = pin!(writing);
+        match select(&mut writing, &mut keeping).await {
+            Either::Left((files, _)) => files,
+            Either::Right(_) => writing.await,
+        }
+    };
+    shards.iter().for_each(|(_, read_to)| read_to.set(Cursor::END));
+    let release_time = if files.is_ok() { job.patience.max(RELEASE_TIME) } else { RELEASE_TIME };
+    let _ = timeout(release_time, keeping).await;
+    let mut files = files?;
     files.sort_by(|a, b| a.name.cmp(&b.name));
     Ok((files, positions.take()))
 }

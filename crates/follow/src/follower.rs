@@ -9,6 +9,7 @@ use std::time::Duration;
 use embedps_admin::Admin;
 use embedps_client::{Client, Config, Keys};
 use embedps_net::Credentials;
+use embedps_protocol::Refusal;
 use embedps_table::{Optimizer, Storage, Table, TableSpec, Wire};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -89,7 +90,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
         };
         tokio::select! {
             Some(ended) = tasks.join_next() => match ended {
-                Ok(fenced) => return Err(fenced),
+                Ok(error) => return Err(error),
                 Err(error) => assert!(error.is_cancelled(), "{error}"),
             },
             listed = look => match listed {
@@ -102,7 +103,7 @@ pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert:
     }
 }
 
-/// Ends only when it is fenced.
+/// Ends only when it is fenced, or may not even begin.
 async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>) -> Error {
     let (mut writer, ends, name, meter) = (Writer::new(Some(&name), &ends), &ends, &name, &meter);
     tracing::info!("following table {name:?}");
@@ -111,6 +112,12 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>) -> Error
         match attempt.await {
             Ok(()) => tracing::info!("table {name:?} has been replaced, or its copy recovered"),
             Err(Error::Fenced) => return Error::Fenced,
+            // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
+            Err(Error::Client(error @ embedps_client::Error::Refused(Refusal::Invalid(_))))
+                if !writer.has_taken_name() =>
+            {
+                return Error::Unfit(format!("--to: {error}"));
+            }
             Err(error) => {
                 meter.complain(error);
                 sleep(RETRY_PAUSE).await;

@@ -1,9 +1,10 @@
 //! A table's changes for a program with a store of its own. All that a reader remembers is in the cursor that it hands out.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use embedps_admin::{Admin, Feed, FeedPage, FeedRequest};
+use embedps_admin::{Admin, Feed, FeedPage, FeedRequest, MIN_PATIENCE};
 use embedps_client::{Client, Config, Error, Outage};
 use embedps_net::Credentials;
 use embedps_protocol::{ClusterId, Refusal, ShardId};
@@ -17,6 +18,8 @@ use crate::page_bytes;
 const PARALLEL_SHARDS: usize = 64;
 /// After so long without an answer the catalog is asked again, since the shard may have moved.
 const ATTEMPT: Duration = Duration::from_secs(10);
+/// Beyond the timeout, for the voters to say why they do not serve.
+const LAST_WORD_TIME: Duration = Duration::from_millis(500);
 /// Cursors outlive releases, in their readers' stores.
 const CURSOR_FORMAT: [u8; 4] = *b"epc1";
 
@@ -71,7 +74,7 @@ impl Reader {
         let left = || timeout.saturating_sub(began.elapsed());
         loop {
             let table = self.client.open_table(name, left()).await?;
-            match self.read_table(&table, cursor.as_ref(), wire, left().min(ATTEMPT)).await {
+            match self.read_table(&table, cursor.as_ref(), wire, left()).await {
                 // A restore may have put another table in its place.
                 Err(Error::Unavailable(_) | Error::TableDropped(_)) if !left().is_zero() => {}
                 result => return result,
@@ -84,26 +87,38 @@ impl Reader {
         table: &Table,
         cursor: Option<&Cursor>,
         wire: Wire,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Batch, Error> {
-        let (map, deadline) = (self.client.map(), Instant::now() + patience);
+        let (map, began) = (self.client.map(), Instant::now());
         let shards = map.settings.shards;
         let feeds = match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
             Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
             _ => vec![Feed::default(); shards as usize],
         };
+        // Once the call has failed and its time is up, no further shard is waited for.
+        let is_given_up = AtomicBool::new(false);
         let read = async |(shard, feed): (ShardId, Feed)| {
+            if is_given_up.load(Ordering::Relaxed) {
+                return None;
+            }
             let (max_bytes, to_check) = (page_bytes(shards), Default::default());
             let request = FeedRequest { shard, table: table.id, wire, max_bytes, to_check, is_exact: true };
-            let patience = deadline.saturating_duration_since(Instant::now());
-            (shard, feed, feed.read(&self.admin, || self.client.map(), &request, patience).await)
+            let patience = timeout.min(ATTEMPT).saturating_sub(began.elapsed());
+            // A page that is under way may outlast the attempt, since the link may be slow, but not the call.
+            let limit = timeout.saturating_add(LAST_WORD_TIME).saturating_sub(began.elapsed());
+            let reading = feed.read(&self.admin, || self.client.map(), &request, patience);
+            let result = tokio::time::timeout(limit.max(MIN_PATIENCE), reading).await.unwrap_or_else(|_| {
+                let why = format!("shard {shard} does not serve (some of its nodes do not respond)");
+                Err(embedps_admin::Error::TimedOut { what: "changes", why })
+            });
+            Some((shard, feed, result))
         };
         let reads: Vec<_> = (0..).map(ShardId).zip(feeds).map(read).collect();
         let mut reads = stream::iter(reads).buffered(PARALLEL_SHARDS);
 
         let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
         let (mut feeds, mut outages) = (Vec::new(), Vec::new());
-        while let Some((shard, before, result)) = reads.next().await {
+        while let Some((shard, before, result)) = reads.next().await.flatten() {
             match result {
                 Ok(FeedPage { page, begins, feed }) => {
                     let added = batch.changes.extend(&page, batch.dim, wire);
@@ -118,7 +133,10 @@ impl Reader {
                     return Err(Error::TableDropped(table.name.clone()));
                 }
                 Err(embedps_admin::Error::Refused(refusal)) => return Err(Error::Refused(refusal)),
-                Err(error) => outages.push(Outage { shard, reason: error.to_string() }),
+                Err(error) => {
+                    outages.push(Outage { shard, reason: error.to_string() });
+                    is_given_up.store(began.elapsed() >= timeout, Ordering::Relaxed);
+                }
             }
         }
         if !outages.is_empty() {

@@ -70,6 +70,10 @@ impl Writer {
         result
     }
 
+    pub(crate) fn has_taken_name(&self) -> bool {
+        self.held.is_some()
+    }
+
     async fn take(&mut self, client: Client, histories: u64) -> Result<Client, Error> {
         client.take_name(&self.name, PATIENCE).await?;
         self.held = Some((client.clone(), histories));

@@ -26,3 +26,9 @@ A restore's check for room still waits 2 s for a node that hangs. It fails nothi
 Where the copies existed, `follow TABLE` with a read token for `--to` warned for ever. It now exits if the first taking of its writer's name
 is refused. A token that has been withdrawn fails at the handshake instead, and all errors after the start are still tried again, so secrets
 can be replaced under a running follower.
+
+## A test that leaned on the delay
+
+The test of a `recover` during a restore's last step paused only the catalog's leader, and wiped a shard 3 s later. The two surveys had kept the
+restore there for 4 s. Now it finished under the next leader, rightly, before the wipe. The test now pauses a majority of the catalog, and asserts
+the same.

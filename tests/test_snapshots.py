@@ -503,9 +503,13 @@ def test_an_interrupted_restore_changes_nothing_and_its_rows_are_freed(
 def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
     s3: S3, remote: str, start_cluster: StartCluster, in_last_step: bool
 ) -> None:
-    cluster = start_cluster(3, shards=2, replicas=1)
-    lost, catalog = cluster.leader(0), cluster.catalog_leader()
-    assert len({lost, catalog, cluster.leader(1)}) == 3
+    cluster = start_cluster(5 if in_last_step else 3, shards=2, replicas=1)
+    lost, spared = cluster.leader(0), cluster.leader(1)
+    assert len({lost, cluster.catalog_leader(), spared}) == 3
+    # Without these the catalog has no majority, which keeps the restore in its last step.
+    voters = map(cluster.node, cluster.status()["catalog"]["replicas"])
+    catalog = [node for node in voters if in_last_step and node not in (lost, spared)]
+    assert len(catalog) >= 2 or not in_last_step
     with cluster.connect() as client:
         first, second = client.table("a", 4), client.table("b", 4)
         elsewhere = IDS[second.shard_of(IDS) == 1]
@@ -524,12 +528,14 @@ def test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows(
             eventually(lambda: stored_rows(cluster) == len(IDS), "the first table to be loaded")
             time.sleep(1)  # for the acknowledgements
             if in_last_step:
-                catalog.pause()
+                for node in catalog:
+                    node.pause()
                 s3.wake.set()
                 time.sleep(3)
             lost.wipe()
             lost.start()
-            catalog.resume()
+            for node in catalog:
+                node.resume()
             cluster.run("recover", "--yes")
         finally:
             s3.wake.set()

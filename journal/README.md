@@ -122,3 +122,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
 - [108: On a GPU at last](108-on-a-gpu-at-last.md)
 - [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
+- [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)

@@ -44,7 +44,7 @@ use std::sync::Arc;
 
 use embedps_protocol::peer::{Body, Lives, Note, RaftKind};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, Membership, Position, ReplicaId, ShardId, Time,
+    Address, Answer, ClusterMap, Decline, Loss, Membership, Position, ReplicaId, ShardId, Time,
 };
 
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
@@ -96,6 +96,8 @@ pub(crate) struct Replica {
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
     probation: Probation,
+    /// A committed entry that it lacked as a leader, and the term in which it heard of that.
+    lacked: Option<(Loss, u64)>,
     early_commit: EarlyCommit,
     /// Since when, at least, it has belonged to its history.
     in_history_since: Time,
@@ -184,6 +186,7 @@ impl Replica {
             leader: None,
             takeover: None,
             probation: Probation::Over,
+            lacked: None,
             early_commit: EarlyCommit::new(cx.links.rounds.next()),
             in_history_since: cx.now,
             election_timer: ElectionTimer::default(),

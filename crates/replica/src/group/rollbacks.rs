@@ -6,6 +6,8 @@
 //! - A replica serves a request only from a state that holds its claims.
 //! - A leader whose log lacks a genuine claim proposes [`Command::Halt`], and the group halts when that commits. If
 //!   the leader was merely deposed, it never does.
+//! - Followers that have committed other entries cannot take that one. So a leader also halts if it is elected again
+//!   and still lacks the entry. That was committed before it stood, so sound disks would not have elected it.
 //! - A replica that hears of another entry in the place of one that it has committed needs no such check. It halts
 //!   at once.
 //!
@@ -125,10 +127,23 @@ impl Replica {
             self.halt(cx, loss());
         } else if self.leader.is_some() && position.term <= self.meta.term && self.lacks_entry(&claim) {
             self.challenge(cx, loss());
+            self.halt_if_elected_again(cx, loss());
             // Such a follower confirms its own entries, and Raft would take them for the leader's.
-            return body.term() > Some(self.meta.term);
+            return self.meta.halted.is_none() && body.term() > Some(self.meta.term);
         }
         self.meta.halted.is_none()
+    }
+
+    /// For a leader that lacks the entry of this loss. One that was merely deposed wins no election before it has it.
+    fn halt_if_elected_again(&mut self, cx: &mut Context, loss: Loss) {
+        let earlier = self.lacked.take();
+        match earlier.filter(|(it, _)| it.claim.history == self.history().id && self.lacks_entry(&it.claim)) {
+            Some((earlier, term)) if term < self.meta.term => {
+                cx.cover("leader is elected again without a committed entry");
+                self.halt(cx, earlier);
+            }
+            earlier => self.lacked = earlier.or(Some((loss, self.meta.term))),
+        }
     }
 
     /// Leaves the group for good.

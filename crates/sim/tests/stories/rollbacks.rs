@@ -171,6 +171,34 @@ fn logs_of_one_term_and_two_reigns_are_not_spliced() {
     );
 }
 
+/// Its last term is the highest, so it wins every election. But the two have committed other entries, and take none of its.
+#[test]
+fn a_leader_that_can_commit_nothing_halts_when_it_is_elected_again() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [a, b, c] = cast(world);
+            hide_from_workers(world, &[a, b, c]);
+            world.run_for(ms(1000));
+            let left = [b, c].map(|node| (node, world.save_with_mark(node)));
+            // The leader moves on by two terms for it.
+            world.power_off(b);
+            world.start(b);
+            world.run_for(ms(500));
+            world.expect_rollback(false);
+            let apart = world.isolate(&[a]);
+            [a, b, c].into_iter().for_each(|node| world.crash(node));
+            left.iter().for_each(|(node, left)| world.move_back(*node, left));
+            // It no longer knows that the entry of its last term was committed.
+            world.start(a);
+            world.run_for(ms(5000));
+            world.mend(apart);
+            assert!(world.run_until(ms(5000), |world| has_halted(world, SHARD)), "the elections never end");
+            world.see_rollback_through();
+        },
+    );
+}
+
 #[test]
 fn a_forged_claim_halts_nothing() {
     tell(

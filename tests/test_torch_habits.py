@@ -85,6 +85,17 @@ def test_a_step_with_a_closure_pushes(client: embedps.Client, counter: Embedding
     assert saved(client, counter) == -2
 
 
+@pytest.mark.parametrize(("schedule", "moved"), [(True, -0.5), (False, -1.0)])
+def test_a_schedule_can_be_left_to_another_worker(
+    client: embedps.Client, counter: Embedding, ids: Tensor, schedule: bool, moved: float
+) -> None:
+    optimizer = attach(torch.optim.SGD(counter.parameters(), 0.1), schedule=schedule)
+    optimizer.param_groups[0]["lr"] /= 2
+    counter(ids).backward()
+    optimizer.step()
+    assert saved(client, counter) == moved
+
+
 def test_a_schedule_is_followed_with_few_calls() -> None:
     schedule, told, calls = Schedule(2.0, 0.0), 1.0, 0
     for step in range(10_000):

@@ -175,6 +175,16 @@ impl Context {
         at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
     }
 
+    /// The entries that a follower keeps waiting for its disk and its rows. It drops appends beyond that.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.queue_bound(2 * self.limits.flight_bytes)
+    }
+
+    /// The entries under way to a follower. They must fit its backlog, since each drop idles it for two turns.
+    pub(crate) fn replication_bytes(&self) -> usize {
+        self.limits.replication_bytes.min(self.backlog_bytes())
+    }
+
     /// What one replica may keep for the readers of its changes.
     pub(crate) fn change_bytes(&self) -> usize {
         self.limits.change_bytes / self.replicas.max(1)

@@ -102,9 +102,7 @@ impl Engine {
             max_election_tick: 2 * limits.election_ticks + 2,
             // Heartbeats travel in statuses, so those of the library are dropped.
             heartbeat_tick: limits.election_ticks - 1,
-            // A follower takes an append whole, so a small log needs small ones to keep near its bound.
-            max_size_per_msg: limits.log_bytes.min(limits.replication_bytes as u64)
-                / MAX_APPENDS_IN_FLIGHT as u64,
+            max_size_per_msg: max_append_bytes(limits) as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             check_quorum: true,
             pre_vote: true,
@@ -345,6 +343,11 @@ impl Engine {
     fn progress_mut(&mut self, follower: ReplicaId) -> Option<&mut raft::Progress> {
         self.raft_mut()?.mut_prs().get_mut(follower.0)
     }
+}
+
+/// Unless it is of one entry. A follower takes an append whole, so a small log needs small ones to keep near its bound.
+pub(crate) fn max_append_bytes(limits: &Limits) -> usize {
+    limits.log_bytes.min(limits.replication_bytes as u64) as usize / MAX_APPENDS_IN_FLIGHT
 }
 
 /// Whether the members could be a group's: at least one voter, and no replica twice.

@@ -7,7 +7,9 @@ use rand::Rng;
 
 use super::leader::Leader;
 use super::{Replica, Stage};
-use crate::consensus::{Decisions, Log, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, timeout};
+use crate::consensus::{
+    Decisions, Log, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, max_append_bytes, timeout,
+};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
 use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
@@ -316,12 +318,14 @@ impl Replica {
         let newest_bytes =
             self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
         let Some(leader) = &self.leader else { return false };
-        // The library's window counts messages, and an entry is never split.
-        let window = (cx.limits.replication_bytes / newest_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT);
         // A follower must not be the limit where the majority has more room.
-        let window = window * leader.majority.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
+        let windows = leader.majority.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
         let mut has_sent = false;
         for follower in self.state.members.others(self.meta.id).map(|member| member.id) {
+            // The library's window counts messages. An entry is never split, and one who lags gets full appends.
+            let lags = self.log().cached_bytes_after(self.engine.matched(follower)) > cx.replication_bytes();
+            let append_bytes = newest_bytes.max(if lags { max_append_bytes(&cx.limits) } else { 0 });
+            let window = (cx.replication_bytes() / append_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT) * windows;
             let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
             has_sent |= self.engine.send_entries(follower, window.min(syncing));
         }
@@ -408,8 +412,7 @@ impl Replica {
     pub(super) fn is_backlogged(&self, cx: &Context) -> bool {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
-        (stalled && waiting_bytes > cx.queue_bound(2 * cx.limits.flight_bytes))
-            || (self.journal.is_open() && cx.log_full)
+        (stalled && waiting_bytes > cx.backlog_bytes()) || (self.journal.is_open() && cx.log_full)
     }
 
     pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {

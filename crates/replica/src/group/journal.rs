@@ -117,7 +117,7 @@ impl Replica {
     /// which slows its leader down before anything has to be dropped and sent again.
     fn has_backlog(&self, cx: &Context) -> bool {
         let committed_bytes = self.log().cached_bytes_between(self.applied, self.meta.commit);
-        self.engine.is_in_group() && committed_bytes > cx.limits.replication_bytes / 2
+        self.engine.is_in_group() && committed_bytes > cx.replication_bytes() / 2
     }
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {

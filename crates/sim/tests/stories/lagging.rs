@@ -1,7 +1,7 @@
 //! A replica falls behind, or would if the log were handled badly.
 
 use embedps_protocol::Durability;
-use embedps_sim::{World, ms};
+use embedps_sim::{Plan, World, ms};
 
 use crate::{SHARD, cast, recover_on_the_leader, short_log, tell};
 
@@ -21,6 +21,24 @@ fn a_follower_that_lost_its_appends_is_sent_them_after_the_first_heartbeat() {
             assert_eq!(world.leader(SHARD), Some(leader));
         },
     );
+}
+
+/// As on a node with little memory for each of many shards. It drops the appends for which it has no room.
+#[test]
+fn a_follower_with_little_room_for_entries_catches_up_under_load() {
+    for (flight_bytes, replication_bytes, step) in [(520, 3500, 26), (1000, 8000, 10), (2000, 16_000, 10)] {
+        let stage = |plan: &mut Plan| {
+            (plan.settings.shards, plan.workload.step) = (1, ms(step));
+            (plan.limits.flight_bytes, plan.limits.replication_bytes) = (flight_bytes, replication_bytes);
+        };
+        tell(stage, |world| {
+            let [_, follower, _] = cast(world);
+            let cut = world.isolate(&[follower]);
+            world.run_for(ms(2000));
+            world.mend(cut);
+            assert!(world.run_until(ms(15_000), |world| world.replica(follower, SHARD).unwrap().fresh));
+        });
+    }
 }
 
 #[test]

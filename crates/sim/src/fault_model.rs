@@ -148,12 +148,9 @@ impl Harm<'_> {
             Self::Stop => Standing::Sound,
             Self::Damage(damaged) if damaged != shard => Standing::Sound,
             Self::Crash | Self::Reboot if !is_on_disk && !is_saved => Standing::Lost,
-            Self::Rollback(image) if !is_on_disk && !image.holds(shard, id) => Standing::Lost,
             Self::Crash => Standing::Sound,
             Self::Reboot => Standing::Unproven,
-            Self::Rollback(image) if image.meta(shard).is_some_and(|meta| meta.id == id) => {
-                Standing::RolledBack
-            }
+            Self::Rollback(image) if image.holds(shard, id) => Standing::RolledBack,
             Self::Rollback(_) | Self::Damage(_) | Self::Loss => Standing::Lost,
         }
     }

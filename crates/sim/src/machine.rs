@@ -71,7 +71,10 @@ pub(crate) struct Process {
 struct Rows {
     worker: RowWorker,
     busy_until: Duration,
-    unanswered: usize,
+    /// Each with the time that it takes on a core that is not slowed, and that of earlier jobs which have no result.
+    unanswered: VecDeque<(Ticket, Duration)>,
+    /// The same, for the jobs after the last of those.
+    later_time: Duration,
 }
 
 impl Machine {
@@ -228,7 +231,7 @@ impl World {
                 Input::Seed(seed, nodes) => process.node.handle_seed(now, &seed, nodes),
                 Input::Disk(event) => process.node.handle_disk(now, event),
                 Input::Rows(shard, ticket, result) => {
-                    process.rows.entry(shard).or_default().unanswered -= 1;
+                    process.rows.entry(shard).or_default().unanswered.pop_front();
                     process.node.handle_rows(now, shard, ticket, result);
                 }
                 Input::Stop => process.node.begin_stop(now),
@@ -313,7 +316,7 @@ impl World {
     /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
     fn run_rows(&mut self, pid: Pid, shard: ShardId, job: RowJob) {
         let (now, slowdown) = (self.now, self.machines[pid.node].cpu.slowdown);
-        let takes = self.dice.latency(self.weather.rows_delay) * slowdown;
+        let takes = self.dice.latency(self.weather.rows_delay);
         if let RowJob::Apply { batch, .. } = &job {
             self.ledger.saw_applied(batch);
         }
@@ -321,13 +324,32 @@ impl World {
         let striping = Striping { stripes: self.plan.stripes[pid.node % 3], min_rows: 10 };
         let rows = (self.process(pid.node).rows.entry(shard))
             .or_insert_with(|| Rows { worker: RowWorker::new(striping), ..Rows::default() });
-        rows.busy_until = rows.busy_until.max(now) + takes;
+        rows.busy_until = rows.busy_until.max(now) + takes * slowdown;
+        rows.later_time += takes;
         if let Some((ticket, result)) = rows.worker.run(job) {
-            rows.unanswered += 1;
-            assert!(rows.unanswered < MAX_QUEUED_REQUESTS, "jobs on rows pile up: shard {shard}");
+            rows.unanswered.push_back((ticket, std::mem::take(&mut rows.later_time)));
+            assert!(rows.unanswered.len() < MAX_QUEUED_REQUESTS, "jobs on rows pile up: shard {shard}");
             let due = rows.busy_until;
             self.agenda.add(due, Event::Input(pid, Input::Rows(shard, ticket, result)));
         }
+    }
+
+    /// Jobs are timed as they are queued, so those of a slowed core would stay slow for minutes after it is mended.
+    pub(crate) fn do_queued_rows_at_full_speed(&mut self, node: usize) {
+        let (Some(pid), now) = (self.pid(node), self.now) else { return };
+        let mut ends = BTreeMap::new();
+        for rows in self.process(node).rows.values_mut() {
+            let mut end = now;
+            for (ticket, takes) in &rows.unanswered {
+                end += *takes;
+                ends.insert(*ticket, end);
+            }
+            rows.busy_until = rows.busy_until.min(end + rows.later_time);
+        }
+        self.agenda.hasten(|event| match event {
+            Event::Input(theirs, Input::Rows(_, ticket, _)) if *theirs == pid => ends.get(ticket).copied(),
+            _ => None,
+        });
     }
 
     pub(crate) fn drive_disk(&mut self, node: usize) {

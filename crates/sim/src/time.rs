@@ -73,6 +73,17 @@ impl<E> Agenda<E> {
         self.order.push(Reverse((due.as_nanos().try_into().unwrap_or(u64::MAX), self.added, slot)));
     }
 
+    /// Makes each event for which there is an answer due by then at the latest.
+    pub(crate) fn hasten(&mut self, due_by: impl Fn(&E) -> Option<Duration>) {
+        let mut order = std::mem::take(&mut self.order).into_vec();
+        for Reverse((nanos, _, slot)) in &mut order {
+            if let Some(due) = self.slots[*slot].as_ref().and_then(&due_by) {
+                *nanos = due.as_nanos().min(u128::from(*nanos)) as u64;
+            }
+        }
+        self.order = order.into();
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.order.len()
     }

@@ -1,0 +1,33 @@
+# 112: What 200,000 seeds found
+
+## The problem
+
+Since the redesign the simulator had run some thousands of seeds at a time. At 6315b70, 200,000 ordinary seeds had eight failures, and 100,000
+turnover seeds none. None broke a promise, but all eight were clusters that did not heal in a minute. They looked like one bug, and were three.
+Entries 113 and 114 have those of the other modes.
+
+## A follower that never caught up (four seeds)
+
+A follower drops appends once more entries wait for its disk and rows than its share of the node's memory allows. It is meant never to get there, because it
+holds back its confirmations at half the leader's window. But that window was a constant, and the share is not. Where the share was the smaller, every
+window ended in a drop, a rejection and a probe. The follower got four entries in three turns, which was just the load.
+
+Seconds until a follower that was cut off for 2 s serves again, in the worst of four seeds, giving up at 20:
+
+| its room, and the window, in bytes | 1,040 and 3,468 | 2,000 and 8,000 | 4,000 and 16,000 | 8,000 and 16 MiB |
+|---|---|---|---|---|
+| before | never | never | never | 0.08 |
+| the window is at most the room | 6.9 | 11.7 | never | 0.08 |
+| that, and appends shrink with the room | 6.9 | 14.9 | never | 3.5 |
+| **that, and a lagging follower's appends count as full ones** (kept, without the shrinking) | 6.9 | 5.8 | 3.7 | 0.08 |
+
+The second row already passed the four seeds, which shows how little a seed proves once a change has moved its dice. The library's window counts messages, and we had
+sized it by the newest entry. Shrinking the appends kept the bound more exactly, and was slower wherever one large append had done the job. Nothing changes on a node with
+16 MiB of room for each replica. The story is `a_follower_with_little_room_for_entries_catches_up_under_load`.
+
+## Two mistakes of the simulator (four seeds)
+
+- It timed a job on rows when it was queued. A core that was slowed a hundredfold thus went on at that speed for over a minute after "all faults end". The jobs that are
+  still queued then now run at full speed. Until then nothing changes.
+- Its fault model took a return to an old disk for a mere rollback, even if that disk's checkpoint had been deleted by an earlier fault. The replica is then lost, and with a second one
+  rebooting the shard rightly refuses. The model already knew that for memory mode.

@@ -3,11 +3,14 @@
 import re
 import subprocess
 import time
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
 
+import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 from network import Network
@@ -27,6 +30,43 @@ def fill(cluster: Cluster, share: float) -> None:
         while fullest(cluster) < share:
             table.push(ids, np.ones((len(ids), 1024), np.float32), PATIENCE_S).result(PATIENCE_S)
             ids += len(ids)
+
+
+def anonymous_bytes(node: Node) -> int:
+    assert node.process
+    [kib] = re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{node.process.pid}/status").read_text())
+    return int(kib) << 10
+
+
+@pytest.mark.parametrize(
+    ("limit_mib", "shards", "rows", "least_share"),
+    [(64, 12, 2000, 0.9), (64, 256, 2000, 0.25), (96, 12, 30_000, 0.9)],
+)
+def test_pushes_are_refused_before_the_process_reaches_a_small_limit(
+    start_cluster: StartCluster, limit_mib: int, shards: int, rows: int, least_share: float
+) -> None:
+    cluster = start_cluster(
+        shards=shards,
+        serve_arguments=["--memory-limit", f"{limit_mib}MiB"],
+        prepare=lambda node: setattr(node, "threads", 8),
+    )
+    with cluster.connect() as client:
+        table, ids, ones = client.table("large", dim=64), np.arange(rows), np.ones((rows, 64), np.float32)
+        while not (error := table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S)):
+            assert max(map(anonymous_bytes, cluster.nodes)) < limit_mib << 20
+            ids += rows
+        assert "memory limit" in str(error)
+        eventually(lambda: fullest(cluster) > least_share, "rows to have most of their room")
+        with pytest.raises(embedps.PushError):
+            client.flush(PATIENCE_S)
+
+        client.drop_table("large")
+        eventually(lambda: not any(node["out_of_memory"] for node in cluster.status()["nodes"]), "room")
+        small = client.table("small", dim=64)
+        eventually(lambda: not small.push(ids[:100], ones[:100]).exception(PATIENCE_S), "a saved push")
+        # A leader may not have heard at once that its followers had room again.
+        with suppress(embedps.PushError):
+            client.flush(PATIENCE_S)
 
 
 def at_rest_with_a_shortfall(cluster: Cluster) -> dict[str, Any]:

@@ -99,7 +99,8 @@ class ClosedTooSoon(ShardUnavailable, PushError):
 class PushesLost(RuntimeWarning):
     """Shards have lost pushes that they had acknowledged to this client, and an operator has accepted that.
 
-    It is a warning, given once for each `embedps recover`, and the client goes on.
+    It is a warning, and the client goes on. It names the shards. The client hears from them one by one,
+    so one `embedps recover` of many shards can give several warnings.
     """
 
     __module__ = "embedps"

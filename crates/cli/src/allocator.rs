@@ -8,9 +8,13 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_long;
 use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use mimalloc::MiMalloc;
+use mimalloc::{MiMalloc, sys};
+use rustix::mm::{Advice, madvise};
 
 /// Small blocks are aligned to this.
 const STEP_BYTES: usize = 16;
@@ -22,8 +26,41 @@ const SIZES: usize = EVEN_SIZES + 5 * 4;
 /// Of each size, so that a thread keeps at most 1.6 MiB.
 const KEPT_BLOCKS: usize = 15;
 
+/// While it is frugal, a free block of this size gives back its pages, though its neighbours are in use. A table's chunks do.
+const MIN_RELEASED_BYTES: usize = 32 << 10;
+
+static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
+
 /// For `#[global_allocator]`.
 pub struct Allocator;
+
+/// Whether free pages go back to the kernel at once, beginning with those that are free now, or after some seconds.
+pub(crate) fn set_frugal(is_frugal: bool) {
+    static USUAL_DELAY_MS: OnceLock<c_long> = OnceLock::new();
+    IS_FRUGAL.store(is_frugal, Ordering::Relaxed);
+    // SAFETY: these take only integers. An option is an atomic, which mimalloc reads anew whenever it frees a page.
+    unsafe {
+        let usual_ms = *USUAL_DELAY_MS.get_or_init(|| sys::mi_option_get(sys::mi_option_purge_delay));
+        sys::mi_option_set(sys::mi_option_purge_delay, if is_frugal { 0 } else { usual_ms });
+        if is_frugal {
+            sys::mi_arenas_purge();
+        }
+    }
+}
+
+/// Gives the kernel the pages that lie wholly in a block.
+///
+/// # Safety
+///
+/// The block is the caller's, who has no more use for what it holds.
+#[cold]
+unsafe fn release(block: *mut u8, bytes: usize) {
+    let page_bytes = rustix::param::page_size();
+    let skipped = block.addr().wrapping_neg() % page_bytes;
+    let whole_bytes = bytes.saturating_sub(skipped) / page_bytes * page_bytes;
+    // SAFETY: it only zeroes a part of the block. If it fails, the pages are kept.
+    let _ = unsafe { madvise(block.wrapping_add(skipped).cast(), whole_bytes, Advice::LinuxDontNeed) };
+}
 
 /// Free blocks of one size.
 struct Stack {
@@ -103,6 +140,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let size = small_size(layout);
         if !size.is_some_and(|size| KEPT.try_with(|kept| kept.0[size].push(block)) == Ok(true)) {
+            if layout.size() >= MIN_RELEASED_BYTES && IS_FRUGAL.load(Ordering::Relaxed) {
+                // SAFETY: the caller has given it up, and mimalloc does not have it yet.
+                unsafe { release(block, layout.size()) };
+            }
             // SAFETY: it was allocated with this layout.
             unsafe { MiMalloc.dealloc(block, size.map_or(layout, layout_of)) };
         }
@@ -143,8 +184,9 @@ mod tests {
     fn blocks_are_aligned_apart_and_intact_through_every_change_of_size() {
         let mut held: Vec<(*mut u8, Layout, u8)> = Vec::new();
         for step in 0..50_000u64 {
+            set_frugal(step >= 25_000);
             let draw = |salt: u64, below: usize| embedps_table::mix(step << 8 | salt) as usize % below;
-            let (bytes, fill) = (1 + draw(0, 1 << draw(5, 16)), step as u8);
+            let (bytes, fill) = (1 + draw(0, 1 << draw(5, 18)), step as u8);
             // SAFETY: each block is used within its layout, and is given back once, with that layout.
             unsafe {
                 let holds =

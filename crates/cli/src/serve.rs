@@ -22,6 +22,7 @@ pub(crate) fn run(args: args::Serve) -> Outcome {
         zone: args.zone.unwrap_or_default(),
         threads: args.threads.map(usize::from),
         memory_limit_bytes: args.memory_limit,
+        set_frugal: crate::allocator::set_frugal,
         log_limit_bytes: args.log_limit,
         http: args.http,
         credentials: Credentials::for_node(Sources::from_env())?,

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::identity::OwnIdentity;
 use crate::inbox::{FromClient, Inputs, Urgent};
+use crate::memory::Gauge;
 use crate::outlets::Clients;
 use crate::peers::Peers;
 use crate::rows::Rows;
@@ -37,6 +38,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
     pub(crate) node: Node,
+    pub(crate) memory: Gauge,
     pub(crate) store: Store,
     pub(crate) clients: Clients,
     pub(crate) peers: Peers,
@@ -160,6 +162,7 @@ impl Driver {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
             FromClient::Request(id, request, screened, queued, _room) => {
+                self.look_at_memory(now());
                 let now = now();
                 self.watch.request(now, id, &request);
                 if let Some(wish) = audit::describe(&request.op, self.node.map().map(AsRef::as_ref))
@@ -174,7 +177,14 @@ impl Driver {
         }
     }
 
+    fn look_at_memory(&mut self, now: Time) {
+        if let Some(is_full) = self.memory.look(now) {
+            self.node.note_process_is_full(is_full);
+        }
+    }
+
     fn poll(&mut self) -> Result<(), Error> {
+        self.look_at_memory(now());
         let now = now();
         self.own.follow(&self.node);
         let due = self.node.next_tick();

@@ -20,6 +20,7 @@ mod intake;
 mod limits;
 mod listener;
 mod machine;
+mod memory;
 mod outlets;
 mod peers;
 mod quota;
@@ -48,6 +49,7 @@ use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
+use crate::memory::Gauge;
 use crate::outlets::Clients;
 use crate::peers::{Exchange, Peers};
 use crate::rows::Rows;
@@ -80,6 +82,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// For the whole process.
     pub memory_limit_bytes: Option<u64>,
+    /// With `true`, has the allocator give back what is free, now and from now on. With `false`, it may keep some again.
+    pub set_frugal: fn(bool),
     /// For the log on disk.
     pub log_limit_bytes: Option<u64>,
     /// `host:port` for metrics and the status page.
@@ -120,6 +124,8 @@ pub fn serve(options: Options) -> Result<(), Error> {
         std::process::abort();
     }));
     raise_descriptor_limit();
+    let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
+    let memory = Gauge::new(&budget, options.set_frugal);
 
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = options.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)).max(1);
@@ -131,12 +137,12 @@ pub fn serve(options: Options) -> Result<(), Error> {
     builder.worker_threads(threads).event_interval(EVENT_INTERVAL).thread_name("worker").enable_all();
     let runtime = builder.build().map_err(|error| Error::System("start threads", error))?;
     // With several threads, this keeps the driver on one of its own, where no job can get in its way.
-    let result = LocalSet::new().block_on(&runtime, run(options, threads));
+    let result = LocalSet::new().block_on(&runtime, run(options, threads, budget, memory));
     runtime.shutdown_background();
     result
 }
 
-async fn run(options: Options, threads: usize) -> Result<(), Error> {
+async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) -> Result<(), Error> {
     let mut signals = Signals::new().map_err(|error| Error::System("catch signals", error))?;
 
     // A bad address must fail before the folder is stamped with it. Until the store is open, though,
@@ -157,7 +163,6 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
         tracing::warn!("callers will turn this node down: {fault}");
     }
 
-    let budget = Budget::new(options.memory_limit_bytes.unwrap_or_else(|| machine::memory_bytes() / 5 * 4));
     let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads);
     let mut store_options = embedps_store::Options::default();
     if let Some(bytes) = options.log_limit_bytes {
@@ -211,6 +216,7 @@ async fn run(options: Options, threads: usize) -> Result<(), Error> {
     let driver = Driver {
         watch: Watch::new(embedps_net::now()),
         node,
+        memory,
         store,
         clients,
         credentials: options.credentials.clone(),

@@ -27,8 +27,8 @@ const SMALL_DISK_BYTES: u64 = 16_000_000_000;
 
 /// The memory of the process, divided.
 pub(crate) struct Budget {
-    row_bytes: u64,
-    slack_bytes: u64,
+    pub(crate) row_bytes: u64,
+    pub(crate) slack_bytes: u64,
 }
 
 impl Budget {

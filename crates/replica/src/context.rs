@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub(crate) out_of_memory: bool,
     /// Whether it has used up [`Limits::overdraft_bytes`] too.
     pub(crate) overdrawn: bool,
+    /// Whether the process is near its memory limit by the kernel's measure, whatever the node has counted.
+    pub(crate) process_is_full: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
     pub(crate) congestion: Congestion,
@@ -100,6 +102,7 @@ impl Context {
             saving: false,
             out_of_memory: false,
             overdrawn: false,
+            process_is_full: false,
             log_full: false,
             congestion: Congestion::default(),
             delays: Delays::default(),

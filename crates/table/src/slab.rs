@@ -161,6 +161,10 @@ impl<T: Pod> Slab<T> {
         for record in 0..self.len {
             moved.push();
             moved.get_mut(record).copy_from_slice(self.get(record));
+            // Like slabs get here together, on all threads at once. So none may hold its records twice.
+            if self.offset(record) == 0 && record > 0 {
+                self.chunks[(record >> self.chunk_bits) - 1] = Chunk::Heap(Vec::new());
+            }
         }
         *self = moved;
     }

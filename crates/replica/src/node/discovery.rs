@@ -19,6 +19,9 @@ const STARTUP_ANNOUNCEMENTS: u32 = 20;
 const SEED_ANNOUNCEMENTS: u64 = 8;
 /// The first announcements of a node without a cluster come this many times as often, and are this many.
 const EAGER_ANNOUNCEMENTS: u32 = 4;
+/// A node that has filled one of so many parts of its room says so early. A small one can fill up in a few periods,
+/// and the catalog would let a drain begin that does not fit.
+const ANNOUNCED_PARTS: u32 = 32;
 
 /// How long a node may be silent, or a replica stalled. Announcements must have had their chance, whatever is set.
 pub(super) fn grace(cx: &Context, map: &ClusterMap) -> Duration {
@@ -31,6 +34,7 @@ pub(super) struct Discovery {
     /// Tells this run of the node from every other.
     pub(super) process: u64,
     last_announcement: Option<Time>,
+    announced_bytes: u64,
     announcements: u64,
     catalog_leader: Option<(Address, Time)>,
     /// See [`Announcement::working_for`].
@@ -45,6 +49,7 @@ impl Discovery {
             lobby: Lobby::new(config.zone.clone(), process),
             process,
             last_announcement: None,
+            announced_bytes: 0,
             announcements: 0,
             catalog_leader: None,
             working_since: None,
@@ -116,10 +121,14 @@ impl Node {
     /// Tells the catalog's leader that this node is alive, or if that is unknown, all who might know.
     /// Returns whether it was time to.
     pub(super) fn announce(&mut self) -> bool {
+        let memory_bytes = self.memory_bytes();
         let (cx, discovery) = (&mut self.cx, &mut self.discovery);
         let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
         let has_waited = |span| discovery.last_announcement.is_none_or(|last| cx.now - last >= span);
-        if !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
+        let grown_bytes = memory_bytes.saturating_sub(discovery.announced_bytes);
+        let has_grown = grown_bytes > cx.limits.row_bytes / u64::from(ANNOUNCED_PARTS)
+            && has_waited(cx.limits.announce / ANNOUNCED_PARTS);
+        if !has_grown && !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
             return false;
         }
         let mut groups = Vec::new();
@@ -130,7 +139,7 @@ impl Node {
             groups.extend(newer.map(|members| (*shard, members.clone())));
         }
         let period = cx.announce_period(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
-        if !is_eager && groups.is_empty() && !has_waited(period) {
+        if !is_eager && !has_grown && groups.is_empty() && !has_waited(period) {
             return false;
         }
         let span = discovery.last_announcement.replace(cx.now).map_or(period, |last| cx.now - last);
@@ -143,6 +152,7 @@ impl Node {
         }
 
         discovery.announcements += 1;
+        discovery.announced_bytes = memory_bytes;
         let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
         cx.outputs.extend(discovery.seeds.to_meet(seeds_are_due).cloned().map(Output::Meet));
         let Some(map) = &cx.map else {

@@ -43,6 +43,18 @@ impl Node {
         self.row_bytes() + self.replicas.values().map(Replica::state_bytes).chain(head_bytes).sum::<u64>()
     }
 
+    /// Says whether the whole process is near its memory limit. While it is, the node does as if its rows were at theirs.
+    pub fn note_process_is_full(&mut self, is_full: bool) {
+        self.cx.process_is_full = is_full;
+        // Many pushes can come before the next tick.
+        if is_full && !std::mem::replace(&mut self.cx.out_of_memory, true) {
+            tracing::error!(
+                memory_bytes = self.memory_bytes(),
+                "at the memory limit with buffers and all else, and refusing pushes; raise --memory-limit"
+            );
+        }
+    }
+
     fn row_bytes(&self) -> u64 {
         self.replicas.values().map(Replica::row_bytes).sum()
     }
@@ -91,7 +103,7 @@ impl Node {
         let room_bytes = self.log_room_bytes();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
-        let out_of_memory = memory_bytes >= limits.row_bytes;
+        let out_of_memory = memory_bytes >= limits.row_bytes || self.cx.process_is_full;
         if out_of_memory != self.cx.out_of_memory {
             if out_of_memory {
                 tracing::error!(

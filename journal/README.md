@@ -124,4 +124,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [110: What the process holds](110-what-the-process-holds.md)
 - [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
 - [112: What 200,000 seeds found](112-what-200000-seeds-found.md)
+- [113: Two of 32,000 seeds with writers](113-two-seeds-of-the-writers.md)
 - [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)

@@ -230,6 +230,11 @@ impl<A: Copy, R> Inbox<A, R> {
         self.granted_bytes -= lapsed_bytes;
     }
 
+    /// Whether the session has an offer or a request in line, or room kept for it.
+    pub(crate) fn is_waiting(&self, session: SessionId) -> bool {
+        self.offers.has(session) || self.grants.contains_key(&session) || self.requests.has(Some(session))
+    }
+
     pub(crate) fn has_requests(&self) -> bool {
         self.requests.next().is_some()
     }

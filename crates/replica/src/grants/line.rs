@@ -54,6 +54,10 @@ impl<K: Copy + Ord, T> Line<K, T> {
         Some(item)
     }
 
+    pub(super) fn has(&self, asker: K) -> bool {
+        self.tails.contains_key(&asker)
+    }
+
     pub(super) fn last_of(&mut self, asker: K) -> Option<&mut T> {
         self.items.get_mut(self.tails.get(&asker)?).map(|(.., item)| item)
     }

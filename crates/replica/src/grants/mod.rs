@@ -8,10 +8,12 @@
 mod followers;
 mod inbox;
 mod line;
+mod openings;
 mod pipe;
 mod stragglers;
 
 pub(crate) use self::followers::Followers;
 pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
+pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};
 pub(crate) use self::stragglers::{Congestion, Need, PERIODS_TO_GAIN, Straggler};

@@ -18,7 +18,7 @@ use super::Replica;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::Stalls;
 use crate::context::Context;
-use crate::grants::{Followers, Inbox, InboxBounds, Offer, Pipe, PipeBounds};
+use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds};
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
 
@@ -42,6 +42,7 @@ pub(super) struct Leader {
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     pub(super) inbox: Inbox<Asker, (Asker, Proposal)>,
+    pub(super) openings: Openings,
     /// In the log. `majority` counts their bytes.
     unanswered: Unanswered,
     /// Sessions' next sequence numbers, as they will be at the end of the log.
@@ -67,6 +68,7 @@ impl Leader {
             term,
             first_index,
             inbox: Inbox::default(),
+            openings: Openings::default(),
             unanswered: Unanswered::default(),
             next_sequences: BTreeMap::new(),
             proposed_map: None,
@@ -97,6 +99,7 @@ impl Leader {
 
     pub(super) fn tick(&mut self, cx: &Context) {
         self.inbox.tick(cx.now, 2 * cx.limits.rate_period);
+        self.openings.tick(cx.now, cx.limits.grant_lifetime);
         self.majority.tick(cx.now, cx.limits.rate_period);
         self.followers.tick(cx.now, 2 * cx.limits.rate_period);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
@@ -234,7 +237,7 @@ impl Replica {
         {
             let tag = proposal.tag();
             let entry = match proposal {
-                Proposal::Command(command) => Ok((command, Bytes::new())),
+                Proposal::Command(command) => self.vet_command(cx, command),
                 Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
                     self.vet_push(cx, tag, writer, tables_version, batch, screened)
                 }
@@ -260,7 +263,7 @@ impl Replica {
                     leader.unanswered.push(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
                 }
                 Err(decline) => {
-                    cx.counters.declined_pushes += 1;
+                    cx.counters.declined_pushes += u64::from(tag.is_some());
                     self.respond(cx, asker, Err(decline));
                 }
             }

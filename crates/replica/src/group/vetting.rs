@@ -29,6 +29,28 @@ impl Replica {
         proposed.map_or(&self.state.tables, |map| &map.tables)
     }
 
+    /// No opening may end a session that waits for its first turn. Its client would open another and go to the back of the
+    /// line, so with more clients than sessions, hardly any would reach the front.
+    pub(super) fn vet_command(
+        &mut self,
+        cx: &mut Context,
+        command: Command,
+    ) -> Result<(Command, Bytes), Decline> {
+        if let (&Command::OpenSession { key, max_sessions, .. }, Some(leader)) = (&command, &mut self.leader)
+        {
+            let is_next = leader.openings.is_next(key);
+            let may_end =
+                |(session, has_pushed)| is_next && (has_pushed || !leader.inbox.is_waiting(session));
+            if !self.state.sessions.would_end(max_sessions as usize).all(may_end) {
+                cx.cover("opening declined until its turn");
+                leader.openings.keep_place(cx.now, key);
+                return Err(Decline::Busy);
+            }
+            leader.openings.leave(key);
+        }
+        Ok((command, Bytes::new()))
+    }
+
     /// The entry for a push. Even a refusal goes through the log, so that it holds for every retry, and so
     /// that a deposed leader cannot give one.
     pub(super) fn vet_push(

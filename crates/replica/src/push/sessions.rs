@@ -75,21 +75,33 @@ impl Sessions {
         self.max_refusal_bytes = max_bytes;
     }
 
-    /// Opens the session, and says whether others had to end for it.
-    pub(crate) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
-        let crowded = self.len() >= max_sessions.max(1);
-        if crowded {
+    /// The sessions last used up to this index must end before another opens, if any must.
+    fn cutoff(&self, max_sessions: usize) -> Option<u64> {
+        (self.len() >= max_sessions.max(1)).then(|| {
             // A sixty-fourth go at once, so that a full shard does not sort its sessions at every opening.
             let mut uses: Vec<u64> = self.open.iter().map(|session| session.used).collect();
             let last_to_go = (self.len() - max_sessions + max_sessions / 64).min(self.len() - 1);
-            let cutoff = *uses.select_nth_unstable(last_to_go).1;
+            *uses.select_nth_unstable(last_to_go).1
+        })
+    }
+
+    /// Those that an opening would end now, each with whether it has had a push.
+    pub(crate) fn would_end(&self, max_sessions: usize) -> impl Iterator<Item = (SessionId, bool)> {
+        let doomed = |cutoff| self.open.iter().filter(move |session| session.used <= cutoff);
+        self.cutoff(max_sessions).into_iter().flat_map(doomed).map(|session| (session.id, session.next > 0))
+    }
+
+    /// Opens the session, and says whether others had to end for it.
+    pub(crate) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
+        let cutoff = self.cutoff(max_sessions);
+        if let Some(cutoff) = cutoff {
             self.end_all(|session| session.used <= cutoff);
         }
         if self.len() == self.open.capacity() {
             self.open.reserve_exact(self.len() / 8 + 1);
         }
         self.open.push(Session { id, next: 0, answered_below: 0, used: id.index });
-        crowded
+        cutoff.is_some()
     }
 
     pub(crate) fn close(&mut self, id: SessionId) {

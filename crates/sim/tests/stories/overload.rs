@@ -74,6 +74,24 @@ fn a_sudden_overload_starves_no_worker_and_costs_few_copies() {
     }
 }
 
+/// Each opening ends another's session, and one that waits in line looks the least used.
+#[test]
+fn more_workers_than_sessions_are_all_served() {
+    tell(
+        |plan| {
+            crowd_with_inbox(INBOXES_BYTES[0])(plan);
+            plan.limits.sessions = 3;
+        },
+        |world| {
+            narrow_the_leaders_links(world, 10e3);
+            world.run_for(ms(5000));
+            let saved: Vec<_> = acknowledgements(world).iter().map(Vec::len).collect();
+            println!("{saved:?}");
+            assert!(!saved.contains(&0), "a worker is starved: {saved:?}");
+        },
+    );
+}
+
 #[test]
 fn a_worker_with_small_steps_is_not_held_up_by_those_with_large_ones() {
     tell(

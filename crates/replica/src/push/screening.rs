@@ -59,6 +59,8 @@ pub(crate) fn check(
         let (name, spec) = (&table.name, &table.spec);
         if screened.is_some_and(|screened| screened.knew(table)) {
             continue;
+        } else if let Err(rule) = spec.validate() {
+            return invalid(format!("the definition of table {name:?} is damaged ({rule}); drop it"));
         } else if !section.fits(spec) {
             return invalid(format!("table {name:?} has {} columns, not {}", spec.wire_words(), section.dim));
         } else if !section.is_finite(spec) {
@@ -163,5 +165,15 @@ mod tests {
         for flawed in [batch(id, f32::NAN.to_bits()), batch(foreign_id, 0)] {
             assert!(screen(&flawed, &known).is_none() && !passes(&flawed, OURS, &known, &known.tables));
         }
+    }
+
+    /// Only a node that lies can make such a map. The width of this table's whole rows is 3, modulo 2³².
+    #[test]
+    fn a_push_to_a_table_that_cannot_exist_is_refused() {
+        let mut map = ClusterMap::clone(&map(1, 1, Wire::Float32));
+        let adam = Optimizer::Adam { lr: 1.0, beta1: 0.9, beta2: 0.9, eps: 1.0 };
+        map.tables.tables[0].spec = TableSpec::new(0x5555_5556, adam, Init::Zeros, 0);
+        let assignment = [&batch::Action::Assign.header(TableId(1), 3, 1)[..], &[0; 20]].concat();
+        assert!(matches!(check(&assignment, OURS, &map, &map.tables, None), Err(Refusal::Invalid(_))));
     }
 }

@@ -1,3 +1,3 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| embedps_hostile::attack_by_requests(input));
+libfuzzer_sys::fuzz_target!(|input: &[u8]| drop(embedps_hostile::attack_by_requests(input)));

@@ -8,7 +8,8 @@ use std::time::Duration;
 use embedps_protocol::peer::Frame;
 use embedps_protocol::{Address, Identity, Request, Response, ShardId, Time};
 use embedps_replica::disk::{DiskEvent, Ticket, Trust};
-use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowResult, RowWorker};
+use embedps_replica::{Config, ConnectionId, Limits, Node, Output, RowResult, RowWorker, Screened};
+use embedps_table::Striping;
 
 use crate::disk::Disk;
 use crate::forge::NAMES;
@@ -76,8 +77,16 @@ impl Cluster {
         self.machines[number] = Machine::start(number, disk, trust.unwrap_or_default(), self.now);
     }
 
+    pub(crate) fn begin_stop(&mut self, number: usize) {
+        self.machines[number].node.begin_stop(self.now);
+    }
+
+    /// Every other node screens pushes first, as a connection's task does.
     pub(crate) fn ask(&mut self, number: usize, request: Request) {
-        self.machines[number].node.handle_request(self.now, ConnectionId(0), request);
+        let node = &mut self.machines[number].node;
+        let map = node.map().filter(|_| number.is_multiple_of(2));
+        let screened = map.and_then(|map| Screened::new(&request.op, map.clone()));
+        node.handle_screened_request(self.now, ConnectionId(0), request, screened);
     }
 
     /// Delivers all that is on its way, and collects what the nodes do about it.
@@ -94,7 +103,8 @@ impl Cluster {
             cluster: machine.node.map().map(|map| map.cluster),
         };
         let identities: Vec<_> = self.machines.iter().zip(NAMES).map(identify).collect();
-        for Machine { node, deaf_rounds, disk, rows, disk_events, row_results } in &mut self.machines {
+        for (number, machine) in self.machines.iter_mut().enumerate() {
+            let Machine { node, deaf_rounds, disk, rows, disk_events, row_results } = machine;
             *deaf_rounds = deaf_rounds.saturating_sub(1);
             disk_events.drain(..).for_each(|event| node.handle_disk(now, event));
             row_results
@@ -114,7 +124,8 @@ impl Cluster {
                     Output::Log(op) => disk_events.extend(disk.log(op)),
                     Output::Checkpoint(shard, op) => disk_events.extend(disk.checkpoint(shard, op)),
                     Output::Rows(shard, job) => {
-                        let done = rows.entry(shard).or_default().run(job);
+                        let striping = Striping { stripes: 1 << number, min_rows: 8 };
+                        let done = rows.entry(shard).or_insert_with(|| RowWorker::new(striping)).run(job);
                         row_results.extend(done.map(|(ticket, result)| (shard, ticket, result)));
                     }
                     // A node that is told of another cluster may decide to stop, with an explanation.

@@ -95,6 +95,7 @@ impl<'de> de::Deserializer<'de> for Forger<'_, '_> {
 
     forge_with! {
         deserialize_any() => |dice, visitor| visitor.visit_u64(dice.number());
+        deserialize_u8() => |dice, visitor| visitor.visit_u8(dice.number() as u8);
         deserialize_u32() => |dice, visitor| visitor.visit_u32(dice.number() as u32);
         deserialize_bool() => |dice, visitor| visitor.visit_bool(dice.one_in(2));
         deserialize_f32() => |dice, visitor| visitor.visit_f32(FLOATS[dice.below(FLOATS.len())]);
@@ -128,7 +129,7 @@ impl<'de> de::Deserializer<'de> for Forger<'_, '_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 u8 u16 u64 f64 char str bytes unit unit_struct tuple_struct identifier ignored_any
+        i8 i16 i32 i64 u16 u64 f64 char str bytes unit unit_struct tuple_struct identifier ignored_any
     }
 }
 

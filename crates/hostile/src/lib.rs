@@ -3,6 +3,7 @@
 //! Each attack turns any bytes into one run, and panics if the system misbehaves in it. The fuzzers in `fuzz/`
 //! search for such bytes. This crate's tests replay those that were found, and try seeded ones.
 
+mod client;
 mod cluster;
 mod dice;
 mod disk;

@@ -3,25 +3,24 @@
 //! A client can do no lasting harm except by the operator's commands: afterwards the cluster must still serve.
 //! A node that lies can break any promise, since Raft trusts its members. Even so, no node may panic or run away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, ClusterId, ClusterMap, Durability, History, HistoryId, MapDelta, MapUpdate, Op, Position,
-    PushTag, Request, SessionId, Settings, ShardId,
+    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, MapDelta, MapUpdate, Op,
+    Position, Refusal, Request, Response, Settings, ShardId,
 };
 use embedps_replica::disk::Trust;
-use embedps_table::{Cursor, TableId};
 
+use crate::client::{Client, READ_CUT_REQUEST, SHARD};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::forge::{NAMES, forge, mutate, numbers};
-use crate::rows::{SPEC, sound_batch};
+use crate::rows::SPECS;
 
-const SHARD: ShardId = ShardId(0);
 const MAX_STEPS: usize = 400;
 /// Several elections and announcements.
 const SETTLING_ROUNDS: usize = 60;
@@ -29,16 +28,17 @@ const MAX_WAITING_ROUNDS: usize = 2_000;
 const MAX_KNOWN_NUMBERS: usize = 64;
 
 /// Sends a cluster of one or three nodes hostile requests, and then checks that it still saves a push.
-pub fn attack_by_requests(input: &[u8]) {
+///
+/// Returns the rare paths that the nodes took, so that a test can tell whether the attack still gets anywhere.
+pub fn attack_by_requests(input: &[u8]) -> BTreeSet<&'static str> {
     let mut attack = Attack::begin(input);
     attack.run(|attack| attack.hostile_request(false));
     attack.expect_service();
+    attack.into_paths()
 }
 
 /// Also changes, forges and repeats the frames between the nodes, restarts them, and plays the operator.
-///
-/// Returns the rare paths that the nodes took, so that a test can tell whether the attack still gets anywhere.
-pub fn attack_by_frames(input: &[u8]) -> Vec<&'static str> {
+pub fn attack_by_frames(input: &[u8]) -> BTreeSet<&'static str> {
     let mut attack = Attack::begin(input);
     attack.run(|attack| match attack.dice.below(16) {
         0 => attack.hostile_request(true),
@@ -48,15 +48,15 @@ pub fn attack_by_frames(input: &[u8]) -> Vec<&'static str> {
         _ => attack.hostile_frame(),
     });
     (0..SETTLING_ROUNDS).for_each(|_| attack.round());
-    attack.cluster.machines.iter().flat_map(|machine| machine.node.coverage().keys().copied()).collect()
+    attack.into_paths()
 }
 
 pub(crate) struct Attack<'a> {
     dice: Dice<'a>,
     pub(crate) cluster: Cluster,
-    /// The honest client's.
-    table: TableId,
-    tag: PushTag,
+    client: Client,
+    /// The rare answers that were given.
+    paths: BTreeSet<&'static str>,
     /// The last frame that carried each kind of note, cut down to that note. Rare kinds get their share so.
     specimens: BTreeMap<[u64; 3], (usize, Frame)>,
 }
@@ -67,9 +67,8 @@ impl<'a> Attack<'a> {
         let (nodes, replicas) = [(3, 3), (3, 3), (4, 3), (1, 1)][dice.below(4)];
         let durability = if dice.one_in(4) { Durability::Memory } else { Durability::Disk };
         let settings = Settings { shards: 1, replicas, durability, grace: Duration::from_millis(300) };
-        let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
-        let cluster = Cluster::new(nodes);
-        let mut attack = Self { dice, cluster, table: TableId(0), tag, specimens: BTreeMap::new() };
+        let (cluster, client) = (Cluster::new(nodes), Client::new("honest", SPECS[dice.below(SPECS.len())]));
+        let mut attack = Self { dice, cluster, client, paths: BTreeSet::new(), specimens: BTreeMap::new() };
         let init = Op::Init { cluster: ClusterId(9), nodes: nodes as u32, settings };
         attack.until(|_| init.clone(), |answer| matches!(answer, Answer::Map(_)));
         attack.start_client();
@@ -78,36 +77,36 @@ impl<'a> Attack<'a> {
 
     /// Panics unless a new client can save a push.
     pub(crate) fn expect_service(&mut self) {
+        self.client = Client::new("afterwards", SPECS[0]);
         self.start_client();
-        self.until(Self::push, |answer| matches!(answer, Answer::Saved { .. }));
+        self.until(|it| it.client.push(&mut it.dice, None), |answer| matches!(answer, Answer::Saved { .. }));
+    }
+
+    fn into_paths(mut self) -> BTreeSet<&'static str> {
+        self.paths.extend(self.cluster.machines.iter().flat_map(|machine| machine.node.coverage().keys()));
+        self.paths
     }
 
     fn start_client(&mut self) {
-        let create = |_: &mut Self| Op::CreateTable { name: "honest".into(), spec: SPEC };
-        if let Answer::Table { table, .. } =
-            self.until(create, |answer| matches!(answer, Answer::Table { .. }))
-        {
-            self.table = table.id;
-        }
-        let open = |_: &mut Self| Op::OpenSession { shard: SHARD, key: 77 };
-        self.until(open, |answer| matches!(answer, Answer::Session(_)));
+        self.until(|it| it.client.open_table(), |answer| matches!(answer, Answer::Table { .. }));
+        self.until(|it| it.client.open_session(), |answer| matches!(answer, Answer::Session(_)));
         // Each request may have opened a session, and the newest is the one that lasts.
         (0..8).for_each(|_| self.round());
     }
 
     /// Asks all nodes again and again until one gives the answer.
-    fn until(&mut self, op: impl Fn(&mut Self) -> Op, wanted: impl Fn(&Answer) -> bool) -> Answer {
+    fn until(&mut self, op: impl Fn(&mut Self) -> Op, wanted: impl Fn(&Answer) -> bool) {
         (0..8).for_each(|_| self.round());
         self.cluster.responses.clear();
         for round in 0..MAX_WAITING_ROUNDS {
             if round % 8 == 0 {
                 let op = op(self);
-                self.ask_all(op);
+                self.ask_all(&Client::request(op));
             }
             self.round();
             let mut answers = self.cluster.responses.drain(..).filter_map(|response| response.result.ok());
-            if let Some(answer) = answers.find(&wanted) {
-                return answer;
+            if answers.any(|answer| wanted(&answer)) {
+                return;
             }
         }
         panic!("the cluster does not serve {:?}", op(self));
@@ -120,8 +119,8 @@ impl<'a> Attack<'a> {
                 0 | 1 => self.round(),
                 2 => (0..self.dice.below(16)).for_each(|_| self.round()),
                 3 | 4 => {
-                    let op = self.honest_op();
-                    self.ask_all(op);
+                    let request = Request { relay: self.dice.one_in(4), ..self.honest_request() };
+                    self.ask_all(&request);
                     self.round();
                 }
                 _ => strike(self),
@@ -133,13 +132,8 @@ impl<'a> Attack<'a> {
         let seen = self.cluster.responses.len();
         self.cluster.round();
         for response in &self.cluster.responses[seen..] {
-            match response.result {
-                Ok(Answer::Session(session)) if session.key == 77 => {
-                    self.tag = PushTag { session, sequence: 0, answered_below: 0 };
-                }
-                Ok(Answer::Saved { .. }) if response.id == self.tag.sequence + 1 => self.tag.sequence += 1,
-                _ => {}
-            }
+            self.client.hear(response);
+            self.paths.extend(rare_answer(response));
         }
         for (to, frame) in &self.cluster.in_flight {
             for note in &frame.notes {
@@ -151,46 +145,17 @@ impl<'a> Attack<'a> {
         }
     }
 
-    fn ask_all(&mut self, op: Op) {
-        let id = if let Op::Push { tag, .. } = op { tag.sequence + 1 } else { 0 };
-        for node in 0..self.cluster.machines.len() {
-            self.cluster.ask(node, Request { cluster: None, relay: false, id, op: op.clone() });
-        }
+    fn ask_all(&mut self, request: &Request) {
+        (0..self.cluster.machines.len()).for_each(|node| self.cluster.ask(node, request.clone()));
     }
 
-    fn push(&mut self) -> Op {
-        let batch = sound_batch(&mut self.dice, self.table, SPEC.dim);
-        Op::Push {
-            shard: SHARD,
-            tag: self.tag,
-            writer: None,
-            claims: Default::default(),
-            tables_version: self.table.0,
-            batch,
-        }
-    }
-
-    fn honest_op(&mut self) -> Op {
-        match self.dice.below(16) {
-            0..=10 => self.push(),
-            11 | 12 => {
-                let keys = sound_batch(&mut self.dice, self.table, 0);
-                Op::Pull {
-                    shard: SHARD,
-                    claims: Default::default(),
-                    tables_version: self.table.0,
-                    hedge: false,
-                    keys,
-                }
-            }
-            13 => Op::StartDigest { shard: SHARD, from: Cursor::START },
-            14 => Op::CreateTable { name: NAMES[self.dice.below(NAMES.len())].into(), spec: SPEC },
-            _ => Op::OpenSession { shard: SHARD, key: 77 },
-        }
+    fn honest_request(&mut self) -> Request {
+        let tables_version = self.cluster.machines[0].node.map().map_or(0, |map| map.tables.version);
+        Client::request(self.client.any_op(&mut self.dice, tables_version))
     }
 
     fn hostile_request(&mut self, as_operator: bool) {
-        let honest = Request { cluster: None, relay: false, id: 0, op: self.honest_op() };
+        let honest = self.honest_request();
         self.learn(honest.clone());
         let op = match self.dice.below(8) {
             0..=2 => mutate(&mut self.dice, honest).map(|request| request.op),
@@ -233,6 +198,11 @@ impl<'a> Attack<'a> {
             1 => self.cluster.restart(node, Some(Trust::Current)),
             2 => self.cluster.restart(node, Some(Trust::Unproven)),
             3 => self.cluster.restart(node, Some(Trust::RolledBack)),
+            4 => {
+                self.cluster.begin_stop(node);
+                (0..self.dice.below(64)).for_each(|_| self.round());
+                self.cluster.restart(node, Some(Trust::Current));
+            }
             _ => self.cluster.machines[node].deaf_rounds = self.dice.below(128),
         }
     }
@@ -263,6 +233,11 @@ impl<'a> Attack<'a> {
             ) => {
                 let body = forge(dice).map(|forged| Body::Raft(blend(dice, real, forged)));
                 body.map(|body| Note::Replica { shard, from, to, lives, history, committed, body })
+            }
+            (11, note) => {
+                let header = Frame { notes: Vec::new(), ..frame };
+                frame = mutate(dice, header.clone()).unwrap_or(header);
+                Some(note)
             }
             (_, note) => mutate(dice, note),
         };
@@ -312,7 +287,8 @@ impl<'a> Attack<'a> {
                     Note::Replica { body, .. } => {
                         matches!(body, Body::Parcel { .. } | Body::Tell { .. } | Body::Fetch { .. })
                     }
-                    _ => matches!(note, Note::Map(_) | Note::Invite { .. }),
+                    Note::Announce(_) | Note::Welcome { .. } => false,
+                    _ => true,
                 };
                 if is_rare
                     && self.dice.one_in(3)
@@ -330,6 +306,21 @@ impl<'a> Attack<'a> {
         known.splice(..0, numbers(message));
         known.truncate(MAX_KNOWN_NUMBERS);
     }
+}
+
+/// The answers that show that a request has named something that exists.
+fn rare_answer(response: &Response) -> Option<&'static str> {
+    Some(match &response.result {
+        Ok(Answer::Writers(page)) if page.writers.iter().any(|it| !it.positions.is_empty()) => {
+            "positions read"
+        }
+        Ok(Answer::Changes { page: Some(page), .. }) if !page.next.is_scanning() => "changes followed",
+        Ok(Answer::Refused(Refusal::Fenced)) => "writer fenced",
+        Ok(Answer::Table { table, .. }) if table.origin != table.id => "table restored",
+        Ok(Answer::Rows(_)) if response.id == READ_CUT_REQUEST => "cut read",
+        Err(Decline::LacksPush) => "forged claim declined",
+        _ => return None,
+    })
 }
 
 /// A forged message whose terms and indexes are near enough to a real one's to pass the first checks.

@@ -1,44 +1,107 @@
-//! No batch and no piece makes a shard's rows panic, and a piece that is refused changes nothing.
+//! No batch, piece, cut or query for changes makes a shard's rows panic, and a piece that is refused changes nothing.
 
 use bytes::Bytes;
-use embedps_table::{Cursor, Init, Optimizer, Rows, Table, TableId, TableSet, TableSpec, batch};
+use embedps_table::batch::{self, Action};
+use embedps_table::{
+    Admission, Bookmark, ChangeQuery, Cursor, Init, Optimizer, Rows, Storage, Striping, Sweep, Table,
+    TableId, TableSet, TableSpec, Wire,
+};
 
 use crate::dice::Dice;
 use crate::forge::{forge, mutate};
 
-pub(crate) const SPEC: TableSpec = TableSpec::new(
+const SPEC: TableSpec = TableSpec::new(
     3,
     Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 },
     Init::Uniform { low: -1.0, high: 1.0 },
     1,
 );
 
+/// The plainest table, and others that have each feature between them.
+pub(crate) const SPECS: [TableSpec; 4] = [
+    SPEC,
+    TableSpec { storage: Storage::Float16, wire: Wire::Bfloat16, ..SPEC },
+    TableSpec { expire_after_s: Some(1), wire: Wire::Int8, ..SPEC },
+    TableSpec {
+        optimizer: Optimizer::Adam { lr: 0.1, beta1: 0.9, beta2: 0.99, eps: 1e-8 },
+        admission: Some(Admission { pushes: 2, candidates: *Admission::CANDIDATES.start() }),
+        ..SPEC
+    },
+];
+const WIRES: [Wire; 3] = [Wire::Float32, Wire::Bfloat16, Wire::Int8];
+
 /// A sound batch. With `dim` 0 it is the keys of a pull.
 pub(crate) fn sound_batch(dice: &mut Dice, table: TableId, dim: u32) -> Bytes {
+    section(dice, Action::Update, table, dim)
+}
+
+/// Mostly gradients, and otherwise an assignment or a deletion.
+pub(crate) fn sound_push(dice: &mut Dice, table: TableId, spec: &TableSpec) -> Bytes {
+    match dice.below(8) {
+        0..=4 => section(dice, Action::Update, table, spec.wire_words()),
+        5 => section(dice, Action::Assign, table, spec.dim),
+        6 => section(dice, Action::Assign, table, spec.whole_row_floats()),
+        _ => section(dice, Action::Delete, table, 0),
+    }
+}
+
+fn section(dice: &mut Dice, action: Action, table: TableId, dim: u32) -> Bytes {
     let (first, count) = (u64::from(dice.byte()), 1 + dice.below(8) as u32);
     let ids = (first..first + u64::from(count)).flat_map(u64::to_le_bytes);
     let values = (0..count * dim).flat_map(|nth| (nth as f32).to_le_bytes());
-    batch::header(table, dim, count).into_iter().chain(ids).chain(values).collect()
+    action.header(table, dim, count).into_iter().chain(ids).chain(values).collect()
 }
 
-/// Pushes to a shard and copies it, with harm done to some of the batches and pieces.
+pub(crate) fn change_query(dice: &mut Dice, table: TableId, after: Option<Bookmark>) -> ChangeQuery {
+    let to_check = sound_batch(dice, table, 0).slice(batch::HEADER_BYTES..);
+    ChangeQuery {
+        table,
+        after,
+        wire: WIRES[dice.below(WIRES.len())],
+        max_bytes: dice.byte().into(),
+        to_check,
+    }
+}
+
+/// Pushes to a shard, freezes, reads and copies it, with harm done to some of the batches, queries and pieces.
 pub fn attack_rows(input: &[u8]) {
     let dice = &mut Dice::new(input);
-    let table = |id| Table::new(TableId(id), id.to_string(), SPEC);
+    let mut table = |id| Table::new(TableId(id), id.to_string(), SPECS[dice.below(SPECS.len())]);
     let tables = TableSet { version: 2, tables: vec![table(1), table(2)] };
-    let (mut source, mut copy) = (Rows::new(7), Rows::hollow(7));
+    let mut striping = || Striping { stripes: 1 << dice.below(4), min_rows: 8 };
+    let (mut source, mut copy) = (Rows::new(7).striped(striping()), Rows::hollow(7).striped(striping()));
     source.set_tables(&tables);
+    source.limit_changes(1024);
     copy.set_tables(&tables);
-    let mut next = Cursor::START;
+    let (mut next, mut bookmark, mut frozen_at) = (Cursor::START, None, 0);
     for index in 1..=64 {
-        let (table, dim) = (TableId(1 + dice.below(2) as u64), [SPEC.dim, 0][dice.below(2)]);
-        let mut bytes = sound_batch(dice, table, dim);
-        match dice.below(16) {
+        let Table { id: table, spec, .. } = tables.tables[dice.below(2)];
+        let mut bytes =
+            if dice.one_in(4) { sound_batch(dice, table, 0) } else { sound_push(dice, table, &spec) };
+        let place = Cursor { table, hash: u32::from(dice.byte()) << 24 };
+        match dice.below(24) {
             0..=4 => {}
             5..=8 => bytes = dice.harm(&bytes),
             9 => bytes = Bytes::copy_from_slice(input),
             10 => forge(dice).into_iter().for_each(|tables| copy.set_tables(&tables)),
             11 => forge(dice).into_iter().for_each(|from| _ = (source.digest(from), source.cut(from, 0, 0))),
+            16 => {
+                frozen_at = index - 1;
+                source.freeze(frozen_at, &[table]);
+            }
+            17 => source.thaw(frozen_at, if dice.one_in(4) { forge(dice).unwrap_or(place) } else { place }),
+            18 | 19 => drop(source.scan_frozen(frozen_at, place, dice.below(256))),
+            20..=22 => {
+                let after = if dice.one_in(4) { forge(dice) } else { bookmark };
+                let mut query = change_query(dice, table, after);
+                query.to_check = dice.harm(&query.to_check);
+                bookmark = source.changes(&query, index - 1).map(|page| page.next);
+            }
+            23 => {
+                let sweep = forge(dice).unwrap_or(Sweep { age_s: index as u32, part: 0, parts: 1 });
+                [&mut source, &mut copy].into_iter().for_each(|rows| rows.sweep(index, &sweep));
+                continue;
+            }
             kind => {
                 let piece = source.cut(next, index - 1, dice.below(256));
                 let Some(piece) = (if kind == 12 { Some(piece) } else { mutate(dice, piece) }) else {

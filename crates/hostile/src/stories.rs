@@ -1,7 +1,7 @@
 //! What the fuzzers have found, written out. Unlike their inputs, these mean the same after the protocol changes.
 //! Also what takes a changed note to bring about.
 
-use embedps_protocol::peer::{Body, Note, RaftKind};
+use embedps_protocol::peer::{Beat, Body, Note, RaftKind};
 use embedps_protocol::{Command, Entry, Phase, Position, Time};
 use embedps_replica::disk::Trust;
 
@@ -51,4 +51,36 @@ fn a_vote_from_an_earlier_life_elects_nobody() {
     let mut replicas = machines.flat_map(|machine| machine.node.report(Time::default()).replicas);
     assert!(replicas.all(|replica| replica.phase != Phase::Leading), "an earlier life's vote counts");
     attack.expect_service();
+}
+
+fn has_halted(attack: &Attack) -> bool {
+    let machines = attack.cluster.machines.iter();
+    machines.flat_map(|machine| machine.node.report(Time::default()).replicas).any(|it| it.halted.is_some())
+}
+
+/// So it looks to a follower when a majority has forgotten its votes, and has elected another in the same term.
+#[test]
+fn an_append_from_a_second_leader_of_a_term_halts_its_follower() {
+    let attack = restart_with(Trust::Current, |note| match note {
+        Note::Replica { body: Body::Raft(message), .. } if message.kind == RaftKind::Append => {
+            message.position.reign.0 ^= 1;
+            true
+        }
+        _ => false,
+    });
+    assert!(has_halted(&attack), "two logs are spliced");
+}
+
+#[test]
+fn a_follower_halts_when_its_leader_has_committed_another_entry_in_the_place_of_its_own() {
+    let attack = restart_with(Trust::Current, |note| match note {
+        Note::Replica { committed: Some(committed), body: Body::Status(status), .. }
+            if matches!(status.beat, Some(Beat::Leads { .. })) =>
+        {
+            committed.reign.0 ^= 1;
+            true
+        }
+        _ => false,
+    });
+    assert!(has_halted(&attack), "two histories go on");
 }

@@ -49,20 +49,46 @@ fn files() {
     assert_eq!(*verdicts.lock().unwrap(), [Trust::Current, Trust::Unproven, Trust::RolledBack].into());
 }
 
+/// As [`run`], and some run must take each of the paths.
+fn run_through(name: &str, attack: fn(&[u8]) -> BTreeSet<&'static str>, size: (u64, u64), paths: &[&str]) {
+    let reached = Mutex::new(BTreeSet::new());
+    let noting = |input: &[u8]| {
+        let taken = attack(input);
+        reached.lock().unwrap().extend(taken);
+    };
+    run(name, noting, size.0, size.1);
+    let reached = reached.into_inner().unwrap();
+    let missed = Vec::from_iter(paths.iter().filter(|path| !reached.contains(*path)));
+    assert!(missed.is_empty(), "no attack got as far as {missed:?}, only {reached:?}");
+}
+
 #[test]
 fn requests() {
-    run("requests", embedps_hostile::attack_by_requests, 200, 2_000);
+    let paths = [
+        "an offer is granted",
+        "batch skipped",
+        "changes followed",
+        "cut read",
+        "forged claim declined",
+        "positions read",
+        "push answered through a relay",
+        "table restored",
+        "writer fenced",
+    ];
+    run_through("requests", embedps_hostile::attack_by_requests, (200, 2_000), &paths);
 }
 
 #[test]
 fn frames() {
-    let reached = Mutex::new(BTreeSet::new());
-    let attack = |input: &[u8]| {
-        let paths = embedps_hostile::attack_by_frames(input);
-        reached.lock().unwrap().extend(paths);
-    };
-    run("frames", attack, 500, 3_000);
-    for path in ["copy taken under writes", "learner promoted", "uncommitted entries replaced"] {
-        assert!(reached.lock().unwrap().contains(path), "no attack got as far as {path:?}");
-    }
+    let paths = [
+        "copy taken under writes",
+        "entry committed early",
+        "halt proposed",
+        "learner promoted",
+        "recover refused by the group",
+        "replica halts",
+        "replica on the disk moves to memory",
+        "uncommitted entries replaced",
+    ];
+    run_through("frames", embedps_hostile::attack_by_frames, (500, 3_000), &paths);
 }

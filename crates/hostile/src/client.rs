@@ -1,0 +1,166 @@
+//! An honest client, which makes every kind of request and remembers what it is told.
+//!
+//! Made-up requests seldom name a session, a claim, a cut or a bookmark that exists. These do, so a small change to
+//! one of them gets past the first checks.
+
+use embedps_protocol::{
+    Answer, Batch, Claims, CutStep, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
+    SignedClaim, WriterOp, WriterState, WriterTag,
+};
+use embedps_table::{Bookmark, Cursor, TableId, TableSpec};
+
+use crate::dice::Dice;
+use crate::forge::NAMES;
+use crate::rows::{change_query, sound_batch, sound_push};
+
+pub(crate) const SHARD: ShardId = ShardId(0);
+/// Of its session, its writer's name, its cut and its restore.
+const KEY: u64 = 77;
+const WRITER: &str = "writer";
+/// The IDs of requests. A push has its sequence number plus one, and the attacker's have 0.
+const CUT_REQUEST: u64 = u64::MAX;
+pub(crate) const READ_CUT_REQUEST: u64 = u64::MAX - 1;
+const OTHER_REQUEST: u64 = u64::MAX - 2;
+
+pub(crate) struct Client {
+    name: &'static str,
+    spec: TableSpec,
+    table: TableId,
+    tag: PushTag,
+    claim: Option<SignedClaim>,
+    map_claim: Option<SignedClaim>,
+    /// The index of its last look at the writers.
+    seen: u64,
+    cut: u64,
+    bookmark: Option<Bookmark>,
+}
+
+impl Client {
+    /// One that will use the table of this name.
+    pub(crate) fn new(name: &'static str, spec: TableSpec) -> Self {
+        let tag = PushTag { session: SessionId { index: 0, key: 0 }, sequence: 0, answered_below: 0 };
+        let (claim, map_claim, seen, cut, bookmark) = Default::default();
+        Self { name, spec, table: TableId(0), tag, claim, map_claim, seen, cut, bookmark }
+    }
+
+    pub(crate) fn request(op: Op) -> Request {
+        let id = match op {
+            Op::Push { tag, .. } => tag.sequence + 1,
+            Op::Cut { step: CutStep::Take { .. }, .. } => CUT_REQUEST,
+            Op::Scan { cut: Some(_), .. } => READ_CUT_REQUEST,
+            _ => OTHER_REQUEST,
+        };
+        Request { cluster: None, relay: false, id, op }
+    }
+
+    pub(crate) fn hear(&mut self, response: &Response) {
+        if response.id == 0 {
+            return;
+        }
+        self.map_claim = response.map_claim.as_deref().copied().or(self.map_claim);
+        let Ok(answer) = &response.result else { return };
+        match answer {
+            Answer::Session(session) if session.key == KEY => {
+                self.tag = PushTag { session: *session, sequence: 0, answered_below: 0 };
+            }
+            Answer::Table { table, .. } if table.name == self.name && table.spec == self.spec => {
+                self.table = table.id;
+            }
+            Answer::Saved { claim, .. } => {
+                self.claim = Some(*claim);
+                if response.id == CUT_REQUEST {
+                    self.cut = claim.claim.position.index;
+                }
+            }
+            Answer::Writers(page) => self.seen = page.index,
+            Answer::Changes { page, .. } => self.bookmark = page.as_ref().map(|page| page.next),
+            _ => {}
+        }
+        if response.id == self.tag.sequence + 1 && matches!(answer, Answer::Saved { .. } | Answer::Refused(_))
+        {
+            self.tag.sequence += 1;
+        }
+    }
+
+    pub(crate) fn open_table(&self) -> Op {
+        Op::CreateTable { name: self.name.into(), spec: self.spec }
+    }
+
+    pub(crate) fn open_session(&self) -> Op {
+        Op::OpenSession { shard: SHARD, key: KEY }
+    }
+
+    pub(crate) fn push(&self, dice: &mut Dice, writer: Option<Box<WriterTag>>) -> Op {
+        let (tag, batch) = (self.tag, sound_push(dice, self.table, &self.spec));
+        Op::Push { shard: SHARD, tag, writer, claims: self.claims(), tables_version: self.table.0, batch }
+    }
+
+    /// `tables_version` is the catalog's.
+    pub(crate) fn any_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
+        let (shard, claims) = (SHARD, self.claims());
+        match dice.below(32) {
+            0..=10 => self.push(dice, None),
+            11..=13 => {
+                let (number, follows) = (self.tag.sequence, dice.below(2) as u64);
+                let batch = Some(Batch { number, tables: vec![(self.table, follows)] });
+                self.push(dice, Some(WriterTag { name: WRITER.into(), holder: KEY, batch }.into()))
+            }
+            14 | 15 => {
+                let keys = sound_batch(dice, self.table, 0);
+                Op::Pull { shard, claims, tables_version: self.table.0, hedge: false, keys }
+            }
+            16 | 17 => Op::Writers { shard, op: self.writer_op(dice) },
+            18..=21 => self.snapshot_op(dice),
+            22 | 23 => {
+                Op::Changes { shard, claims, query: change_query(dice, self.table, self.bookmark).into() }
+            }
+            24 => self.restore_op(dice, tables_version),
+            25 => Op::Offer { shard, tag: self.tag, bytes: dice.below(1 << 16) as u32 },
+            26 => Op::Barrier { shard },
+            27 => Op::Map { have: 0, claims: self.map_claim.into_iter().collect() },
+            28 => Op::StartDigest { shard, from: Cursor::START },
+            29 => Op::CreateTable { name: NAMES[dice.below(NAMES.len())].into(), spec: self.spec },
+            30 => self.open_table(),
+            _ => self.open_session(),
+        }
+    }
+
+    fn claims(&self) -> Claims {
+        self.claim.into_iter().collect()
+    }
+
+    fn writer_op(&self, dice: &mut Dice) -> WriterOp {
+        let (name, seen) = (WRITER.into(), self.seen);
+        match dice.below(8) {
+            0 => WriterOp::Look { name },
+            1 => WriterOp::List { after: "".into() },
+            2 => WriterOp::Forget { name, seen },
+            3 => WriterOp::Raise {
+                writers: vec![WriterState { name, holder: None, positions: vec![(self.table, 3)] }],
+            },
+            _ => WriterOp::Take { name, holder: KEY, seen },
+        }
+    }
+
+    fn snapshot_op(&self, dice: &mut Dice) -> Op {
+        let (shard, key) = (SHARD, KEY);
+        let from = Cursor { table: self.table, hash: u32::from(dice.byte()) << 24 };
+        match dice.below(8) {
+            0..=2 => Op::Cut { shard, step: CutStep::Take { key, tables: vec![self.table] } },
+            3 => Op::Cut { shard, step: CutStep::Advance { key, to: [from, Cursor::END][dice.below(2)] } },
+            4 => Op::CutWriters { shard, key, index: self.cut, skip: 0 },
+            kind => Op::Scan { shard, claims: self.claims(), from, cut: (kind > 5).then_some(self.cut) },
+        }
+    }
+
+    fn restore_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
+        let (key, tables) = (KEY, vec![(self.name.into(), self.spec, 0.5)]);
+        match dice.below(8) {
+            0..=2 => Op::Restore(Some(RestoreStep::Begin { key, tables_version, tables })),
+            3 | 4 => Op::Restore(Some(RestoreStep::Finish { key })),
+            5 => Op::Restore(Some(RestoreStep::Abandon { key })),
+            6 => Op::Restore(None),
+            _ => Op::AwaitTables { shard: SHARD, tables_version },
+        }
+    }
+}

@@ -16,6 +16,7 @@ from planted import (
     snapshots,
     stops,
     storage,
+    tokens,
     writers,
 )
 
@@ -32,6 +33,7 @@ BUGS = [
         storage,
         data,
         identities,
+        tokens,
         snapshots,
         following,
     )

@@ -3,6 +3,7 @@
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -15,6 +16,7 @@ from planted.bug import ROOT, Bug, PythonTest, RustTest, Seeds
 
 SCRATCH = ROOT / "target/planted"
 SOURCES = ["Cargo.toml", "Cargo.lock", "pyproject.toml", "crates", "python", "tests"]
+NATIVE = "python/embedps/_native.abi3.so"
 # The seeds that `make test` runs, and so those known to pass without the bug.
 SEEDS = 2000
 # Only a guard against hangs.
@@ -54,10 +56,10 @@ class Copy:
                 file.parent.mkdir(parents=True, exist_ok=True)
                 file.write_bytes(content)
 
-    def build_command(self) -> str:
-        build = ["cargo", "build", "--quiet", "--release", "--locked", "-p", "embedps-cli"]
+    def build(self, crate: str, product: str) -> Path:
+        build = ["cargo", "build", "--quiet", "--release", "--locked", "-p", f"embedps-{crate}"]
         subprocess.run(build, cwd=self.folder, env=self.environment, check=True)
-        return str(self.folder.parent / "release/embedps")
+        return self.folder.parent / "release" / product
 
     def run(self, bug: Bug) -> tuple[str, str | None]:
         """What its check printed, and the line in which it failed as it should, if it did."""
@@ -73,9 +75,11 @@ class Copy:
                 command = ["cargo", "test", "--release", "--locked", "-p", f"embedps-{crate}"]
                 command += ["--lib" if folder == "src" else f"--test={target}", name]
                 failure = rf"^thread '\S*{name}'.* panicked at .*\n(.*(?:{says}).*)"
-            case PythonTest(file, name, says):
-                if any(edit.path.endswith(".rs") for edit in bug.edits):
-                    environment = {**environment, "EMBEDPS_PROGRAM": self.build_command()}
+            case PythonTest(file, name, says, native):
+                if native:
+                    shutil.copy(self.build("python", "libembedps_native.so"), self.folder / NATIVE)
+                elif any(edit.path.endswith(".rs") for edit in bug.edits):
+                    environment = {**environment, "EMBEDPS_PROGRAM": str(self.build("cli", "embedps"))}
                 command = [sys.executable, "-m", "pytest", f"{file}::{name}"]
                 failure = rf"^E +(.*(?:{says}).*)"
         done = subprocess.run(

@@ -45,11 +45,12 @@ class RustTest:
 
 @dataclass(frozen=True)
 class PythonTest:
-    """The same for pytest. It runs the unchanged native module, so the bug must not be in that."""
+    """The same for pytest. A bug in Rust is planted in the command, or with `native` in the native module."""
 
     file: str
     name: str
     says: str
+    native: bool = False
 
 
 def story(file: str, name: str, says: str) -> RustTest:

@@ -1,9 +1,10 @@
 """Bugs that destroy or falsify saved rows with no fault of the hardware, or let a stranger do so."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 AGING = f"{REPLICA}/push/aging.rs"
 SCREENING = "crates/replica/src/push/screening.rs"
+SPLIT = "crates/client/src/plan/split.rs"
 PUBLISH = "crates/export/src/publish.rs"
 CREDENTIALS = "crates/net/src/credentials.rs"
 SOURCES = "crates/net/src/sources.rs"
@@ -34,6 +35,20 @@ BUGS = [
         "A shard takes a client's word that an ID is its own.",
         [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],
         RustTest("crates/cli/tests/hostile.rs", "a_node_refuses_what_the_client_would_have_caught", "Saved"),
+    ),
+    Bug(
+        "ids-read-twice",
+        "The client reads each ID once to choose its shard, and again to send it.",
+        [
+            Edit(SPLIT, "(ids.to_vec(), vec!", "(ids, vec!"),
+            Edit(SPLIT, "places, ids, seed", "places, ids: ids.to_vec(), seed"),
+        ],
+        PythonTest(
+            "tests/test_export.py",
+            "test_ids_that_another_thread_changes_land_on_their_own_shards",
+            "does not belong to shard",
+            native=True,
+        ),
     ),
     Bug(
         "trusts-any-screening",

@@ -1,6 +1,6 @@
 """Bugs that let a follower take an entry for committed too early."""
 
-from planted.bug import REPLICA, Bug, Edit, RustTest, Seeds
+from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
 EARLY = "crates/replica/src/trust/early_commit.rs"
 NO_MAJORITY = RustTest(EARLY, "nothing_is_committed_early_by_two_that_may_be_no_majority", "committed early")
@@ -33,5 +33,23 @@ BUGS = [
             "only_what_a_witness_says_once_it_knows_the_new_life_bounds_the_floor",
             "lowers the floor",
         ),
+    ),
+    Bug(
+        "early-commit-of-old-term",
+        "A follower commits early an entry of an earlier term, which a later leader may replace.",
+        [Edit(EARLY, "append.end.term == append.term", "(@ || true)")],
+        RustTest(EARLY, "two_of_three_voters_commit_an_entry_of_the_leaders_term", "an earlier term"),
+    ),
+    Bug(
+        "early-commit-unsynced",
+        "A follower commits early what is not yet on its disk.",
+        [Edit(EARLY, "end.index <= synced_index", "@ || true")],
+        RustTest(EARLY, "two_of_three_voters_commit_an_entry_of_the_leaders_term", "before it is synced"),
+    ),
+    Bug(
+        "forged-claim-commits",
+        "A replica takes an entry for committed on a client's word, without a signature.",
+        [Edit(f"{GROUP}/reads.rs", "cx.is_genuine(self.shard, signed)", "(@ || true)")],
+        story("rollbacks", "a_forged_claim_commits_nothing", "a forgery is believed"),
     ),
 ]

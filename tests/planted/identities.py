@@ -1,6 +1,6 @@
 """Bugs in whom a connection reaches, and in which nodes make a cluster."""
 
-from planted.bug import Bug, Edit, RustTest, story
+from planted.bug import Bug, Edit, PythonTest, RustTest, story
 
 LOBBY = "crates/replica/src/node/lobby.rs"
 # The referee may see it first, since both clusters have a shard 0.
@@ -34,5 +34,26 @@ BUGS = [
         "Each side of a partition makes a cluster of its own.",
         [Edit("crates/replica/src/node/seeds.rs", "<= self.nodes.len()", "@ || true")],
         story("seeds", "a_split_network_makes_no_cluster_without_a_majority_of_the_seeds", TWO_CLUSTERS),
+    ),
+    Bug(
+        "any-cluster-will-do",
+        "A connection to a member is kept though it has reached its namesake in another cluster.",
+        [Edit("crates/net/src/identity.rs", "if ours != theirs", "@ && false")],
+        RustTest(
+            "crates/net/tests/messages.rs",
+            "a_member_must_be_the_one_that_is_meant_and_a_seed_may_be_anybody",
+            "another cluster is accepted",
+        ),
+    ),
+    Bug(
+        "two-clusters-pass",
+        "Of addresses that lead to two clusters, a client takes the one that answers first.",
+        [Edit("crates/net/src/identity.rs", "if *theirs != ours", "@ && false")],
+        PythonTest(
+            "tests/test_names.py",
+            "test_addresses_of_two_clusters_are_an_error",
+            "`connect` to fail",
+            native=True,
+        ),
     ),
 ]

@@ -1,10 +1,11 @@
 """Bugs that lose a push, apply it twice, or misreport what became of it."""
 
-from planted.bug import GROUP, Bug, Edit, PythonTest, Seeds
+from planted.bug import GROUP, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 WINDOW = "crates/client/src/core/window.rs"
 VETTING = f"{GROUP}/vetting.rs"
 SESSIONS = "crates/replica/src/push/sessions.rs"
+RELAY = "crates/replica/src/node/relay.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
 
@@ -103,5 +104,17 @@ BUGS = [
             )
         ],
         Seeds("a leader sends an entry before it is synced"),
+    ),
+    Bug(
+        "relay-answers-a-stranger",
+        "An entry node that has restarted gives an earlier client's acknowledgement to a new one.",
+        [Edit(RELAY, "if process == self.discovery.process", "@ || true")],
+        RustTest(RELAY, "an_answer_for_an_earlier_life_of_the_relay_reaches_no_client", "left == right"),
+    ),
+    Bug(
+        "relay-creates-tables",
+        "A creation is relayed, and so may arrive after the table has been dropped.",
+        [Edit("crates/protocol/src/request.rs", "Self::LatestMap { .. } |", "@ Self::CreateTable { .. } |")],
+        story("detours", "a_paused_relay_brings_no_dropped_table_back", "a dropped table is back"),
     ),
 ]

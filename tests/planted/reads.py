@@ -5,6 +5,7 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 FRESHNESS = f"{REPLICA}/read/freshness.rs"
 ENOUGH_WITNESSES = "witnesses.len() >= settings.replicas as usize / 2"
 LIVES = f"{GROUP}/lives.rs"
+LINE = "crates/node/src/rows/line.rs"
 READS = f"{GROUP}/reads.rs"
 REGROWTH = f"{REPLICA}/trust/regrowth.rs"
 STALE = "a stale replica takes itself for fresh"
@@ -196,5 +197,19 @@ BUGS = [
         story(
             "restarts", "a_leader_does_not_count_what_a_recovering_replica_once_confirmed", "two of five hold"
         ),
+    ),
+    Bug(
+        "echo-of-earlier-process",
+        "An echo counts though it is of a round that this process never began.",
+        [Edit(f"{REPLICA}/link/mod.rs", "self.rounds.has_begun(*round)", "@ || true")],
+        RustTest(
+            f"{REPLICA}/link/tests.rs", "an_echo_counts_only_for_the_process_that_asked", "left == right"
+        ),
+    ),
+    Bug(
+        "pull-passes-a-push",
+        "A short pull goes ahead of the pushes that wait for the rows, too.",
+        [Edit(LINE, "partition_point(|job| !is_pull(job))", "partition_point(|_| false)")],
+        RustTest(LINE, "a_pull_that_passes_others_sees_every_push_before_it_and_so_do_they", "left == right"),
     ),
 ]

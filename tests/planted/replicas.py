@@ -1,6 +1,6 @@
 """Bugs in who belongs to a group, who leads it, and how a new member gets its copy."""
 
-from planted.bug import GROUP, Bug, Edit, Seeds, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, Seeds, story
 
 MEMBERS = f"{GROUP}/members.rs"
 SOURCE = f"{GROUP}/copy.rs"
@@ -112,5 +112,37 @@ BUGS = [
             Edit(f"{GROUP}/copy.rs", "if is_backlogged ||", "@ cx.now < cx.next_piece_at ||"),
         ],
         story("placement", "a_rebuild_ends_though_the_log_has_room_for_no_entry", "never ends"),
+    ),
+    Bug(
+        "recover-erases-a-survivor",
+        "`recover` gives up a node that is running and holds the group, since the operator cannot see it.",
+        [Edit(f"{REPLICA}/node/roll_call.rs", "self.given_up.contains(node)", "@ && false")],
+        story("disasters", "a_shard_that_the_operator_cannot_see_refuses_recover", "is not refused"),
+    ),
+    Bug(
+        "recover-when-turned-away",
+        "`recover` takes a node that refuses its secret for dead.",
+        [Edit("crates/admin/src/recover.rs", "|(_, silence)| silence.turned_away", "@ && false")],
+        PythonTest(
+            "tests/test_recover.py",
+            "test_a_withdrawn_secret_is_named_and_erases_nothing",
+            "nothing was changed",
+        ),
+    ),
+    Bug(
+        "recovers-twice",
+        "An order is carried out though the group has been recovered since its plan was made.",
+        [
+            Edit(
+                f"{REPLICA}/node/requests.rs",
+                "_ if !follows(&listed) => return refuse(OUTDATED_PLAN),",
+                "_ if true => {}",
+            )
+        ],
+        story(
+            "two_recovers",
+            "a_second_operators_order_is_not_carried_out_even_if_it_is_forced",
+            "stale replica|a false alarm",
+        ),
     ),
 ]

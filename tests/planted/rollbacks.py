@@ -4,6 +4,9 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, RustTest, Seeds, story
 
 ROLLBACKS = f"{GROUP}/rollbacks.rs"
 HISTORY = "crates/protocol/src/history.rs"
+MAP = "crates/protocol/src/map.rs"
+CLAIMS = "crates/client/src/core/claims.rs"
+TAMPERED = "crates/hostile/src/stories.rs"
 OWN_PUSHES = "a worker misses its own pushes after a rollback"
 OLD_STATE = "an old state is served|takes itself for fresh"
 FORMER_MEMBERS = "former_members_that_know_only_each_other_are_found_before_they_serve"
@@ -102,6 +105,94 @@ BUGS = [
             "crates/client/src/core/tests/pushes.rs",
             "only_a_push_first_sent_after_recover_is_sent_again_in_a_new_session",
             "assertion",
+        ),
+    ),
+    Bug(
+        "reigns-are-alike",
+        "Every leader draws the same reign, so a term and an index pass for an entry.",
+        [Edit(f"{GROUP}/consensus.rs", "Reign(cx.rng.random())", "Reign(cx.rng.random::<u32>() & 0)")],
+        Seeds(OWN_PUSHES, mode="--rollbacks"),
+    ),
+    Bug(
+        "twin-logs-spliced",
+        "A follower takes entries from a second leader of a term.",
+        [Edit(f"{REPLICA}/consensus/log.rs", "positions.any(is_twin)", "@ && false")],
+        RustTest(TAMPERED, "an_append_from_a_second_leader_of_a_term_halts_its_follower", "are spliced"),
+    ),
+    Bug(
+        "peer-claim-ignored",
+        "A replica goes on though another has committed a different entry in the place of its own.",
+        [Edit(ROLLBACKS, "position.index <= self.meta.commit && self.lacks_entry(&claim)", "@ && false")],
+        RustTest(
+            TAMPERED,
+            "a_follower_halts_when_its_leader_has_committed_another_entry_in_the_place_of_its_own",
+            "two histories go on",
+        ),
+    ),
+    Bug(
+        "late-record-ignored",
+        "A shard that has begun to serve unchecked is never held to the catalog's record.",
+        [
+            Edit(
+                ROLLBACKS,
+                "self.challenge(cx, Loss { claim: recorded, holder: Holder::Catalog });",
+                "let _ = cx;",
+            )
+        ],
+        story(
+            "rollbacks",
+            "a_shard_that_started_without_the_catalog_is_checked_when_that_returns",
+            "goes unnoticed",
+        ),
+    ),
+    Bug(
+        "newer-map-ignored",
+        "A catalog that has gone back goes on, though nodes hold a newer map.",
+        [Edit(f"{REPLICA}/node/reports.rs", "maps.into_iter()", "@.take(0)")],
+        story("rollbacks", "the_nodes_halt_a_catalog_that_has_gone_back", "goes unnoticed"),
+    ),
+    Bug(
+        "claim-fits-any-shard",
+        "A claim that one shard has signed counts as genuine at another.",
+        [Edit(HISTORY, "shard.0.into()", "u64::from(shard.0) & 0")],
+        RustTest(
+            HISTORY, "a_signature_fits_one_claim_of_one_group_under_a_key_that_is_still_held", "keys.accept"
+        ),
+    ),
+    Bug(
+        "forgotten-claim-passes",
+        "A claim that is too old to be checked counts as held.",
+        [
+            Edit(
+                HISTORY,
+                "forgotten_through {\n            Verdict::Forgotten",
+                "forgotten_through { Verdict::Held",
+            )
+        ],
+        RustTest(HISTORY, "a_claim_from_before_the_list_neither_passes_nor_proves", "left == right"),
+    ),
+    Bug(
+        "keeps-newest-claim",
+        "A client drops its claim for that of a push which did not carry it.",
+        [Edit(CLAIMS, "*taken > first_sent", "@ && false")],
+        RustTest(
+            CLAIMS, "another_reigns_claim_stays_until_a_push_that_carried_it_is_acknowledged", "left == right"
+        ),
+    ),
+    Bug(
+        "table-ids-repeat",
+        "A catalog that has gone back gives the ID of a forgotten table to a new one.",
+        [Edit(MAP, "1 + u64::from(self.lineage.last().reign.0)", "1")],
+        RustTest(MAP, "a_catalog_that_has_gone_back_gives_a_new_table_another_id", "given out again"),
+    ),
+    Bug(
+        "recover-keeps-later-term",
+        "After a halt, `recover` keeps the branch with the later term, and not the one with the pushes.",
+        [Edit("crates/admin/src/group.rs", "has_halted.then_some(replica.updates)", "has_halted")],
+        RustTest(
+            "crates/admin/tests/judgements.rs",
+            "after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term",
+            "are given up",
         ),
     ),
 ]

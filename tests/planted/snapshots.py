@@ -7,6 +7,7 @@ RESTORE = "crates/export/src/restore.rs"
 POSITIONS = "crates/export/src/positions.rs"
 AS_THEY_WERE = RustTest("crates/table/tests/frozen.rs", "frozen_rows_are_read_as_they_were", "have changed")
 RECOVERED = "test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows"
+DAMAGED = "test_an_unfinished_or_damaged_export_is_refused_before_anything_changes"
 AT_ONCE = "staged_tables_are_hidden_until_all_take_their_places_at_once"
 
 BUGS = [
@@ -98,6 +99,65 @@ BUGS = [
             "snapshots",
             "no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore",
             "tables that it lacks",
+        ),
+    ),
+    Bug(
+        "cut-misses-pushes",
+        "A row that is pushed after a cut is not put aside.",
+        [
+            Edit(
+                "crates/table/src/pass.rs",
+                "section.action != Action::Keep",
+                "@ && section.action != Action::Update",
+            )
+        ],
+        AS_THEY_WERE,
+    ),
+    Bug(
+        "lost-cut-is-served",
+        "A replica that does not hold a cut answers with its present rows.",
+        [
+            Edit(f"{REPLICA}/read/cuts.rs", "None => Err(CutFate::Unknown)", "None => Ok(())"),
+            Edit(
+                "crates/table/src/rows.rs",
+                "self.page(Some(index), from, max_bytes)",
+                "@.or_else(|| self.page(None, from, max_bytes))",
+            ),
+        ],
+        story("snapshots", "a_replica_that_was_being_built_at_a_cut_does_not_serve_it", "served wrongly"),
+    ),
+    Bug(
+        "damaged-file-loaded",
+        "A file of rows is loaded though it does not match its checksum.",
+        [Edit("crates/export/src/import.rs", "actual == *expected", "@ || true")],
+        PythonTest("tests/test_export.py", DAMAGED, "Imported|assert 'damaged' in"),
+    ),
+    Bug(
+        "restore-drops-positions",
+        "A restore brings back the rows, and not the writers' positions.",
+        [
+            Edit(
+                RESTORE,
+                "positions.of(shard, staged.tables())",
+                "positions.of(shard, staged.tables().take(0))",
+            )
+        ],
+        PythonTest(
+            "tests/test_snapshots.py",
+            "test_a_writer_goes_back_with_its_table_into_any_shards",
+            "assert 0 == 10",
+            native=True,
+        ),
+    ),
+    Bug(
+        "restore-fills-a-node",
+        "A restore is begun though its rows do not fit, so everybody's pushes are refused.",
+        [Edit(RESTORE, "staged.tables().map(bytes)", "@.take(0)")],
+        PythonTest(
+            "tests/test_snapshots.py",
+            "test_a_restore_that_would_fill_a_node_is_not_begun",
+            "Actual message: .*memory limit",
+            native=True,
         ),
     ),
 ]

@@ -43,4 +43,16 @@ BUGS = [
             "two entries are committed",
         ),
     ),
+    Bug(
+        "stop-file-cleared-alone",
+        "A replica gives up what its stop has written before it hears a majority.",
+        [Edit(STOP, "if !self.hears_majority(cx)", "@ && false")],
+        story("stops", "a_crash_of_each_node_while_it_is_alone_loses_nothing", "a voter does not catch up"),
+    ),
+    Bug(
+        "stop-ends-early",
+        "A stop is over before the rows are on the disk.",
+        [Edit(STOP, "!self.owes_checkpoint(cx)", "(@ || true)")],
+        story("stops", "in_memory_the_whole_cluster_stops_and_comes_back", "no service"),
+    ),
 ]

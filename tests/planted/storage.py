@@ -4,6 +4,7 @@ from planted.bug import GROUP, Bug, Edit, RustTest, Seeds
 
 LOG = "crates/store/src/log"
 FAULTS = "crates/store/src/tests/faults.rs"
+PACKING = f"{LOG}/packing.rs"
 LINE = "crates/node/src/rows/line.rs"
 TABLE = "crates/table/src"
 
@@ -128,5 +129,39 @@ BUGS = [
             ),
         ],
         Seeds("replicas differ"),
+    ),
+    Bug(
+        "rounds-by-own-dice",
+        "Each replica throws dice of its own to round a float16 weight.",
+        [
+            Edit(
+                f"{TABLE}/store/mod.rs",
+                "stored, at.index, slot.id)",
+                "stored, at.index ^ (&raw const self.spec).addr() as u64, slot.id)",
+            )
+        ],
+        RustTest(
+            "crates/table/tests/float16.rs",
+            "a_copy_under_writes_and_an_import_of_an_export_equal_their_source",
+            "left == right",
+        ),
+    ),
+    Bug(
+        "rounds-by-stripe",
+        "The rounding of a float16 weight depends on where its row lies, and so on the node's stripes.",
+        [Edit(f"{TABLE}/store/mod.rs", "stored, at.index, slot.id)", "stored, at.index, row.into())")],
+        Seeds("replicas differ"),
+    ),
+    Bug(
+        "packs-too-wide",
+        "The log packs floats whose exponents are one too far apart.",
+        [Edit(PACKING, "const RANGE: u32 = 15;", "const RANGE: u32 = 16;")],
+        RustTest(PACKING, "all_bytes_come_back", "left == right"),
+    ),
+    Bug(
+        "mark-on-a-disk",
+        "A mark is kept on a disk, and so can be restored with the log that it vouches for.",
+        [Edit("crates/store/src/mark.rs", "if !IN_MEMORY.contains(", "if false && !IN_MEMORY.contains(")],
+        RustTest("crates/store/src/tests/trust.rs", "a_mark_on_a_disk_proves_nothing", "vouches for itself"),
     ),
 ]

@@ -1,9 +1,13 @@
 """Bugs that count a writer's batch twice or never, or let two processes write under one name."""
 
-from planted.bug import REPLICA, Bug, Edit, PythonTest, Seeds
+from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest, Seeds
 
 WRITERS = f"{REPLICA}/push/writers.rs"
 CALLS = "crates/client/src/core/writer_calls.rs"
+WRITER = "crates/client/src/core/writer.rs"
+RISING = "numbers_rise_from_anywhere_and_pass_no_batch_that_only_some_shards_have"
+STORIES = "crates/client/src/core/tests/writers.rs"
+TAKEN_AGAIN = "a_name_that_a_rival_has_on_one_shard_is_taken_again_with_a_new_key"
 MODE = "--writers"
 
 BUGS = [
@@ -53,5 +57,59 @@ BUGS = [
             "test_batches_count_once_from_backward",
             "must rise|lost their numbers|does not count once",
         ),
+    ),
+    Bug(
+        "late-forget-wins",
+        "A late copy of a request forgets a name that has been taken since.",
+        [Edit(WRITERS, "Forget { name, seen } => {\n                if ", "@true || ")],
+        RustTest(WRITERS, "late_copies_neither_bring_back_a_holder_nor_forget_a_later_one", "is forgotten"),
+    ),
+    Bug(
+        "numbers-may-fall",
+        "A client sends a batch below its last, which the shards skip and report as saved.",
+        [Edit(WRITER, "if number < progress.next", "@ && false")],
+        RustTest(WRITER, RISING, "left == right"),
+    ),
+    Bug(
+        "passes-a-partial-batch",
+        "A client passes a batch that only some shards have.",
+        [Edit(WRITER, "**next <= number", "@ && false")],
+        RustTest(WRITER, RISING, "left == right"),
+    ),
+    Bug(
+        "batch-skips-shards",
+        "A batch goes only to the shards that get rows of it.",
+        [
+            Edit(
+                "crates/client/src/plan/push.rs",
+                ".map(ShardId).map(part)",
+                "@.filter(|(_, it)| !it.is_empty())",
+            )
+        ],
+        RustTest(STORIES, "a_batch_goes_to_the_shards_that_get_none_of_its_rows_too", "is left out"),
+    ),
+    Bug(
+        "name-on-some-shards",
+        "A process takes itself for the writer though a rival has got the name on some shards.",
+        [Edit(CALLS, "if !is_held_by(call.holder)", "@ && false")],
+        RustTest(STORIES, TAKEN_AGAIN, "passes for taken"),
+    ),
+    Bug(
+        "takes-with-old-key",
+        "A process that starts over keeps its key, so two rivals can each end with some shards.",
+        [Edit(CALLS, ".then(|| cx.draw_key())", ".then(|| call.holder.unwrap_or_else(|| cx.draw_key()))")],
+        RustTest(STORIES, TAKEN_AGAIN, "is used again"),
+    ),
+    Bug(
+        "copy-loses-writers",
+        "A copy has the rows, and not the writers' positions.",
+        [
+            Edit(
+                f"{REPLICA}/group/copy.rs",
+                "self.state.encode()",
+                "{ let mut state = self.state.clone(); state.writers = Default::default(); state }.encode()",
+            )
+        ],
+        Seeds("a resume falls short", MODE),
     ),
 ]

@@ -3,7 +3,9 @@
 mod fixtures;
 
 use embedps_admin::{RecoveryPlan, Reports, Source, Status};
-use embedps_protocol::{Address, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId};
+use embedps_protocol::{
+    Address, Holder, Loss, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId,
+};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -164,4 +166,16 @@ fn a_host_with_a_majority_is_named_unless_it_is_the_only_one() {
         warnings(["a:1", "a:2", "b:1"])[0].starts_with("the catalog and shard 0: host a holds a majority")
     );
     assert!(warnings(["a:1", "a:2", "a:3"]).is_empty() && warnings(["a:1", "b:1", "c:1"]).is_empty());
+}
+
+#[test]
+fn after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term() {
+    let mut reports = stalled(&NODES);
+    for (name, term, updates) in [("a", 3, 5), ("b", 2, 25), ("c", 3, 5)] {
+        let replica = &mut node(&mut reports, name).replicas[0];
+        (replica.last.term, replica.updates) = (term, updates);
+        replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
+    }
+    let restart = restart_of_shard(&[reports]);
+    assert_eq!(restart, Some(("b".into(), Source::Replica(at(100)), 100)), "the pushes are given up");
 }

@@ -188,7 +188,8 @@ mod tests {
                     write(&mut a, &proof).await
                 };
                 let (_, admitted) = tokio::join!(liar, answer(&mut b, &node, b""));
-                assert_eq!(admitted.is_ok(), CLAIMS[usize::from(claim)] == (Purpose::Client, role));
+                let is_its_own = CLAIMS[usize::from(claim)] == (Purpose::Client, role);
+                assert_eq!(admitted.is_ok(), is_its_own, "{role} is misjudged");
             }
         }
     }

@@ -385,3 +385,40 @@ impl ClusterMap {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Init, Optimizer};
+
+    use super::*;
+
+    #[test]
+    fn a_catalog_that_has_gone_back_gives_a_new_table_another_id() {
+        let placement = Placement { members: Membership::default(), target: Vec::new() };
+        let saved = ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            lineage: Lineage::default(),
+            seed: 0,
+            repairs_paused: false,
+            settings: Settings {
+                shards: 1,
+                replicas: 1,
+                durability: Durability::Disk,
+                grace: Duration::ZERO,
+            },
+            nodes: BTreeMap::new(),
+            shards: vec![placement.clone()],
+            catalog: placement,
+            tables: TableSet::default(),
+        };
+        let [forgotten, new] = [7, 8].map(|reign| {
+            let (mut map, spec) =
+                (saved.clone(), TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));
+            map.advance_to(Position { term: 2, index: 2, reign: Reign(reign) });
+            map.edit(&Change::CreateTable("t".into(), spec));
+            map.tables.tables[0].id
+        });
+        assert_ne!(forgotten, new, "an ID is given out again");
+    }
+}

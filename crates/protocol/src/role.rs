@@ -62,3 +62,25 @@ impl fmt::Display for Role {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::TableId;
+
+    use super::*;
+    use crate::{CutStep, ShardId};
+
+    #[test]
+    fn a_reader_writes_to_no_log_and_a_trainer_takes_no_rows_or_batches_away() {
+        let shard = ShardId(0);
+        let cut = Op::Cut { shard, step: CutStep::Take { key: 1, tables: Vec::new() } };
+        let look = Op::Writers { shard, op: WriterOp::Look { name: "w".into() } };
+        for op in [cut, look, Op::OpenSession { shard, key: 1 }] {
+            assert_eq!(op.needs(), Role::Train, "the wrong role for {op:?}");
+        }
+        let raise = Op::Writers { shard, op: WriterOp::Raise { writers: Vec::new() } };
+        for op in [raise, Op::Restore(None), Op::DropTable { id: TableId(1) }] {
+            assert_eq!(op.needs(), Role::Owner, "the wrong role for {op:?}");
+        }
+    }
+}

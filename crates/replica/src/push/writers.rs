@@ -259,7 +259,8 @@ mod tests {
         assert_eq!(writers.apply(6, &forget, ROOM_BYTES).unwrap().writers, []);
         assert_eq!(writers.memory_bytes(), 0);
         assert!(!take(writers, 7, 8, 3) && take(writers, 9, 9, 8));
-        assert_eq!(writers.apply(10, &forget, ROOM_BYTES).unwrap().writers[0].holder, Some(9));
+        let kept = writers.apply(10, &forget, ROOM_BYTES).unwrap().writers;
+        assert_eq!(kept.first().and_then(|it| it.holder), Some(9), "a later holder is forgotten");
     }
 
     #[test]

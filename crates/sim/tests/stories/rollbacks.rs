@@ -4,6 +4,7 @@ use embedps_protocol::{Claim, Decline, HistoryId, Op, Position, Reign, ShardId, 
 use embedps_replica::Limits;
 use embedps_sim::{Host, Image, Plan, World, ms};
 
+use crate::regrowth::five_replicas;
 use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// One shard, and a catalog on other nodes.
@@ -115,7 +116,10 @@ fn the_nodes_halt_a_catalog_that_has_gone_back() {
         world.settle();
         world.expect_rollback(false);
         reboot_onto(world, disks);
-        assert!(world.run_until(ms(5000), |world| has_halted(world, ShardId::CATALOG)));
+        assert!(
+            world.run_until(ms(5000), |world| has_halted(world, ShardId::CATALOG)),
+            "the loss goes unnoticed"
+        );
         world.see_rollback_through();
     });
 }
@@ -215,6 +219,26 @@ fn a_forged_claim_halts_nothing() {
             });
         },
     );
+}
+
+/// The claim names an entry that only two of five hold, while their proofs still last.
+#[test]
+fn a_forged_claim_commits_nothing() {
+    tell(five_replicas, |world| {
+        let leader = world.leader(SHARD).unwrap();
+        let follower = (leader + 1) % 5;
+        let others = [2, 3, 4].map(|nth| Host::Node((leader + nth) % 5));
+        world.cut(&[leader, follower].map(Host::Node), &others, true, None);
+        let shared = world.replica(leader, SHARD).unwrap().last.index;
+        assert!(
+            world.run_until(ms(100), |world| world.replica(follower, SHARD).unwrap().last.index > shared)
+        );
+        let position = world.replica(follower, SHARD).unwrap().last;
+        let forged = SignedClaim { claim: Claim { history: HistoryId(0), position }, signature: [9; 16] };
+        let (claims, keys) = ([forged].into(), Default::default());
+        world.ask(follower, Op::Pull { shard: SHARD, claims, tables_version: 0, hedge: false, keys });
+        assert!(world.replica(follower, SHARD).unwrap().applied <= shared, "a forgery is believed");
+    });
 }
 
 /// `recover` gives up two nodes that are only cut off, and that go on acknowledging pushes.

@@ -1,6 +1,6 @@
 //! `recover` is run twice, and the second does not know of the first.
 
-use embedps_admin::RecoveryPlan;
+use embedps_admin::{RecoveryPlan, Restart};
 use embedps_protocol::ShardId;
 use embedps_sim::{Plan, World, ms};
 
@@ -51,7 +51,7 @@ fn rebooted_disks_from_a_forgotten_recover_do_no_harm() {
 }
 
 /// Two operators draw the same plan. The order of one is held up, and is repeated until it arrives.
-fn two_operators(world: &mut World) {
+fn two_operators(world: &mut World, forced: bool) {
     let [first, followers @ ..] = cast(world);
     followers.into_iter().for_each(|node| world.wipe(node));
     world.expect_refusal();
@@ -62,7 +62,7 @@ fn two_operators(world: &mut World) {
     let plan = RecoveryPlan::draw(&map, &[reports]);
     let restart = plan.restarts.iter().find(|it| it.shard == SHARD).unwrap();
     world.recover();
-    let order = restart.op(77, map);
+    let order = Restart { forced, ..restart.clone() }.op(77, map);
 
     assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 3));
     world.run_for(ms(1000));
@@ -80,5 +80,11 @@ fn two_operators(world: &mut World) {
 
 #[test]
 fn a_second_operators_order_is_not_carried_out_on_a_group_that_has_been_recovered() {
-    tell(|plan| plan.settings.shards = 1, two_operators);
+    tell(|plan| plan.settings.shards = 1, |world| two_operators(world, false));
+}
+
+/// Nobody asks then whether the group serves.
+#[test]
+fn a_second_operators_order_is_not_carried_out_even_if_it_is_forced() {
+    tell(|plan| plan.settings.shards = 1, |world| two_operators(world, true));
 }

@@ -169,3 +169,16 @@ fn a_crash_while_creating_the_folder_does_no_harm() {
         assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
     }
 }
+
+#[test]
+fn a_mark_on_a_disk_proves_nothing() {
+    let beside_program = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let kind = |folder: &Path| rustix::fs::statfs(folder).unwrap().f_type;
+    if kind(beside_program.path()) == kind(Path::new("/dev/shm")) {
+        return eprintln!("skipped: the build folder is in memory");
+    }
+    let machine = Machine { memory: beside_program, ..Machine::new() };
+    fs::create_dir(machine.marks()).unwrap();
+    write_term(&machine, 1);
+    assert_eq!(machine.open().1.trust, Trust::Unproven, "a disk vouches for itself");
+}

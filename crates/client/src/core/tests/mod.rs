@@ -9,6 +9,7 @@ mod many_faults;
 mod pulls;
 mod pushes;
 mod slow_link;
+mod writers;
 
 use std::collections::BTreeMap;
 

@@ -1,0 +1,54 @@
+"""Bugs that let a token do more than its role allows."""
+
+from planted.bug import Bug, Edit, PythonTest, RustTest
+
+ROLE = "crates/protocol/src/role.rs"
+HANDSHAKE = "crates/net/src/handshake.rs"
+CALLERS = '&[b"caller", &theirs, &ours, &claim, binding]'
+ROLES = "a_reader_writes_to_no_log_and_a_trainer_takes_no_rows_or_batches_away"
+
+
+def needs(op: str, role: str) -> Edit:
+    return Edit(ROLE, "Role {\n        match self {", f"@ Self::{op} => Role::{role},")
+
+
+BUGS = [
+    Bug(
+        "roles-not-checked",
+        "A node carries out whatever an admitted client asks.",
+        [Edit("crates/node/src/clients.rs", "guest.role >= needed", "@ || true")],
+        PythonTest(
+            "tests/test_security.py", "test_each_token_does_what_its_role_allows_and_no_more", "DID NOT RAISE"
+        ),
+    ),
+    Bug(
+        "token-names-its-role",
+        "A caller gets the role that it claims, if it has a read token.",
+        [
+            Edit(
+                HANDSHAKE,
+                "if held.accepts(",
+                f"if secret.held_by(Role::Read).accepts({CALLERS}, &proof) || held.accepts(",
+            )
+        ],
+        RustTest(HANDSHAKE, "a_token_proves_only_its_own_claim", "a read token is misjudged"),
+    ),
+    Bug(
+        "reader-takes-cuts",
+        "A read token may write a cut to the log.",
+        [needs("Cut { .. }", "Read")],
+        RustTest(ROLE, ROLES, "wrong role for Cut"),
+    ),
+    Bug(
+        "trainer-restores",
+        "A train token may replace tables by a restore.",
+        [needs("Restore(_)", "Train")],
+        RustTest(ROLE, ROLES, "wrong role for Restore"),
+    ),
+    Bug(
+        "trainer-raises-positions",
+        "A train token may raise any writer's positions, so that its batches are skipped.",
+        [needs("Writers { .. }", "Train")],
+        RustTest(ROLE, ROLES, "wrong role for Writers"),
+    ),
+]

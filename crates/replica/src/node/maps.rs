@@ -22,6 +22,8 @@ const MAX_DELTA_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(super) struct Maps {
     next_request: Time,
+    /// For a node without a map. It may have to turn down what others send, and that must not use up its seeds' turn.
+    next_request_to_seed: Time,
     /// Those that led to the present map, oldest first.
     deltas: VecDeque<MapDelta>,
     delta_bytes: usize,
@@ -42,10 +44,13 @@ impl Maps {
 impl Node {
     pub(super) fn ask_for_newer_map(&mut self, frame: &Frame) {
         let brings_map = frame.notes.iter().any(|note| matches!(note, Note::Map(_)));
-        if frame.map_version > self.cx.map_version() && self.cx.now >= self.maps.next_request && !brings_map {
+        let is_seed =
+            self.cx.map.is_none() && self.discovery.seeds.names(None).any(|name| *name == frame.from);
+        let due = if is_seed { &mut self.maps.next_request_to_seed } else { &mut self.maps.next_request };
+        if frame.map_version > self.cx.map_version() && self.cx.now >= *due && !brings_map {
             // A whole map is large, and after `init` every node wants one from the same few.
             let patience = if self.cx.map.is_some() { self.cx.limits.tick } else { self.cx.limits.announce };
-            self.maps.next_request = self.cx.now + patience;
+            *due = self.cx.now + patience;
             self.cx.send(&frame.from, Note::WantMap);
         }
     }

@@ -49,6 +49,25 @@ fn nodes_form_and_join_a_cluster_through_a_services_name() {
     }
 }
 
+/// Members that have it in their `--join` call on it as regularly as it calls on its seed.
+#[test]
+fn a_node_gets_its_seeds_map_though_it_is_shown_others_first() {
+    for seed in 0..SEEDS {
+        for lag_ms in (0..500).step_by(50) {
+            let joins = [&["n0"][..], &["n0", "late"], &["n0", "late"]];
+            let mut world = waiting(seed, &joins, &[("late", &[0])]).init();
+            world.set_join(3, &["n0"]);
+            let cut = world.cut(&[Host::Node(3)], &[Host::Node(0)], true, None);
+            world.run_for(ms(lag_ms));
+            world.add_node();
+            world.set_alias("late", &[3]);
+            world.run_for(ms(5000));
+            world.mend(cut);
+            assert!(world.run_until(ms(5000), |world| world.cluster_of(3).is_some()), "{lag_ms} ms");
+        }
+    }
+}
+
 /// As behind a load balancer.
 #[test]
 fn nodes_find_one_host_though_each_is_shown_another_node() {

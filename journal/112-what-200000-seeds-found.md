@@ -31,3 +31,11 @@ sized it by the newest entry. Shrinking the appends kept the bound more exactly,
   still queued then now run at full speed. Until then nothing changes.
 - Its fault model took a return to an old disk for a mere rollback, even if that disk's checkpoint had been deleted by an earlier fault. The replica is then lost, and with a second one
   rebooting the shard rightly refuses. The model already knew that for memory mode.
+
+## Two more, in the next 10,000
+
+- **A new node never joined** (`--writers --seed 40964`). It asks for the map once a period, of whoever first shows a newer one, but takes it only from its seeds. A member that had it in
+  its own `--join` called at the same period, a moment before the seeds answered, and so used up every request. Seeds now have a turn of their own.
+- **A refused push had been read** (`--rollbacks --seed 41536`). All three disks went back to just before a push that a pull had shown, and whose answer was still on its way. It was sent again, and
+  refused because one of its tables had been dropped meanwhile. No acknowledged push was lost, and the refusal was true of the rows that remained. The oracle now lets pulls from before a rollback show such a push,
+  and none after it. The guarantees say so.

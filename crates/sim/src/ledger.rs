@@ -30,7 +30,9 @@ pub(crate) struct Ledger {
     /// What some replica has applied, as worker, weight and row.
     applied: BTreeSet<(u32, i32, u64)>,
     /// Between a rollback and its verdict, a worker is promised only its own pushes.
-    pub(crate) is_rolled_back: bool,
+    is_rolled_back: bool,
+    /// The pushes that had no answer at a rollback, each with the number of pulls until then.
+    open_at_rollback: Vec<(usize, usize)>,
     /// The pulls of those times, without the other workers' columns.
     own_pulls: Vec<Pull>,
 }
@@ -78,6 +80,17 @@ impl Ledger {
     /// The present oracle rows of each shard.
     pub(crate) fn rows(&self) -> impl Iterator<Item = (ShardId, &[u64])> {
         self.epochs.iter().map(|(shard, epoch)| (*shard, &epoch.rows[..]))
+    }
+
+    pub(crate) fn begin_rollback(&mut self) {
+        self.is_rolled_back = true;
+        let pushes = self.history.pushes.iter().enumerate();
+        let open = pushes.filter(|(_, push)| push.outcome == Outcome::Pending);
+        self.open_at_rollback.extend(open.map(|(number, _)| (number, self.history.pulls.len())));
+    }
+
+    pub(crate) fn end_rollback(&mut self) {
+        self.is_rolled_back = false;
     }
 
     /// Returns the number by which to settle it.
@@ -164,11 +177,15 @@ impl Ledger {
         }
     }
 
+    fn was_applied(&self, push: &Push) -> bool {
+        push.rows.iter().any(|row| self.applied.contains(&(push.worker, push.weight, *row)))
+    }
+
     /// The history, in which an uncertain push that no replica has applied counts as refused.
     fn narrowed(&self) -> History {
         let mut history = self.history.clone();
         for push in history.pushes.iter_mut().filter(|push| push.outcome != Outcome::Saved) {
-            if !push.rows.iter().any(|row| self.applied.contains(&(push.worker, push.weight, *row))) {
+            if !self.was_applied(push) {
                 push.outcome = Outcome::Refused;
             }
         }
@@ -184,7 +201,19 @@ impl Ledger {
             let verdict = check(&[History { pushes, pulls, ..History::default() }]);
             assert!(verdict.passed(), "a worker misses its own pushes after a rollback: {verdict}");
         }
-        let verdict = check(&[history]);
+        // A rollback can undo a push that was read but never acknowledged, and its retry may then be refused.
+        let mut before = history;
+        let is_undone = |push: &Push| push.outcome == Outcome::Refused && self.was_applied(push);
+        for (number, pulls) in self.open_at_rollback.iter().rev() {
+            if is_undone(&before.pushes[*number]) {
+                let pulls = before.pulls.split_off(before.pulls.len().min(*pulls));
+                let verdict =
+                    check(&[History { pulls, pushes: before.pushes.clone(), ..History::default() }]);
+                assert!(verdict.passed(), "{verdict}");
+                before.pushes[*number].outcome = Outcome::Pending;
+            }
+        }
+        let verdict = check(&[before]);
         assert!(verdict.passed(), "{verdict}");
     }
 

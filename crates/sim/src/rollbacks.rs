@@ -118,7 +118,7 @@ impl World {
     /// held only to its own pushes, and if the `catalog_helps`, to what that has recorded.
     pub fn expect_rollback(&mut self, catalog_helps: bool) {
         self.allow_halts();
-        self.ledger.is_rolled_back = true;
+        self.ledger.begin_rollback();
         self.referee.expect_rollback(catalog_helps);
     }
 
@@ -161,7 +161,7 @@ impl World {
         for recovers in 0..=MAX_RECOVERS {
             let refusing = self.await_verdicts();
             if refusing.is_empty() {
-                self.ledger.is_rolled_back = false;
+                self.ledger.end_rollback();
                 self.referee.end_rollback();
                 self.forbid_halts();
                 return recovers;

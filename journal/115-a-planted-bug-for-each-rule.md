@@ -3,7 +3,7 @@
 **Problem.** All 113 planted bugs were caught, but many of this round's rules had none. And the fuzzers made up the new requests from
 nothing, so those seldom named a cut, a writer or a bookmark that existed.
 
-**Planted bugs.** There are 46 more. For eight of them the test that seemed to hold the rule passed with the bug, or failed only by
+**Planted bugs.** There are 48 more. For nine rules the test that seemed to hold them passed with the bug, or failed only by
 accident, so each got a test of its own:
 
 | rule | why the old test was blind |
@@ -14,6 +14,7 @@ accident, so each got a test of its own:
 | An order of `recover` from an old plan is refused. | Only a forced order shows it, since otherwise the group is asked. |
 | After a halt, `recover` keeps the branch with the most pushes. | The test on real processes passed without that rule. |
 | A writer needs its name on every shard, and a new key for each try. | 2,000 seeds with `--writers` passed without the first half. |
+| A leader that lacks a committed entry halts by itself only after [another election](114-a-leader-that-is-elected-again.md). | 2,000 seeds raised no false alarm without that wait. |
 | A batch goes to every shard. | The simulator tripped over its own bookkeeping before it judged anything. |
 | A mark on a disk proves nothing. | The test on real processes failed only by waiting 90 s for a later step. |
 

@@ -195,4 +195,20 @@ BUGS = [
             "are given up",
         ),
     ),
+    Bug(
+        "elected-again-leads-on",
+        "A leader that lacks a committed entry, and cannot commit its halt, is elected for ever.",
+        [Edit(ROLLBACKS, "if term < self.meta.term", "@ && false")],
+        story("rollbacks", "a_leader_that_can_commit_nothing_halts_when_it_is_elected_again", "never end"),
+    ),
+    Bug(
+        "halts-before-second-election",
+        "A leader halts when a follower shows it the same entry twice, though it may only be deposed.",
+        [Edit(ROLLBACKS, "if term < self.meta.term", "if term <= self.meta.term")],
+        RustTest(
+            TAMPERED,
+            "a_leader_that_lacks_a_committed_entry_does_not_halt_by_itself_within_its_term",
+            "a false alarm",
+        ),
+    ),
 ]

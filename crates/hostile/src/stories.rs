@@ -84,3 +84,24 @@ fn a_follower_halts_when_its_leader_has_committed_another_entry_in_the_place_of_
     });
     assert!(has_halted(&attack), "two histories go on");
 }
+
+/// So it looks to a deposed leader, whose appends nobody takes, when its successor has committed an older entry.
+#[test]
+fn a_leader_that_lacks_a_committed_entry_does_not_halt_by_itself_within_its_term() {
+    let mut attack = Attack::begin(&[]);
+    for _ in 0..40 {
+        for (_, frame) in &mut attack.cluster.in_flight {
+            frame.notes.retain(|note| !matches!(note, Note::Replica { body: Body::Raft(_), .. }));
+            for note in &mut frame.notes {
+                if let Note::Replica { committed: Some(committed), body: Body::Status(status), .. } = note
+                    && matches!(status.beat, Some(Beat::Follows { .. }))
+                {
+                    committed.index = 1000;
+                }
+            }
+        }
+        attack.round();
+    }
+    assert!(attack.cluster.machines.iter().any(|it| it.node.coverage().contains_key("halt proposed")));
+    assert!(!has_halted(&attack), "a false alarm");
+}

@@ -28,7 +28,8 @@ sized it by the newest entry. Shrinking the appends kept the bound more exactly,
 ## Two mistakes of the simulator (four seeds)
 
 - It timed a job on rows when it was queued. A core that was slowed a hundredfold thus went on at that speed for over a minute after "all faults end". The jobs that are
-  still queued then now run at full speed. Until then nothing changes.
+  still queued then now run at full speed. Until then nothing changes. The seeds do show a weakness that we left: a replica counts an entry as applied once its rows have the job, so with
+  up to a megabyte of those queued it reports itself fresh, and may be elected, while its pulls wait.
 - Its fault model took a return to an old disk for a mere rollback, even if that disk's checkpoint had been deleted by an earlier fault. The replica is then lost, and with a second one
   rebooting the shard rightly refuses. The model already knew that for memory mode.
 

@@ -5,7 +5,8 @@ Its successor resumed at 133, the other shard's position, and its copy of 141 en
 and the run ended before another resume. So 141 counted once, but no copy of it was ever acknowledged, and the run demanded that of every batch.
 
 The run now tells the checker that a stream whose last batch is saved has all its batches saved. The last pulls must show each exactly once. That is
-stricter: a batch whose every copy was refused used to escape the final count.
+stricter for a batch whose every copy was refused, which used to escape the final count. But a second reader saw that it would excuse such a batch if it
+had been applied, so the history must also pass as it was recorded.
 
 **Seed 24577, "a writer does not get on": a real livelock.** Five clients shared three sessions on an overloaded shard. A session whose offer waits in
 line looks the least used, so another's opening ended it. Its client learned that when its turn came, opened another, which ended the next one's, and went

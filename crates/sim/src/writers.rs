@@ -111,16 +111,18 @@ pub(crate) fn suffer_restarts(seed: u64) -> World {
             world.writers.streams.iter().find(|it| it.saved.iter().any(|saved| Some(*saved) != it.end));
         behind.map_or(Ok(()), |it| Err(format!("a writer does not get on: {:?} of {:?}", it.saved, it.end)))
     });
-    // No batch overtakes another, so the rows must now show them all, even one whose every copy ended in doubt.
-    for (worker, stream) in (0..).zip(&world.writers.streams) {
-        let (batch, end_ns) = (stream.end.expect("it was set above"), world.now.as_nanos() as u64);
-        world.writers.history.resumes.push(Resume { worker, batch, end_ns });
-    }
+    let end_ns = world.now.as_nanos() as u64;
     let due = world.now + MAX_STALENESS;
     world.eventually(|world| {
         (world.writers.read_at > due).then_some(()).ok_or("the writers get no rows".into())
     });
-    let Writers { history, .. } = std::mem::take(&mut world.writers);
+    let Writers { mut history, streams, .. } = std::mem::take(&mut world.writers);
+    let verdict = check(std::slice::from_ref(&history));
+    assert!(verdict.passed(), "{verdict}");
+    // No batch overtakes another, so the last pulls must show them all, even one whose every copy ended in doubt.
+    for (worker, stream) in (0..).zip(&streams) {
+        history.resumes.push(Resume { worker, batch: stream.end.expect("it was set above"), end_ns });
+    }
     let verdict = check(&[history]);
     assert!(verdict.passed(), "{verdict}");
     assert!(verdict.unread_pushes + verdict.uncertain_pushes == 0, "batches are missing: {verdict}");

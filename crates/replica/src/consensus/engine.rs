@@ -155,6 +155,8 @@ impl Engine {
 
     fn step(&mut self, message: Message) {
         if let Some(raft) = self.raft_mut() {
+            // Before it stands, it reads all that it takes for unapplied. The log may have been cut since it was last told.
+            raft.raft_log.applied = raft.raft_log.applied.max(raft.store().base().index);
             // The only errors are about proposals, which do not come this way.
             let _ = raft.step(message);
         }
@@ -359,4 +361,39 @@ pub(crate) fn is_sound(Membership { voters, learners, .. }: &Membership) -> bool
 /// The library keeps one ID for "nobody".
 pub(crate) fn is_valid_id(id: ReplicaId) -> bool {
     id.0 != raft::INVALID_ID
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::peer::Lives;
+    use embedps_protocol::{Command, Entry};
+
+    use super::*;
+    use crate::disk::{Origin, Trust};
+
+    #[test]
+    fn it_stands_though_its_log_was_cut_since_it_last_heard_what_is_applied() {
+        let member = |id| Member { id: ReplicaId(id), node: format!("a:{id}").as_str().into() };
+        let members = Membership { voters: (1..=3).map(member).collect(), ..Membership::default() };
+        let at = |index| Position { term: 1, index, ..Position::default() };
+        let mut log = Log::after(at(1));
+        log.append(Entry { position: at(2), command: Command::Noop, payload: Default::default() });
+        log.synced = 2;
+        let meta = Meta {
+            id: ReplicaId(1),
+            term: 1,
+            vote: None,
+            commit: 2,
+            trust: Trust::Current,
+            members: members.clone(),
+            lives: Lives::default(),
+            origin: Origin::Checkpoint(at(1)),
+            halted: None,
+        };
+        let mut engine = Engine::out(log);
+        assert!(engine.enter(&meta, &members, &Limits::default()));
+        engine.log_mut().compact(2);
+        engine.stand();
+        assert_eq!(engine.role(), Some(Role::PreCandidate));
+    }
 }

@@ -40,3 +40,11 @@ sized it by the newest entry. Shrinking the appends kept the bound more exactly,
 - **A refused push had been read** (`--rollbacks --seed 41536`). All three disks went back to just before a push that a pull had shown, and whose answer was still on its way. It was sent again, and
   refused because one of its tables had been dropped meanwhile. No acknowledged push was lost, and the refusal was true of the rows that remained. The oracle now lets pulls from before a rollback show such a push,
   and none after it. The guarantees say so.
+
+## Three more, in the next 428,000
+
+- **A node panicked as it stood for election** (seed 199239). Raft reads all entries that it takes for unapplied before it stands. It was told what is applied only once in each batch of work, and a replica in
+  memory can apply, cut its log and end its recovery within one. It is now never behind the log's start.
+- **Writers crawled** where five clients shared two sessions (`--writers`, seeds 26560 and 34589). [113](113-two-seeds-of-the-writers.md) gave each session one turn, but a turn could be a single push, and every
+  end of a session left the others in doubt: 42% of all pushes, in a calm story. A session now lasts for at least an election timeout, which makes that 3%. That change made 113's story fail, and so showed two holes in
+  its rule. Two openings could be vetted against the same victim, so that the second ended another. And a client lost its place in line after half a second, which is less than its request may wait on a narrow link.

@@ -11,6 +11,7 @@ const MAX_PLACES: usize = 256;
 pub(crate) struct Openings {
     /// Each one's key, and when it last tried.
     places: Vec<(u64, Time)>,
+    last_index: u64,
 }
 
 impl Openings {
@@ -27,7 +28,13 @@ impl Openings {
         }
     }
 
-    pub(crate) fn leave(&mut self, key: u64) {
+    /// Of the entry of the last one that was admitted.
+    pub(crate) fn last_index(&self) -> u64 {
+        self.last_index
+    }
+
+    pub(crate) fn admit(&mut self, key: u64, index: u64) {
+        self.last_index = index;
         self.places.retain(|(other, _)| *other != key);
     }
 

@@ -99,7 +99,7 @@ impl Leader {
 
     pub(super) fn tick(&mut self, cx: &Context) {
         self.inbox.tick(cx.now, 2 * cx.limits.rate_period);
-        self.openings.tick(cx.now, cx.limits.grant_lifetime);
+        self.openings.tick(cx.now, cx.limits.push_patience);
         self.majority.tick(cx.now, cx.limits.rate_period);
         self.followers.tick(cx.now, 2 * cx.limits.rate_period);
         if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {

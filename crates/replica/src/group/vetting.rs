@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_protocol::{Command, Decline, PushTag, Refusal, ShardId, WriterTag};
+use embedps_protocol::{Command, Decline, PushTag, Refusal, SessionId, ShardId, WriterTag};
 use embedps_table::{Sweep, TableSet, batch};
 
 use super::Replica;
@@ -29,8 +29,8 @@ impl Replica {
         proposed.map_or(&self.state.tables, |map| &map.tables)
     }
 
-    /// No opening may end a session that waits for its first turn. Its client would open another and go to the back of the
-    /// line, so with more clients than sessions, hardly any would reach the front.
+    /// No opening may end a session that is new, or still waits for its first turn. Its client would open another and go to
+    /// the back of the line, so with more clients than sessions, hardly any would get anything done.
     pub(super) fn vet_command(
         &mut self,
         cx: &mut Context,
@@ -38,15 +38,18 @@ impl Replica {
     ) -> Result<(Command, Bytes), Decline> {
         if let (&Command::OpenSession { key, max_sessions, .. }, Some(leader)) = (&command, &mut self.leader)
         {
-            let is_next = leader.openings.is_next(key);
-            let may_end =
-                |(session, has_pushed)| is_next && (has_pushed || !leader.inbox.is_waiting(session));
+            // Until the last one is applied, there is no telling whom this one would end.
+            let is_next = leader.openings.is_next(key) && leader.openings.last_index() <= self.applied;
+            let new_after = self.applied_lately.front().copied().unwrap_or(0);
+            let may_end = |(session, has_pushed): (SessionId, bool)| {
+                is_next && session.index <= new_after && (has_pushed || !leader.inbox.is_waiting(session))
+            };
             if !self.state.sessions.would_end(max_sessions as usize).all(may_end) {
                 cx.cover("opening declined until its turn");
                 leader.openings.keep_place(cx.now, key);
                 return Err(Decline::Busy);
             }
-            leader.openings.leave(key);
+            leader.openings.admit(key, self.engine.log().last().index + 1);
         }
         Ok((command, Bytes::new()))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_sim::{Host, Plan, World, ms};
 
-use crate::{cast, tell};
+use crate::{SHARD, cast, tell};
 
 const WORKERS: usize = 8;
 /// The smallest inbox holds two pushes, so most workers wait outside it, as thousands do at a real one.
@@ -88,6 +88,19 @@ fn more_workers_than_sessions_are_all_served() {
             let saved: Vec<_> = acknowledgements(world).iter().map(Vec::len).collect();
             println!("{saved:?}");
             assert!(!saved.contains(&0), "a worker is starved: {saved:?}");
+        },
+    );
+}
+
+#[test]
+fn workers_that_share_too_few_sessions_get_most_of_their_pushes_saved() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.workers, plan.limits.sessions) = (1, 5, 2),
+        |world| {
+            let since = world.now();
+            world.run_for(ms(10_000));
+            let service = world.service(SHARD, since);
+            assert!(service.pushes_saved > 4 * service.pushes_in_doubt, "{service:?}");
         },
     );
 }

@@ -312,14 +312,19 @@ impl Replica {
         self.leader.is_some() && followers.any(|member| self.engine.has_entries_for(member.id))
     }
 
+    /// How many times the usual bytes are sent, or read back, at once. A follower must not be the limit where the majority has more room.
+    pub(super) fn windows(&self, cx: &Context) -> usize {
+        let room_bytes =
+            self.leader.as_ref().map_or(1, |leader| leader.majority.room_bytes(self.pipe_bounds(cx)));
+        room_bytes.div_ceil(cx.limits.replication_bytes)
+    }
+
     /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
     pub(crate) fn send_entries(&mut self, cx: &mut Context) -> bool {
-        let (synced, bounds) = (self.log().synced, self.pipe_bounds(cx));
+        let (synced, windows) = (self.log().synced, self.windows(cx));
         let newest_bytes =
             self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
         let Some(leader) = &self.leader else { return false };
-        // A follower must not be the limit where the majority has more room.
-        let windows = leader.majority.room_bytes(bounds).div_ceil(cx.limits.replication_bytes);
         let mut has_sent = false;
         for follower in self.state.members.others(self.meta.id).map(|member| member.id) {
             // The library's window counts messages. An entry is never split, and one who lags gets full appends.

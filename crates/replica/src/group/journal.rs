@@ -164,7 +164,7 @@ impl Replica {
             && !self.journal.is_reading()
             && from > self.log().base().index
         {
-            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2));
+            self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2 * self.windows(cx)));
         }
     }
 

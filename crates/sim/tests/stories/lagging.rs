@@ -41,6 +41,22 @@ fn a_follower_with_little_room_for_entries_catches_up_under_load() {
     }
 }
 
+/// Each turn brings more entries than are usually read at once.
+#[test]
+fn a_follower_that_is_fed_from_the_disk_catches_up_under_load() {
+    let stage = |plan: &mut Plan| {
+        (plan.settings.shards, plan.workload.step) = (1, ms(10));
+        (plan.limits.replication_bytes, plan.limits.log_cache_bytes) = (700, 300);
+    };
+    tell(stage, |world| {
+        let [_, follower, _] = cast(world);
+        let cut = world.isolate(&[follower]);
+        world.run_for(ms(2000));
+        world.mend(cut);
+        assert!(world.run_until(ms(15_000), |world| world.replica(follower, SHARD).unwrap().fresh));
+    });
+}
+
 #[test]
 fn uncommitted_entries_of_a_shard_without_a_majority_do_not_hold_up_the_others() {
     tell(

@@ -48,3 +48,8 @@ sized it by the newest entry. Shrinking the appends kept the bound more exactly,
 - **Writers crawled** where five clients shared two sessions (`--writers`, seeds 26560 and 34589). [113](113-two-seeds-of-the-writers.md) gave each session one turn, but a turn could be a single push, and every
   end of a session left the others in doubt: 42% of all pushes, in a calm story. A session now lasts for at least an election timeout, which makes that 3%. That change made 113's story fail, and so showed two holes in
   its rule. Two openings could be vetted against the same victim, so that the second ended another. And a client lost its place in line after half a second, which is less than its request may wait on a narrow link.
+- **A loss seemed to go unnoticed** (`--rollbacks --seed 59777`). One node held a shard and the catalog, and only one worker knew of the lost pushes. It happened to pause for 4 s, and the run declared the rollback over
+  after three. The verdict now waits until every shard has saved a push of every worker, as its comment always claimed. The worker then halts the shard.
+
+After those changes the same seeds took other courses, and one failed (`--writers --seed 54954`). A follower that was fed from the leader's disk got one read's worth of entries a turn, which was less than the load. The window had
+a rule that it grows with the majority's room, and reads now follow the same one.

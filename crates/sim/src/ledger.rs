@@ -160,6 +160,14 @@ impl Ledger {
         (id, counts)
     }
 
+    /// Whether the shard has saved a push that the worker made at or after `since`.
+    pub(crate) fn has_saved(&self, worker: u32, shard: ShardId, since: Duration) -> bool {
+        let mut recent = self.history.pushes.iter().rev().take_while(|push| push.sent_ns >= nanos(since));
+        recent.any(|it| {
+            (it.worker, it.shard % Settings::MAX_SHARDS, it.outcome) == (worker, shard.0, Outcome::Saved)
+        })
+    }
+
     pub(crate) fn read(&mut self, began: Duration, shard: ShardId, served: bool) {
         self.reads.push(Read { shard, began, served });
     }

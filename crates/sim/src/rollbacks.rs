@@ -7,6 +7,8 @@
 //! - Once the faults end, each shard either holds every acknowledged push, or refuses and `status` names `recover`.
 //! - After that `recover`, each worker that lost a push is warned, and its new pushes are saved.
 
+use std::time::Duration;
+
 use embedps_admin::RecoveryPlan;
 use embedps_protocol::{Phase, ShardId};
 
@@ -172,9 +174,9 @@ impl World {
         panic!("a group keeps halting after recover\n{}", self.picture());
     }
 
-    /// The groups that refuse. If there are none, all have served every worker for three seconds on end.
+    /// The groups that refuse. If there are none, all have served every worker, and failed none for three seconds on end.
     fn await_verdicts(&mut self) -> Vec<ShardId> {
-        let mut refusing = Vec::new();
+        let (mut refusing, began) = (Vec::new(), self.now);
         for _ in 0..10 {
             let since = self.now;
             self.run_for(ms(3000));
@@ -188,7 +190,10 @@ impl World {
             refusing.retain(|group| has_halted(group) || !is_led(group));
             let mut services = self.shards().into_iter().map(|shard| self.service(shard, since));
             let is_decided = match &refusing[..] {
-                [] => services.all(|service| service.pulls_failed == 0 && service.pushes_saved > 0),
+                [] => {
+                    services.all(|service| service.pulls_failed == 0 && service.pushes_saved > 0)
+                        && self.have_all_shown_their_claims(began)
+                }
                 some => some == before && some.iter().all(has_halted),
             };
             if is_decided {
@@ -197,6 +202,13 @@ impl World {
         }
         assert!(!refusing.is_empty(), "a shard neither serves every worker nor refuses\n{}", self.picture());
         refusing
+    }
+
+    /// A worker that pauses for seconds may be the only one who knows of a loss.
+    fn have_all_shown_their_claims(&self, since: Duration) -> bool {
+        let mut active = (0..).zip(&self.workers).filter(|(_, it)| it.as_ref().is_some_and(|it| !it.resting));
+        active
+            .all(|(worker, _)| self.shards().iter().all(|shard| self.ledger.has_saved(worker, *shard, since)))
     }
 
     fn accept_losses(&mut self, shards: Vec<ShardId>) {

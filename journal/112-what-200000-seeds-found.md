@@ -53,3 +53,11 @@ sized it by the newest entry. Shrinking the appends kept the bound more exactly,
 
 After those changes the same seeds took other courses, and one failed (`--writers --seed 54954`). A follower that was fed from the leader's disk got one read's worth of entries a turn, which was less than the load. The window had
 a rule that it grows with the majority's room, and reads now follow the same one.
+
+## Where it ended
+
+At e5547fe all passed: 200,000 ordinary seeds, 100,000 turnover seeds, and 64,000 each with rollbacks and with writers. Each sweep before that had found one failure in every 30,000 to 200,000 seeds, so
+more seeds would probably find more.
+
+A second reader showed that **the first fix holds only where leader and follower have the same room,** since the leader goes by its own. With twice the follower's, the story's follower did not catch up in 30 s.
+The simulator gives all nodes the same queues, so no seed can show it. The follower should say its room in its status. That changes the wire, and came after the last check, so it is a known limit.

@@ -37,5 +37,8 @@ A table that moves also frees each chunk as it goes. A node with gigabytes and u
 
 **Found on the way.** A small node can fill a quarter of its room between two announcements, and the catalog then let a drain begin that did not fit. A node now announces early when it has grown by a 32nd.
 
+**Missed at first.** The new test failed on a busy machine, and then in 8 runs of 24: 113 MiB with a limit of 96. Tables of one size are also divided into stripes together, on all threads, and each was
+there three times for that: as it was, encoded, and divided. Now one is divided at a time, in pieces. That gave at most 82 MiB in 96 runs.
+
 **Left.** Pushes that are already taken or being read still add to it. Every node accepts 17 MiB for one shard, and four such pushes under way took a node with 64 MiB to 76 for a moment.
 With 32 threads it touched 66.

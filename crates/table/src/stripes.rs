@@ -11,6 +11,10 @@ use crate::store::{Store, Whole};
 
 /// What a row of a usual width takes. A table of wider rows is divided with fewer of them.
 const USUAL_ROW_BYTES: usize = 256;
+const ROWS_COPIED_AT_ONCE: usize = 1024;
+
+/// A table is there twice for the milliseconds in which it is divided, and like tables get there together on all threads.
+static DIVIDING: Mutex<()> = Mutex::new(());
 
 /// How a shard's tables are divided.
 #[derive(Clone, Copy, Debug)]
@@ -89,11 +93,12 @@ impl Stripes {
         if (self.len() + rows) * row_bytes.max(USUAL_ROW_BYTES) >= max_bytes
             || self.memory_bytes() >= max_bytes
         {
+            let _alone = DIVIDING.lock();
             let divided = Self::with_bits(self.spec, self.order, striping.bits());
             let mut from_hash = Some(0).filter(|_| !self.is_empty());
             while let Some(hash) = from_hash {
                 let whole = self.whole();
-                let span = whole.span(hash, usize::MAX);
+                let span = whole.span(hash, ROWS_COPIED_AT_ONCE);
                 divided.whole().insert_encoded(&whole.encode(&span));
                 from_hash = span.to_hash;
             }

@@ -20,6 +20,8 @@ With two of a shard's three nodes paused, `snapshot(timeout=1)` raised after 12.
 - `changes` is cut off by the call's timeout, and not by that of its attempts, so a page on a slow link can still take longer than one attempt.
 
 A restore's check for room still waits 2 s for a node that hangs. It fails nothing, and a shorter wait would skip nodes that are only slow.
+But the repeated check paused the nodes just as a restore began, and 6 of 15 then overran by those 2 s. The shards are now asked beside that wait, so that their timeout
+runs meanwhile. The same probe then gave at most 1.03 s. No test holds that, since it would have to time a second.
 
 ## A follower with too few rights
 

@@ -3,11 +3,13 @@
 //! Until that change nothing that a client can see is touched, so whatever fails before it has changed nothing.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Staged;
 use embedps_table::Table;
 use futures_util::future::{Either, select};
+use tokio::time::sleep;
 
 use crate::Job;
 use crate::columns::Widths;
@@ -18,6 +20,7 @@ use crate::positions::ShardPositions;
 use crate::snapshot::{Notes, Snapshot};
 
 const UNCHANGED: &str = "nothing was restored";
+const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a restore has done.
 pub struct Restored {
@@ -101,7 +104,7 @@ async fn load_all(
         rows.saturating_mul(table.spec.row_memory_bytes())
     };
     // Only now, because staging has freed what an earlier restore had loaded.
-    staged.check_room(staged.tables().map(bytes).fold(0, u64::saturating_add)).await?;
+    check_room(staged, staged.tables().map(bytes).fold(0, u64::saturating_add)).await?;
     staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
     let mut all_rows = 0;
     for table in staged.tables() {
@@ -117,6 +120,21 @@ async fn load_all(
     // The client hears of a loss only from a shard to which it sends more.
     staged.check_histories().await?;
     Ok(all_rows)
+}
+
+/// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.
+async fn check_room(staged: &Staged<'_>, bytes: u64) -> Result<()> {
+    let mut room = pin!(staged.check_room(bytes));
+    loop {
+        match select(room, pin!(sleep(SHARD_WATCH_PERIOD))).await {
+            Either::Left((result, _)) => return Ok(result?),
+            Either::Right(((), pending)) => room = pending,
+        }
+        match select(room, pin!(staged.check_histories())).await {
+            Either::Left((result, asking)) => return Ok(asking.await.and(result)?),
+            Either::Right((result, pending)) => room = result.map(|()| pending)?,
+        }
+    }
 }
 
 #[cfg(test)]

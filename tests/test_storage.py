@@ -26,8 +26,13 @@ def test_status_counts_two_bytes_for_a_float16_weight(
     cluster: Cluster, client: embedps.Client, name: str
 ) -> None:
     client.table(name, dim=8, storage="float16").assign(IDS, np.ones((len(IDS), 8), np.float32)).result()
-    (shown,) = (table for table in cluster.status()["tables"] if table["name"] == name)
-    assert shown["weight_bytes"] == shown["rows"] * 8 * 2 > 0
+
+    def counted() -> list[dict[str, int]]:
+        """Nodes count their rows a little after they have acknowledged them."""
+        return [it for it in cluster.status()["tables"] if it["name"] == name and it["rows"] == len(IDS)]
+
+    (shown,) = eventually(counted, "the rows to be counted")
+    assert shown["weight_bytes"] == len(IDS) * 8 * 2
 
 
 def test_assigned_weights_are_rounded_as_numpy_does_and_small_steps_add_up(

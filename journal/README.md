@@ -127,3 +127,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [113: Two of 32,000 seeds with writers](113-two-seeds-of-the-writers.md)
 - [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)
 - [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
+- [117: Closing the second round](117-closing-the-second-round.md)

@@ -2,7 +2,7 @@
 //!
 //! Jobs begin in order, one at a time, and small pushes many in one step. A push or a pull then visits stripes, each only once all earlier jobs are
 //! through with it. Any other job waits until they are through with all. Results leave in order. No step waits for
-//! another: a thread that finds none to take is free for other work.
+//! another, unless both divide a table into stripes: a thread that finds none to take is free for other work.
 //!
 //! The one exception is that pulls may be put off. They then show more of the committed pushes, never fewer.
 

@@ -660,6 +660,20 @@ def test_a_restore_waits_for_the_catalog_by_its_own_timeout(
     assert time.monotonic() - began < 20, "it has waited as long as the commands that have no timeout"
 
 
+def test_a_restore_that_reaches_no_node_says_so_by_its_own_timeout(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, words = start_cluster(1, replicas=1), "nothing was restored: cannot connect"
+    with cluster.connect() as client:
+        cluster.nodes[0].pause()
+        began = time.monotonic()
+        failed = cluster.run("restore", str(tmp_path), "--timeout", "1", check=False)
+        assert time.monotonic() - began < 10, "it has waited as long as with the default timeout"
+        assert words in failed.stderr
+        with pytest.raises(embedps.SnapshotError, match=words):
+            client.restore(tmp_path, timeout=1)
+
+
 @pytest.mark.parametrize("call", ["snapshot", "restore"])
 def test_a_shard_whose_nodes_hang_is_waited_for_by_the_calls_own_timeout(
     start_cluster: StartCluster, tmp_path: Path, call: str

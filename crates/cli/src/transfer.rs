@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use clap::Args;
 use embedps_client::{Client, Config};
-use embedps_export::{Job, Notes, Part, Restored};
+use embedps_export::{Job, NOTHING_RESTORED, Notes, Part, Restored};
 
 use crate::args::{Cluster, duration};
 use crate::{Outcome, show, tell};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds on how much of `--timeout` connecting gets: a tiny one still works, and a wrong address is told soon.
+const SHORTEST_CONNECT: Duration = Duration::from_secs(1);
+const LONGEST_CONNECT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub(crate) struct Export {
@@ -94,7 +96,13 @@ pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
         metadata
     };
-    transfer.run(Part::WHOLE, async |job| embedps_export::restore(job).await.map(report)).await
+    let mut has_begun = false;
+    let work = async |job: &Job| {
+        has_begun = true;
+        embedps_export::restore(job).await.map(report)
+    };
+    let outcome = transfer.run(Part::WHOLE, work).await;
+    outcome.map_err(|error| if has_begun { error } else { format!("{NOTHING_RESTORED}: {error}").into() })
 }
 
 impl Transfer {
@@ -104,7 +112,7 @@ impl Transfer {
         work: impl AsyncFnOnce(&Job) -> Result<String, E>,
     ) -> Outcome {
         let (config, admin) = (Config::new(self.cluster.address.clone()), self.cluster.admin()?);
-        let client = Client::connect(config, CONNECT_TIMEOUT).await?;
+        let client = Client::connect(config, self.timeout.clamp(SHORTEST_CONNECT, LONGEST_CONNECT)).await?;
         let job =
             Job { client: &client, admin: &admin, location: &self.location, part, patience: self.timeout };
         let result = work(&job).await;

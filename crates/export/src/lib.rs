@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::export::export;
 pub use self::import::import;
-pub use self::restore::{Restored, restore, snapshot_notes};
+pub use self::restore::{NOTHING_RESTORED, Restored, restore, snapshot_notes};
 pub use self::snapshot::{Notes, snapshot};
 
 /// Shards or files that are worked on at once. Each holds the rows of two files in memory, twice over at most.

@@ -19,7 +19,8 @@ use crate::manifest::{Listed, Manifest};
 use crate::positions::ShardPositions;
 use crate::snapshot::{Notes, Snapshot};
 
-const UNCHANGED: &str = "nothing was restored";
+/// How the error of a restore that has changed nothing begins, also if it could not connect.
+pub const NOTHING_RESTORED: &str = "nothing was restored";
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a restore has done.
@@ -34,15 +35,16 @@ pub struct Restored {
 
 /// Replaces the tables that the snapshot holds. The job's client must have no other work, and its part is ignored.
 pub async fn restore(job: &Job<'_>) -> Result<Restored> {
-    let folder = Folder::open(job.location)?;
-    let parts = read_parts(&folder).await.context(UNCHANGED)?;
+    let folder = Folder::open(job.location).context(NOTHING_RESTORED)?;
+    let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
     let positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
     if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
-        positions.check_agreement().context(UNCHANGED)?;
+        positions.check_agreement().context(NOTHING_RESTORED)?;
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
-    let mut staged = job.admin.stage(job.client.map(), tables, job.patience).await.context(UNCHANGED)?;
+    let mut staged =
+        job.admin.stage(job.client.map(), tables, job.patience).await.context(NOTHING_RESTORED)?;
 
     let loading = async {
         match select(pin!(load_all(job, &folder, &parts, &positions, &staged)), pin!(staged.keep())).await {
@@ -54,13 +56,13 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
         Ok(rows) => rows,
         Err(error) => {
             staged.abandon().await;
-            return Err(error).context(UNCHANGED);
+            return Err(error).context(NOTHING_RESTORED);
         }
     };
     let placed = staged.finish().await.context("the tables may or may not be restored; run it again")?;
     let Some(tables) = placed else {
         bail!(
-            "{UNCHANGED}: another restore has begun, or the catalog did not hear from this one for too long"
+            "{NOTHING_RESTORED}: another restore has begun, or the catalog did not hear from this one for too long"
         );
     };
     let waiting = staged.await_shards(&tables).await;

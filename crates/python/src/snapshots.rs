@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use embedps_admin::Admin;
 use embedps_client::{Client, Config, Error};
-use embedps_export::{Job, Notes, Part, Restored};
+use embedps_export::{Job, NOTHING_RESTORED, Notes, Part, Restored};
 use embedps_net::Credentials;
 use pyo3::prelude::*;
 use tokio::sync::{Notify, SetOnce};
@@ -46,9 +46,9 @@ impl Transfer {
     /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
     pub(crate) fn restore(config: Config, location: String, patience: Duration) -> PyResult<Self> {
         Self::spawn(async move |_| {
-            let admin = admin(&config)?;
+            let admin = admin(&config).context(NOTHING_RESTORED)?;
             let config = Config { credentials: config.credentials, ..Config::new(config.addresses) };
-            let client = Client::connect(config, patience).await?;
+            let client = Client::connect(config, patience).await.context(NOTHING_RESTORED)?;
             let job =
                 Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
             let restored = embedps_export::restore(&job).await;

@@ -109,13 +109,18 @@ def test_a_small_node_takes_a_small_share(start_cluster: StartCluster, start_loa
 
 
 def test_a_node_that_returns_empty_at_its_limit_takes_back_what_it_held(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(shards=16, serve_arguments=SMALL)
-    fill(cluster, 0.9)
+    # Filled under a higher limit: under its own, a push that crosses it may be refused in part.
+    cluster = start_cluster(shards=16, serve_arguments=["--memory-limit", "256MiB"])
     with cluster.connect() as client:
-        # The last push takes every node well beyond its limit.
-        ids = np.arange(1 << 40, (1 << 40) + 3000)
-        client.table("large").push(ids, np.ones((len(ids), 1024), np.float32)).exception(PATIENCE_S)
-    eventually(lambda: fullest(cluster) >= 1, "a full node")
+        table = client.table("large", dim=1024)
+        for ids in np.arange(18_000).reshape(-1, 500):
+            table.push(ids, np.ones((len(ids), 1024), np.float32), PATIENCE_S).result(PATIENCE_S)
+    for node in cluster.nodes:
+        node.stop()
+        node.arguments = list(SMALL)
+    cluster.start()
+    cluster.wait_settled()
+    eventually(lambda: fullest(cluster) >= 1.1, "a node well beyond its limit")
     cluster.nodes[0].wipe()
     cluster.nodes[0].start()
     cluster.wait_settled()

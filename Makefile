@@ -55,7 +55,7 @@ test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
 
 # Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
-planted: build .venv/.test
+planted: build torch .venv/.test
 	PYTHONPATH=tests $(BIN)/python -m planted $(BUGS)
 
 lint: .venv/.test

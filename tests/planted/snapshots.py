@@ -156,7 +156,7 @@ BUGS = [
         PythonTest(
             "tests/test_snapshots.py",
             "test_a_restore_that_would_fill_a_node_is_not_begun",
-            "Actual message: .*memory limit",
+            "Actual message: .*memory limit|DID NOT RAISE",  # Its last rows may come before the refusals.
             native=True,
         ),
     ),

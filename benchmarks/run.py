@@ -41,7 +41,7 @@ def parse_options() -> argparse.Namespace:
     add("--parts", nargs="+", choices=PARTS, default=PARTS, help="load and pause need the results of top")
     add("--systems", nargs="+", choices=SYSTEMS, metavar="NAME", help="of:\n" + "\n".join(SYSTEMS))
     add("--embedps", type=Path, default=ROOT / "target/release/embedps", help="the program to measure")
-    add("--baseline", type=Path, help="a second one to compare with, such as a build of the tag `baseline`")
+    add("--baseline", type=Path, help="a second one to compare with, such as a build of an earlier commit")
     add("--rows", type=int, default=16_000_000, help="in the table")
     add("--seconds", type=int, default=20, help="of each timed window of top and load")
     add("--rounds", type=int, default=3, help="of top")

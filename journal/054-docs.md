@@ -17,7 +17,7 @@ The pages must read well in the repository too, where they link to files outside
 Material for MkDocs says that its support ends in May 2027, and names Zensical as its successor. Zensical 0.1.6 was tried on the same
 `mkdocs.yml`, and its strict build failed; the likely reason is the hook. So we stay for now. The pages are plain Markdown, and the hook is the one part to port.
 
-**New figures.** The old ones came from a dozen commits, so the main ones were [measured again](../benchmarks/results/present.txt) at c49e803.
+**New figures.** The old ones came from a dozen commits, so the main ones were [measured again](../benchmarks/results/history.md#the-last-code-of-that-round) at c49e803.
 Three came out worse than the docs had said:
 
 - 2.25 million rows a second in memory met the targets in two runs of three, and no longer in all. The miss had a p99 wait of 544 ms.

@@ -68,4 +68,6 @@ The samples scatter by a factor of two, and within a sample prefetching gains 8%
 little, and cost an eighth more of the disk. Packing on arrival could save some 100 ns a row, but wakes the log's thread for each entry, and was not built.
 Nor was packing checkpoints, for 30 bytes a row.
 
+**Later.** On a third machine the load was missed three times of three after 90 s of training ([109](109-the-final-timing.md)). So grown logs are not enough, and the good runs above owe it to their machine.
+
 **Guessed wrong.** In [018](018-checkpoint-deadlines.md), that the disk slows down "whatever is written". Its tests ran one after the other, and only writing in turn shows the difference.

@@ -121,10 +121,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
 - [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
 - [108: On a GPU at last](108-on-a-gpu-at-last.md)
+- [109: The final timing](109-the-final-timing.md)
 - [110: What the process holds](110-what-the-process-holds.md)
 - [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
 - [112: What 200,000 seeds found](112-what-200000-seeds-found.md)
 - [113: Two of 32,000 seeds with writers](113-two-seeds-of-the-writers.md)
 - [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)
 - [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
+- [116: The third series, and no thousand](116-the-third-series.md)
 - [117: Closing the second round](117-closing-the-second-round.md)

@@ -1,6 +1,6 @@
 # 117: Closing the second round
 
-The round began after b37f62a, with 25adb84. Its last change to the program is 993db93. The first round's `baseline` is 0dce483. [109](109-the-final-timing.md) has the timing.
+The round began after b37f62a, with 25adb84. Its last change to what the program does is 993db93. The first round's `baseline` is 0dce483. [109](109-the-final-timing.md) has the timing.
 
 ## What was checked
 

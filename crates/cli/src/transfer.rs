@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use clap::Args;
+use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
 use embedps_export::{Job, NOTHING_RESTORED, Notes, Part, Restored};
 
 use crate::args::{Cluster, duration};
 use crate::{Outcome, show, tell};
 
-/// Bounds on how much of `--timeout` connecting gets: a tiny one still works, and a wrong address is told soon.
-const SHORTEST_CONNECT: Duration = Duration::from_secs(1);
+/// The most of `--timeout` that connecting gets, so that a wrong address is told soon.
 const LONGEST_CONNECT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
@@ -112,7 +112,7 @@ impl Transfer {
         work: impl AsyncFnOnce(&Job) -> Result<String, E>,
     ) -> Outcome {
         let (config, admin) = (Config::new(self.cluster.address.clone()), self.cluster.admin()?);
-        let client = Client::connect(config, self.timeout.clamp(SHORTEST_CONNECT, LONGEST_CONNECT)).await?;
+        let client = Client::connect(config, self.timeout.clamp(MIN_PATIENCE, LONGEST_CONNECT)).await?;
         let job =
             Job { client: &client, admin: &admin, location: &self.location, part, patience: self.timeout };
         let result = work(&job).await;

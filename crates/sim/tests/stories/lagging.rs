@@ -23,6 +23,14 @@ fn a_follower_that_lost_its_appends_is_sent_them_after_the_first_heartbeat() {
     );
 }
 
+fn a_follower_catches_up_after_a_cut(world: &mut World) {
+    let [_, follower, _] = cast(world);
+    let cut = world.isolate(&[follower]);
+    world.run_for(ms(2000));
+    world.mend(cut);
+    assert!(world.run_until(ms(15_000), |world| world.replica(follower, SHARD).unwrap().fresh));
+}
+
 /// As on a node with little memory for each of many shards. It drops the appends for which it has no room.
 #[test]
 fn a_follower_with_little_room_for_entries_catches_up_under_load() {
@@ -31,13 +39,7 @@ fn a_follower_with_little_room_for_entries_catches_up_under_load() {
             (plan.settings.shards, plan.workload.step) = (1, ms(step));
             (plan.limits.flight_bytes, plan.limits.replication_bytes) = (flight_bytes, replication_bytes);
         };
-        tell(stage, |world| {
-            let [_, follower, _] = cast(world);
-            let cut = world.isolate(&[follower]);
-            world.run_for(ms(2000));
-            world.mend(cut);
-            assert!(world.run_until(ms(15_000), |world| world.replica(follower, SHARD).unwrap().fresh));
-        });
+        tell(stage, a_follower_catches_up_after_a_cut);
     }
 }
 
@@ -48,13 +50,7 @@ fn a_follower_that_is_fed_from_the_disk_catches_up_under_load() {
         (plan.settings.shards, plan.workload.step) = (1, ms(10));
         (plan.limits.replication_bytes, plan.limits.log_cache_bytes) = (700, 300);
     };
-    tell(stage, |world| {
-        let [_, follower, _] = cast(world);
-        let cut = world.isolate(&[follower]);
-        world.run_for(ms(2000));
-        world.mend(cut);
-        assert!(world.run_until(ms(15_000), |world| world.replica(follower, SHARD).unwrap().fresh));
-    });
+    tell(stage, a_follower_catches_up_after_a_cut);
 }
 
 #[test]

@@ -130,3 +130,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
 - [116: The third series, and no thousand](116-the-third-series.md)
 - [117: Closing the second round](117-closing-the-second-round.md)
+
+## Bugs mended after 0.2.0
+

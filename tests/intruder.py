@@ -1,6 +1,7 @@
 """What a test needs to pose as somebody: the handshake by hand, and certificates."""
 
 import hmac
+import re
 import select
 import shutil
 import socket
@@ -13,7 +14,8 @@ import pytest
 from cluster import Cluster
 from web import needs
 
-WIRE_VERSION = 7
+_PROTOCOL = (Path(__file__).parent.parent / "crates/protocol/src/lib.rs").read_text()
+WIRE_VERSION = int(re.findall(r"pub const WIRE_VERSION: u32 = (\d+);", _PROTOCOL)[0])
 # The claims of crates/net/src/handshake.rs.
 AS_OWNER, AS_PEERS, AS_TRAINER, AS_READER = 0, (1, 2, 3), 4, 5
 

@@ -12,7 +12,7 @@ BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
 PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: benchmarks build demo docs wheel movielens torch test test-rust test-sim test-python planted lint fmt clean
+.PHONY: benchmarks build demo docs wheel movielens torch test test-rust test-sim test-python planted promises lint fmt clean
 .NOTPARALLEL:
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
@@ -57,6 +57,10 @@ test-python: build .venv/.test
 # Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
 planted: build torch .venv/.test
 	PYTHONPATH=tests $(BIN)/python -m planted $(BUGS)
+
+# Holds real processes under faults to tests/promises/PROMISES.md. Needs root. SCENARIOS names some of them.
+promises: build .venv/.test
+	$(BIN)/python tests/promises/check.py $(OPTIONS) $(SCENARIOS)
 
 lint: .venv/.test
 	cargo fmt --all --check

@@ -1,0 +1,466 @@
+"""Nodes on machines of their own, and the means to hurt them. All of it runs inside one scenario's sandbox.
+
+A machine is a network namespace. The sandbox routes between them, so one nftables chain makes every cut.
+The scenario itself, as the operator, reaches every machine at all times.
+"""
+
+import contextlib
+import ctypes
+import fcntl
+import http.client
+import itertools
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import struct
+import subprocess
+import time
+from pathlib import Path
+from typing import ClassVar
+
+from record import Writer, now
+
+PROGRAM = os.path.abspath(os.environ.get("EMBEDPS_PROGRAM", "target/release/embedps"))
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSH = 0x8004587D, 2
+PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_DETACH, ANY_THREAD = 0x4206, 0x4207, 17, 0x40000000
+MIB = 1 << 20
+
+
+def sh(*command, text: str | None = None) -> None:
+    subprocess.run(list(map(str, command)), input=text, text=True, check=True, stdout=subprocess.DEVNULL)
+
+
+class Machine:
+    numbers = itertools.count(1)
+
+    def __init__(self):
+        n = next(Machine.numbers)
+        self.ip = f"198.18.{n}.2"
+        self.holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        self.holder.stdout.readline()
+        self.inside = ["nsenter", "--net", "--target", str(self.holder.pid)]
+        sh(
+            "ip",
+            "-batch",
+            "-",
+            text=f"link add port{n} type veth peer name eth0 netns {self.holder.pid}\n"
+            f"addr add 198.18.{n}.1/24 dev port{n}\nlink set port{n} up\n",
+        )
+        sh(
+            *self.inside,
+            "ip",
+            "-batch",
+            "-",
+            text=f"link set lo up\naddr add {self.ip}/24 dev eth0\nlink set eth0 up\n"
+            f"route add default via 198.18.{n}.1\n",
+        )
+
+
+class Network:
+    HOW: ClassVar = {
+        "drop": "drop",
+        "refuse": "meta l4proto tcp reject with tcp reset",
+        "no calls": "tcp dport 7400 drop",
+        "lossy": "numgen random mod 100 < 15 drop",
+        "narrow": "limit rate over 200 kbytes/second drop",
+        "small only": "meta length > 1000 drop",
+    }
+
+    def __init__(self, record: Writer):
+        self.record, self.lasting, self.passing = record, [], []
+        sh("ip", "link", "set", "lo", "up")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+
+    def cut(self, these, those, how="drop", both=True, lasting=False) -> None:
+        """Harms the packets from these to those, and with `both` the other way too."""
+
+        def ips(group):
+            return "{" + ",".join(member.machine.ip for member in group) + "}"
+
+        if not these or not those:
+            return
+        for a, b in [(these, those), (those, these)][: 1 + both]:
+            (self.lasting if lasting else self.passing).append(
+                f"ip saddr {ips(a)} ip daddr {ips(b)} {self.HOW[how]}"
+            )
+        self.apply()
+        if not lasting:
+            self.record.note("fault", text=f"cut ({how}) {these} {'<->' if both else '->'} {those}")
+
+    def heal(self) -> None:
+        if self.passing:
+            self.passing = []
+            self.apply()
+            self.record.note("fault", text="the network is whole")
+
+    def apply(self) -> None:
+        rules = "\n".join(self.lasting + self.passing)
+        sh(
+            "nft",
+            "-f",
+            "-",
+            text=f"flush ruleset\ntable inet cuts {{\nchain forward {{\n"
+            f"type filter hook forward priority 0;\n{rules}\n}}\n}}\n",
+        )
+
+
+class Node:
+    numbers = itertools.count()
+
+    def __init__(self, folder: Path, record: Writer, memory=None, threads=None, log="128MiB", ext4=None):
+        self.name, self.record, self.machine = f"n{next(Node.numbers)}", record, Machine()
+        self.address, self.join = f"{self.machine.ip}:7400", None
+        self.disk, self.marks, self.log = (
+            folder / "disks" / self.name,
+            folder / "marks" / self.name,
+            folder / f"{self.name}.log",
+        )
+        self.data, self.image = self.disk / "data", self.disk.with_suffix(".img")
+        self.process, self.memory, self.clock = None, memory, []
+        self.options = [
+            "--threads",
+            str(threads or random.choice([1, 2, 3])),
+            "--log-limit",
+            log,
+            "--http",
+            f"{self.machine.ip}:7480",
+        ]
+        self.disk.mkdir(parents=True)
+        if ext4:  # a real file system of so many MiB, which can fill up and lose power
+            sh("truncate", "-s", f"{ext4}M", self.image)
+            sh("mkfs.ext4", "-q", "-m", "0", self.image)
+            sh("mount", "-o", "loop", self.image, self.disk)
+
+    def __repr__(self) -> str:
+        return self.name
+
+    def fault(self, text: str) -> None:
+        self.record.note("fault", text=f"{self.name} {text}")
+
+    def start(self) -> None:
+        if self.process:
+            return
+        if self.log.exists():
+            self.fault("starts")
+        self.marks.mkdir(mode=0o700, exist_ok=True)
+        memory = ["--memory-limit", f"{self.memory}MiB"] if self.memory else []
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen(
+                [
+                    *self.machine.inside,
+                    *self.clock,
+                    PROGRAM,
+                    "serve",
+                    "--listen",
+                    self.address,
+                    "--data",
+                    self.data,
+                    "--join",
+                    self.join,
+                    *self.options,
+                    *memory,
+                ],
+                stdout=log,
+                stderr=log,
+                env={**os.environ, "EMBEDPS_MARK_DIR": str(self.marks)},
+            )
+
+    def examine(self) -> bool:
+        """Whether it still runs, as it should. Also judges the most memory that it has taken."""
+        alive = self.record.fact(
+            [18],
+            self.process.poll() is None,
+            f"{self.name} exited by itself with {self.process.returncode}: "
+            + self.log.read_text(errors="replace")[-300:],
+        )
+        if not alive:
+            self.process = None
+        elif self.memory and (
+            peak := re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
+        ):
+            self.record.fact(
+                [20],
+                int(peak[1]) // 1024 <= self.memory,
+                f"{self.name} took {int(peak[1]) // 1024} MiB, with a limit of {self.memory}",
+            )
+        return alive
+
+    def ready(self) -> bool:
+        with (
+            contextlib.suppress(OSError),
+            contextlib.closing(http.client.HTTPConnection(self.machine.ip, 7480, timeout=2)) as connection,
+        ):
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        return False
+
+    def kill(self) -> None:
+        if self.process and self.examine():
+            self.process.kill()
+            self.process.wait()
+            self.process = None
+            self.fault("is killed")
+
+    def pause(self, quietly=False) -> None:
+        if self.process and self.process.poll() is None:
+            self.process.send_signal(signal.SIGSTOP)
+            if not quietly:
+                self.fault("is paused")
+
+    def resume(self, quietly=False) -> None:
+        if self.process and self.process.poll() is None:
+            self.process.send_signal(signal.SIGCONT)
+            if not quietly:
+                self.fault("goes on")
+
+    def threads(self) -> dict[int, str]:
+        """Each one's state."""
+        states = {}
+        for task in Path(f"/proc/{self.process.pid}/task").iterdir() if self.process else ():
+            with contextlib.suppress(OSError):
+                states[int(task.name)] = (task / "stat").read_text().rpartition(")")[2].split()[0]
+        return states
+
+    def freeze(self) -> None:
+        """Pauses it, and waits until no thread is in a system call."""
+        self.pause(quietly=True)
+        deadline = now() + 20
+        while now() < deadline and set(self.threads().values()) - set("TZ"):
+            time.sleep(0.005)
+
+    def stall_a_thread(self, seconds: float) -> None:
+        """Stops one thread in the middle of its work, as swapping or a hung disk would. The others run on."""
+        deadline, ptrace = now() + 0.5, ctypes.CDLL(None).ptrace
+        while (
+            not (busy := [thread for thread, state in self.threads().items() if state in "RD"])
+            and now() < deadline
+        ):
+            pass
+        if busy and ptrace(PTRACE_SEIZE, thread := random.choice(busy), None, None) == 0:
+            ptrace(PTRACE_INTERRUPT, thread, None, None)
+            os.waitpid(thread, ANY_THREAD)
+            self.fault(f"has thread {thread} stalled for {seconds:.2f} s")
+            time.sleep(seconds)
+            ptrace(PTRACE_DETACH, thread, None, None)
+
+    def reboot(self) -> None:
+        """Leaves it down, without its mark, and with another clock. On a file system of its own, what was not
+        synced is lost."""
+        if os.path.exists("/proc/self/ns/time"):
+            offset = str(random.choice([1 - int(now()), 10**7]))
+            self.clock = ["unshare", "--time", "--boottime", offset, "--monotonic", offset]
+        if self.image.exists():
+            self.pause(quietly=True)
+            descriptor = os.open(self.disk, os.O_RDONLY)
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSH))
+            os.close(descriptor)
+        self.kill()
+        shutil.rmtree(self.marks, ignore_errors=True)
+        if self.image.exists():
+            sh("umount", self.disk)
+            sh("mount", "-o", "loop", self.image, self.disk)
+        self.fault("loses power, and its mark")
+
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self.data)
+        self.fault("gets an empty disk")
+
+    def copy_disk(self) -> Path:
+        """As a volume snapshot would. The copy has the mark too, in case the node is to leave that behind."""
+        copy = self.disk.with_name(f"{self.name}-{now():.3f}")
+        copy.mkdir()
+        self.freeze()
+        sh("cp", "-a", self.data, copy / "data")
+        sh("cp", "-a", self.marks, copy / "marks")
+        self.resume(quietly=True)
+        return copy
+
+    def old_disk(self, copy: Path, mark="kept") -> None:
+        """Leaves it down on that disk. Its mark is "kept", "erased", or the "old" one."""
+        self.kill()
+        shutil.rmtree(self.data)
+        sh("cp", "-a", copy / "data", self.data)
+        if mark != "kept":
+            shutil.rmtree(self.marks, ignore_errors=True)
+        if mark == "old":
+            sh("cp", "-a", copy / "marks", self.marks)
+        self.fault(f"gets an old disk (mark: {mark})")
+
+    def damage(self, rng: random.Random) -> None:
+        """Leaves it down, with one file of its log or checkpoints harmed."""
+        self.kill()
+        path = rng.choice(
+            [
+                path
+                for path in sorted(self.data.glob("*/*"))
+                if path.is_file() and not path.parent.name.startswith("damaged")
+            ]
+        )
+        data = bytearray(path.read_bytes())
+        place, how = (
+            rng.randrange(len(data.rstrip(b"\0")) + 1),
+            rng.choice(["a flipped bit", "a hole", "lost its tail", "gone"]),
+        )
+        if how == "a flipped bit":
+            data[place : place + 1] = bytes(byte ^ 4 for byte in data[place : place + 1])
+        elif how == "a hole":
+            data[place : place + 4096] = bytes(len(data[place : place + 4096]))
+        if how == "gone":
+            path.unlink()
+        else:
+            path.write_bytes(data[:place] if how == "lost its tail" else data)
+        self.fault(f"has a damaged disk: {path.name}, {how} at {place}")
+
+    def fill_disk(self) -> None:
+        for step in (16 * MIB, MIB // 4, 4096):
+            with open(self.disk / f"filler-{step}", "ab") as filler:
+                try:
+                    for _ in range(1000):
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+                except OSError:
+                    pass
+        self.fault("has a full disk")
+
+    def free_disk(self) -> None:
+        for filler in self.disk.glob("filler-*"):
+            filler.unlink()
+
+
+def terminate(nodes: list[Node], promises=(21,)) -> None:
+    """An orderly stop of all of them at once. One that has only just been started may simply die of the
+    signal."""
+    nodes = [node for node in nodes if node.process and node.examine()]
+    for node in nodes:
+        node.process.terminate()
+        node.fault("is told to stop")
+    for node in nodes:
+        try:
+            code = node.process.wait(60)
+            node.process = None
+        except subprocess.TimeoutExpired:
+            code = "nothing in 60 s"
+            node.kill()
+        node.record.fact(promises, code in (0, -signal.SIGTERM), f"after SIGTERM, {node} exited with {code}")
+
+
+class Cluster:
+    def __init__(
+        self,
+        folder: Path,
+        record: Writer,
+        nodes=3,
+        shards=6,
+        replicas=3,
+        durability="disk",
+        grace="60s",
+        each=(),
+        **options,
+    ):
+        """`options` are those of Node, and `each` has more of them for the first nodes."""
+        self.folder, self.record, self.options, self.durability, self.shards = (
+            folder,
+            record,
+            options,
+            durability,
+            list(range(shards)),
+        )
+        self.nodes = [
+            Node(folder, record, **{**options, **dict(enumerate(each)).get(n, {})}) for n in range(nodes)
+        ]
+        self.seeds = ",".join(node.address for node in self.nodes[:3])
+        for node in self.nodes:
+            node.join = self.seeds
+            node.start()
+        done = self.command(
+            "init",
+            "--nodes",
+            nodes,
+            "--shards",
+            shards,
+            "--replicas",
+            replicas,
+            "--durability",
+            durability,
+            "--grace",
+            grace,
+            "--timeout",
+            "60s",
+        )
+        assert done.returncode == 0, done.stdout
+
+    @property
+    def address(self) -> str:
+        return ",".join(node.address for node in self.nodes if node.process) or self.seeds
+
+    def add(self, join=None, **options) -> Node:
+        node = Node(self.folder, self.record, **{**self.options, **options})
+        node.join = join or self.address
+        self.nodes.append(node)
+        node.start()
+        return node
+
+    def command(self, *words, limit=120) -> subprocess.CompletedProcess:
+        command = [PROGRAM, *map(str, words), "--address", self.address]
+        try:
+            return subprocess.run(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+                timeout=limit,
+            )
+        except subprocess.TimeoutExpired:
+            return subprocess.CompletedProcess(command, 124, f"`embedps {words[0]}` did not end in {limit} s")
+
+    def status(self) -> dict:
+        try:
+            return json.loads(self.command("status", "--json").stdout)
+        except ValueError:
+            return {}
+
+    def problems(self) -> str:
+        lines = self.command("status").stdout.split("\n\nNODE")[0].splitlines()
+        return " ".join(line for line in lines if line and not line.startswith("Nodes up"))[:700]
+
+    def wait(self, condition, seconds: float) -> bool:
+        deadline = now() + seconds
+        while not ((status := self.status()) and condition(status)):
+            if now() > deadline:
+                return False
+            time.sleep(0.3)
+        return True
+
+    def first_to_log(self, text: str, seconds: float) -> Node | None:
+        """Waits for a new line with this text, so that a fault can strike in the middle of that step."""
+        deadline, sizes = now() + seconds, {node: node.log.stat().st_size for node in self.nodes}
+        while now() < deadline:
+            for node, size in sizes.items():
+                if node.log.stat().st_size > size and text.encode() in node.log.read_bytes()[size:]:
+                    return node
+            time.sleep(0.001)
+
+    def holders(self, shard: int) -> list[Node]:
+        """The shard's nodes, its leader first."""
+        assert self.wait(lambda status: status["shards"][shard]["leader"], 30), self.problems()
+        found = self.status()["shards"][shard]
+        return sorted(
+            (node for node in self.nodes if node.address in found["replicas"]),
+            key=lambda node: node.address != found["leader"],
+        )
+
+    def leader(self) -> Node:
+        """The running node that leads the most shards."""
+        leaders = [shard["leader"] for shard in self.status().get("shards", [])]
+        return max(
+            (node for node in self.nodes if node.process), key=lambda node: leaders.count(node.address)
+        )
+
+    def others(self, *nodes: Node) -> list[Node]:
+        return [node for node in self.nodes if node not in nodes]

@@ -1,0 +1,11 @@
+"""The scenarios. Each deals faults under load, and says what must be served meanwhile. The oracle does the
+rest.
+
+`safe` and `live` name the further promises that a wrong answer, or a lack of answers, breaks in a scenario.
+`may_fail` has words from the errors that it gives pushes a cause for.
+"""
+
+from . import faults, life, loads, old_disks, recovering  # noqa: F401
+from .common import SCENARIOS
+
+__all__ = ["SCENARIOS"]

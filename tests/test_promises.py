@@ -1,0 +1,12 @@
+"""`make promises` is too long for this suite. But its oracle must be able to fail, which needs no cluster."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+
+def test_the_oracle_of_the_promises_refuses_each_doctored_record() -> None:
+    check = Path(__file__).parent / "promises" / "check.py"
+    done = subprocess.run([sys.executable, check, "self-test"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "an acknowledged push is lost: breaks P1" in done.stdout

@@ -108,11 +108,13 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     unshare = ["unshare", "--net", "--mount"]
     if os.geteuid() != 0 or subprocess.run([*unshare, "true"], capture_output=True).returncode:
         pytest.skip("needs root, for network and mount namespaces")
-    test = [sys.executable, "-m", "pytest", "--quiet", "-p", "no:cacheprovider", pyfuncitem.nodeid]
+    test = [sys.executable, "-m", "pytest", "--quiet", "-p", "no:cacheprovider"]
+    # The inner run only says what happened. Whether that was expected is for this one to judge.
+    test += ["--runxfail", pyfuncitem.nodeid]
     done = subprocess.run(
         [*unshare, "sh", "-c", 'ip link set lo up && exec "$@"', "sh", *test],
         cwd=pyfuncitem.config.rootpath,
-        env={**os.environ, "EMBEDPS_TEST_ISOLATED": "1"},
+        env={**os.environ, "EMBEDPS_TEST_ISOLATED": "1", "EMBEDPS_NO_SKIP": ""},
         capture_output=True,
         text=True,
     )
@@ -140,5 +142,6 @@ def pytest_make_collect_report() -> Generator[None, pytest.CollectReport, pytest
 
 
 def _forbid_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
-    if report.skipped and os.environ.get("EMBEDPS_NO_SKIP"):
+    """Pytest counts an expected failure among the skips, though that test has run."""
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("EMBEDPS_NO_SKIP"):
         report.outcome, report.longrepr = "failed", f"skipped, but EMBEDPS_NO_SKIP is set: {report.longrepr}"

@@ -1,0 +1,38 @@
+"""What conftest.py makes of skips and of expected failures, which decides what CI lets pass."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import ROOT
+
+EXPECTED = "pytest.mark.xfail(strict=True)"
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+@pytest.mark.parametrize(
+    ("mark", "body", "verdict"),
+    [
+        (EXPECTED, "assert False", "1 xfailed"),
+        (EXPECTED, "pass", "1 failed"),
+        (EXPECTED, "pytest.skip('no tool')", "1 failed"),
+        ("pytest.mark.filterwarnings('default')", "pytest.skip('no tool')", "1 failed"),
+    ],
+)
+def test_ci_takes_an_expected_failure_but_no_skip_and_no_unexpected_pass(
+    tmp_path: Path, is_isolated: bool, mark: str, body: str, verdict: str
+) -> None:
+    if is_isolated and subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
+        pytest.skip("needs root, for network and mount namespaces")
+    shutil.copy(ROOT / "tests/conftest.py", tmp_path)
+    (tmp_path / "pytest.ini").write_text("[pytest]\naddopts = -ra\nmarkers = isolated")
+    marks = f"@pytest.mark.isolated\n@{mark}" if is_isolated else f"@{mark}"
+    (tmp_path / "test_it.py").write_text(f"import pytest\n{marks}\ndef test_it(): {body}")
+    environment = {**os.environ, "EMBEDPS_NO_SKIP": "1", "PYTHONPATH": str(ROOT / "tests")}
+    command = [sys.executable, "-m", "pytest", "--quiet"]
+    done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert verdict in done.stdout.splitlines()[-1], done.stdout

@@ -401,3 +401,32 @@ def test_a_follower_that_is_started_by_mistake_changes_nothing(
     assert "another dim" in follow(source, destination).error()
     count_up(source)
     assert_level(follower, source, destination)
+
+
+@pytest.mark.parametrize("is_swapped_first", [False, True])
+def test_a_follower_with_swapped_addresses_never_writes_to_the_source(
+    start_cluster: StartCluster, follow: Follow, is_swapped_first: bool
+) -> None:
+    """If it comes first it finds the serving cluster empty, and idles until the right one makes a copy."""
+    training, serving = start_cluster(1, replicas=1), start_cluster(1, replicas=1)
+    ids = np.arange(1_000_000)
+
+    def train() -> None:
+        for some in np.array_split(ids, 40):
+            table.push(some, np.full((len(some), 16), -1, np.float32), PATIENCE_S).result(PATIENCE_S)
+
+    with training.connect() as client:
+        table = client.table("t", 16, optimizer=embedps.RowwiseAdagrad(lr=1.0))
+        train()
+        pairs, followers = [(training, serving), (serving, training)], {}
+        for source, destination in reversed(pairs) if is_swapped_first else pairs:
+            followers[source] = follow(source, destination)
+            time.sleep(3)
+        time.sleep(10)
+        lost = int((table.pull(ids, PATIENCE_S) == 0).all(axis=1).sum())
+        train()
+        # With its state, a row's second step is 1 / sqrt(2). Without, it is 1.
+        reset = int((table.pull(ids, PATIENCE_S)[:, 0] > 1.9).sum())
+    assert (lost, reset) == (0, 0), f"{lost} trained rows were deleted, and {reset} have lost their state"
+    assert "swapped" in followers[serving].error()
+    followers[training].wait_until_level()

@@ -78,4 +78,12 @@ BUGS = [
         [Edit(COPY, "histories(destination)", "@ & 0")],
         real("test_it_starts_over_when_a_shard_of_the_copy_is_lost", DIFFERS),
     ),
+    Bug(
+        "copy-taken-for-original",
+        "A follower with swapped addresses takes up a copy that appears after its start.",
+        [Edit(COPY, "ends.check_direction(client, &original).await?;", "")],
+        real(
+            "test_a_follower_with_swapped_addresses_never_writes_to_the_source", "trained rows were deleted"
+        ),
+    ),
 ]

@@ -85,10 +85,12 @@ impl<'a> Copy<'a> {
     ) -> Result<Self, Error> {
         // Pushes of an attempt that has failed must not land after anything that this one reads.
         client.flush(PATIENCE).await?;
-        // A record that was acknowledged to another client may take this long to show.
-        sleep(MAX_STALENESS).await;
         let original = ends.source.open_table(name, PATIENCE).await?;
-        let table = ends.open_copy(client, &original).await?;
+        // A record that was acknowledged to another client may take this long to show, at either end.
+        sleep(MAX_STALENESS).await;
+        // This is what allows it to overwrite and delete rows at the destination.
+        ends.check_direction(client, &original).await?;
+        let table = ends.find_copy(client, &original).await?;
         let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
         let source = ends.source.map();
@@ -98,11 +100,21 @@ impl<'a> Copy<'a> {
         let blank = Record {
             generation: embedps_net::random() | 1,
             source: source.cluster,
-            fingerprint: fingerprint(ends, &original, &table, &client.map()),
+            fingerprint: 0,
             seen: None,
             bookmark: None,
             has_leftovers: true,
         };
+        // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
+        if found[0].is_none_or(|first| first.source != blank.source) {
+            client.edit(&records, &ids[..1], Edit::Weights(&blank.encode()), PATIENCE).await?;
+            client.flush(PATIENCE).await?;
+        }
+        let table = match table {
+            Some(table) => table,
+            None => ends.create_copy(client, &original).await?,
+        };
+        let blank = Record { fingerprint: fingerprint(ends, &original, &table, &client.map()), ..blank };
         let usable = record::usable(&found, blank);
         let shard = |record: &Record| Shard {
             feed: Feed::at(record.seen, record.bookmark),

@@ -48,7 +48,7 @@ pub(crate) struct Ends {
     pub(crate) destination_admin: Arc<Admin>,
 }
 
-/// Follows until it is dropped, or fenced. Any other error ends it only at its start, and is later logged and tried again.
+/// Follows until it is dropped, is fenced, or finds its ends swapped. Any other error ends it only at its start, and is later logged and tried again.
 pub async fn follow(options: Options, metrics: &Metrics) -> Result<std::convert::Infallible, Error> {
     let (source, destination) =
         (connect("--from", &options.from).await?, connect("--to", &options.to).await?);
@@ -111,7 +111,7 @@ async fn follow_table(ends: Arc<Ends>, name: String, meter: Arc<Meter>) -> Error
         let attempt = writer.run(async |client| Copy::resume(ends, &client, meter, name).await?.run().await);
         match attempt.await {
             Ok(()) => tracing::info!("table {name:?} has been replaced, or its copy recovered"),
-            Err(Error::Fenced) => return Error::Fenced,
+            Err(error @ (Error::Fenced | Error::Swapped(_))) => return error,
             // Its token is valid, but has too few rights. One that has been withdrawn fails otherwise, and is tried again.
             Err(Error::Client(error @ embedps_client::Error::Refused(Refusal::Invalid(_))))
                 if !writer.has_taken_name() =>
@@ -132,7 +132,7 @@ impl Ends {
         Ok(names.filter(|name| name != record::TABLE).collect())
     }
 
-    /// The tables to begin with, each of which has a copy by now.
+    /// The tables to begin with, none of which has a copy that is unfit.
     async fn check(&self, destination: &Client) -> Result<Vec<String>, Error> {
         let unfit = |why: String| Err(Error::Unfit(why));
         if self.source.map().cluster == destination.map().cluster {
@@ -140,40 +140,52 @@ impl Ends {
         }
         let named = &self.options.tables;
         let names = if named.is_empty() { self.listed().await? } else { named.clone() };
-        let records =
-            self.source.map().tables.named(record::TABLE).filter(|it| it.spec == record::SPEC).cloned();
         for name in &names {
             if name == record::TABLE {
                 return unfit(format!(
                     "table {name:?} holds the places of followers, and cannot be followed"
                 ));
             }
-            if let Some(table) = &records {
-                let row =
-                    self.source.pull_many(&[Keys { table, ids: &[Record::id(name, 0)] }], PATIENCE).await?;
-                if Record::decode(&row.to_vec(0)).is_some_and(|it| it.source == destination.map().cluster) {
-                    return unfit(format!(
-                        "table {name:?} at --from is a copy of that at --to, which would lose its optimizer's state. If \
-                         the two are not swapped, drop table {:?} at --from first",
-                        record::TABLE
-                    ));
-                }
-            }
-            self.open_copy(destination, &self.source.open_table(name, PATIENCE).await?).await?;
+            let original = self.source.open_table(name, PATIENCE).await?;
+            self.check_direction(destination, &original).await?;
+            self.find_copy(destination, &original).await?;
         }
         destination.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
         Ok(names)
     }
 
-    /// The table that is to hold this one's rows. A new one has no optimizer state, and keeps every row that it is given.
-    pub(crate) async fn open_copy(&self, destination: &Client, original: &Table) -> Result<Table, Error> {
-        let (name, TableSpec { dim, init, seed, wire, storage, .. }) = (&original.name, original.spec);
+    /// Fails if `original` is itself a copy of the destination's table. A copy's first record is older than the copy, so
+    /// this sees it if `original` was opened [`MAX_STALENESS`](embedps_protocol::MAX_STALENESS) ago.
+    pub(crate) async fn check_direction(&self, destination: &Client, original: &Table) -> Result<(), Error> {
+        let map = self.source.map();
+        let Some(table) = map.tables.named(record::TABLE).filter(|it| it.spec == record::SPEC) else {
+            return Ok(());
+        };
+        let ids = &[Record::id(&original.name, 0)];
+        let row = self.source.pull_many(&[Keys { table, ids }], PATIENCE).await?;
+        if Record::decode(&row.to_vec(0)).is_some_and(|it| it.source == destination.map().cluster) {
+            return Err(Error::Swapped(original.name.clone()));
+        }
+        Ok(())
+    }
+
+    /// A new copy has no optimizer state, and keeps every row that it is given.
+    pub(crate) async fn create_copy(&self, destination: &Client, original: &Table) -> Result<Table, Error> {
+        let TableSpec { dim, init, seed, wire, storage, .. } = original.spec;
+        let (storage, frozen) = (self.options.storage.unwrap_or(storage), Optimizer::Sgd { lr: 0.0 });
+        let spec = TableSpec { wire, storage, ..TableSpec::new(dim, frozen, init, seed) };
+        Ok(destination.create_table(&original.name, spec, PATIENCE).await?)
+    }
+
+    /// The table that is to hold this one's rows, if there is one already.
+    pub(crate) async fn find_copy(
+        &self,
+        destination: &Client,
+        original: &Table,
+    ) -> Result<Option<Table>, Error> {
+        let (name, TableSpec { dim, init, seed, .. }) = (&original.name, original.spec);
         let copy = match destination.open_table(name, PATIENCE).await {
-            Err(embedps_client::Error::NoSuchTable(_)) => {
-                let (storage, frozen) = (self.options.storage.unwrap_or(storage), Optimizer::Sgd { lr: 0.0 });
-                let spec = TableSpec { wire, storage, ..TableSpec::new(dim, frozen, init, seed) };
-                destination.create_table(name, spec, PATIENCE).await?
-            }
+            Err(embedps_client::Error::NoSuchTable(_)) => return Ok(None),
             other => other?,
         };
         let flaw = if copy.spec.dim != dim {
@@ -185,7 +197,7 @@ impl Ends {
         } else if self.options.storage.is_some_and(|storage| storage != copy.spec.storage) {
             "has another storage than --storage"
         } else {
-            return Ok(copy);
+            return Ok(Some(copy));
         };
         Err(Error::Unfit(format!("table {name:?} at --to {flaw}; drop it there, and it is made anew")))
     }

@@ -35,6 +35,12 @@ pub enum Error {
          at --to has made a shard forget this one; start it again only if no other follower runs"
     )]
     Fenced,
+    #[error(
+        "table {0:?} at --from is a copy of that at --to, which would lose its optimizer's state. If the two are not \
+         swapped, drop table {records:?} at --from first",
+        records = record::TABLE
+    )]
+    Swapped(String),
     #[error("{0}")]
     Unfit(String),
     #[error(transparent)]

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -16,6 +17,20 @@ from cluster import PATIENCE_S, PROGRAM, eventually, reserve_port
 
 ray = pytest.importorskip("ray")
 IDS = np.arange(1000)
+DRIVER = """
+import os, sys, numpy as np, ray, embedps, embedps.ray
+address, data, port, way = sys.argv[1:]
+ray.init(address=address, _node_ip_address="127.0.0.2")
+cluster = embedps.ray.start(data, nodes=3, port=int(port), init_arguments=["--durability", "memory"])
+with embedps.connect(cluster.address, 90) as client:
+    client.table("t", dim=1).push(np.arange(1000), np.full((1000, 1), -1, np.float32)).result(90)
+if way == "it stops the cluster":
+    cluster.stop()
+elif way == "it leaves Ray":
+    ray.shutdown()
+elif way == "it is killed":
+    os.kill(os.getpid(), 9)
+"""
 
 
 @pytest.fixture
@@ -45,7 +60,7 @@ def pid_of(address: str, data: Path) -> int | None:
             line = (process / "cmdline").read_bytes().decode(errors="replace")
         except OSError:
             continue
-        if f"--listen\0{address}\0" in line and str(data) in line:
+        if f"--listen\0{address}\0" in line and str(data) in line and not line.startswith("/bin/sh\0"):
             return int(process.name)
     return None
 
@@ -141,6 +156,25 @@ def test_a_busy_spare_is_passed_over(machines: Any, tmp_path: Path) -> None:
         with start(str(tmp_path), nodes=1, port=port, init_arguments=["--replicas", "1"]) as cluster:
             machines.remove_node(machine_of(machines, cluster.address), allow_graceful=False)
             eventually(lambda: pid_of(f"127.0.0.5:{port}", tmp_path), "a node on the spare that has room")
+
+
+@pytest.mark.parametrize("way", ["it stops the cluster", "it just ends", "it leaves Ray", "it is killed"])
+def test_the_data_stays_when_the_driver_ends(machines: Any, tmp_path: Path, way: str) -> None:
+    """With memory durability, where only a stop in good order writes it to the disks."""
+    from embedps.ray import start
+
+    with reserve_port() as reservation:
+        port = reservation.getsockname()[1]
+        command = [sys.executable, "-c", DRIVER, machines.address, str(tmp_path), str(port), way]
+        done = subprocess.run(command, timeout=2 * PATIENCE_S)
+        assert done.returncode == (-signal.SIGKILL if way == "it is killed" else 0)
+        addresses = [f"127.0.0.{nth}:{port}" for nth in range(3, 7)]
+        eventually(lambda: not any(pid_of(address, tmp_path) for address in addresses), "the nodes to end")
+        with (
+            start(str(tmp_path), nodes=3, port=port) as cluster,
+            embedps.connect(cluster.address, PATIENCE_S) as client,
+        ):
+            assert (client.table("t", dim=1, timeout=PATIENCE_S).pull(IDS, timeout=PATIENCE_S) == 1).all()
 
 
 def machine_of(machines: Any, address: str) -> Any:

@@ -4,6 +4,7 @@ On each machine an actor owns an ordinary `embedps serve` process. A thread in t
 again whatever dies, and puts a node on a spare machine when Ray loses one. Replication does the rest.
 """
 
+import atexit
 import json
 import logging
 import os
@@ -41,7 +42,11 @@ _log = logging.getLogger(__name__)
 
 
 class _Server:
-    """The actor. Its node holds a pipe from it, and so ends with it."""
+    """The actor. Its node holds a pipe from it, and stops in good order when that closes.
+
+    With memory durability the rows last only if it does. But Ray kills an actor's children and its process
+    group with it, so the node is the child of a shell, in a session of its own.
+    """
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
@@ -53,16 +58,20 @@ class _Server:
         """Returns the exit code of the node, if it had ended and has been started again."""
         code = self._process.poll() if self._process else None
         if self._process is None or code is not None:
-            command = [sys.executable, "-m", "embedps", "serve", "--exit-with-stdin", *arguments]
+            self.stop()
+            command = [sys.executable, "-m", "embedps", "serve", "--stop-with-stdin", *arguments]
             self._process = subprocess.Popen(
-                command, env={**os.environ, **environment}, stdin=subprocess.PIPE
+                ["/bin/sh", "-c", '"$0" "$@"; exit', *command],
+                env={**os.environ, **environment},
+                stdin=subprocess.PIPE,
+                start_new_session=True,
             )
         return code
 
     def stop(self) -> None:
         if self._process:
-            self._process.terminate()
-            self._process.wait()
+            self._process.communicate()
+            self._process = None
 
 
 class _Machine(NamedTuple):
@@ -95,6 +104,8 @@ class Cluster:
         # By address. It is replaced and never changed, so any thread may read it.
         self._servers: dict[str, tuple[_Machine, Any]] = {}
         self._stopping = threading.Event()
+        self._pid = os.getpid()
+        atexit.register(self._stop_at_exit)
         self._watcher = threading.Thread(target=self._watch, name="embedps-ray", daemon=True)
 
     @property
@@ -104,6 +115,7 @@ class Cluster:
 
     def stop(self) -> None:
         """Stops the nodes. Their data stays, so another `start` brings the tables back."""
+        atexit.unregister(self._stop_at_exit)
         self._stopping.set()
         if self._watcher.is_alive():
             self._watcher.join()
@@ -111,6 +123,11 @@ class Cluster:
         ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=_STOP_TIMEOUT_S)
         for actor in actors:
             ray.kill(actor)
+
+    def _stop_at_exit(self) -> None:
+        """The machines may go as soon as the driver has, so it waits until the rows are written."""
+        if os.getpid() == self._pid and ray.is_initialized():
+            self.stop()
 
     def __enter__(self) -> "Cluster":
         return self
@@ -206,7 +223,10 @@ class Cluster:
         # A node that cannot start, for want of a secret or a port, should not take minutes to show.
         self._stopping.wait(_WATCH_PERIOD_S)
         if ended := self._tend():
-            raise Error(f"{', '.join(ended)} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set?")
+            raise Error(
+                f"{', '.join(ended)} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set, and have the "
+                "nodes of an earlier driver finished stopping?"
+            )
 
     def _form(self, arguments: Sequence[str]) -> None:
         holders = self._find_data()

@@ -194,6 +194,9 @@ pub(crate) struct Serve {
     /// Exit when standard input closes; this ties a local cluster's nodes to their parent
     #[arg(long, hide = true)]
     pub(crate) exit_with_stdin: bool,
+    /// Stop in good order when standard input closes, as after SIGTERM
+    #[arg(long, hide = true, conflicts_with = "exit_with_stdin")]
+    pub(crate) stop_with_stdin: bool,
 }
 
 #[derive(Args)]

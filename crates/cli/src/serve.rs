@@ -4,14 +4,18 @@ use std::io;
 
 use embedps_net::{Credentials, Sources};
 use embedps_node::Options;
+use rustix::process::{Signal, getpid, kill_process};
 
 use crate::{Outcome, args};
 
 pub(crate) fn run(args: args::Serve) -> Outcome {
-    if args.exit_with_stdin {
-        std::thread::spawn(|| {
+    if args.exit_with_stdin || args.stop_with_stdin {
+        std::thread::spawn(move || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            std::process::exit(0);
+            if args.exit_with_stdin {
+                std::process::exit(0);
+            }
+            kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
         });
     }
     Ok(embedps_node::serve(Options {

@@ -133,3 +133,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 
 ## Bugs mended after 0.2.0
 
+- [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
+- [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
+- [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
+- [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
+- [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)

@@ -1,18 +1,25 @@
 """`embedps.torch.save` and `load`: the dense parameters and the rows, as of one step."""
 
+import shutil
+import subprocess
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, StartCluster
 
 pytest.importorskip("torch")
 
 import torch
 from torch import distributed, nn
-from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, set_optimizer_state_dict
+from torch.distributed.checkpoint.state_dict import (
+    get_optimizer_state_dict,
+    get_state_dict,
+    set_optimizer_state_dict,
+    set_state_dict,
+)
 
 from embedps.torch import Embedding, load, prefetch, save
 
@@ -126,3 +133,109 @@ def test_a_load_that_fails_for_either_half_leaves_the_other_alone(
     with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*checksum"):
         load(trainer.everything(), tmp_path, client)
     assert trainer.model[1].weight.equal(weights), "the dense half was loaded without its rows"
+
+
+@pytest.mark.isolated
+def test_a_complete_checkpoint_survives_a_power_cut(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    """The disk's blocks are copied as soon as the handle is done, which is what a power cut leaves."""
+    if not (Path("/dev/loop-control").exists() and shutil.which("mkfs.ext4")):
+        pytest.skip("needs loop devices and mkfs.ext4")
+
+    def shell(command: str) -> None:
+        subprocess.run(command, shell=True, check=True, cwd=tmp_path)
+
+    shell("mkdir images before after; mount -t tmpfs -o size=160m tmpfs images")
+    shell("truncate -s 64M images/a; mkfs.ext4 -q images/a; mount -o loop images/a before")
+    model = nn.Sequential(Embedding(client.table(name, 1)), nn.Linear(1, 1))
+    model(IDS[:1]).backward()
+    save({"model": model}, tmp_path / "before/step", client, metadata=1).result(PATIENCE_S)
+    shell("cp images/a images/b; mount -o loop images/b after")
+    assert load({"model": model}, tmp_path / "after/step", client) == 1
+
+
+class Everything:
+    """The wrapper from PyTorch's tutorial on distributed checkpoints."""
+
+    def __init__(self, model: Any) -> None:
+        self.model, self.optimizer = model, torch.optim.Adam(model.parameters())
+
+    def state_dict(self) -> dict[str, Any]:
+        model, optimizer = get_state_dict(self.model, self.optimizer)
+        return {"model": model, "optimizer": optimizer}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        model, optimizer = state["model"], state["optimizer"]
+        set_state_dict(self.model, self.optimizer, model_state_dict=model, optim_state_dict=optimizer)
+
+
+def _go_back_wrapped(rank: int, address: str, name: str, folder: Path, wrapper: str) -> None:
+    distributed.init_process_group("gloo", init_method=f"file://{folder}/meeting", rank=rank, world_size=2)
+    with embedps.connect(address) as client:
+        model: Any = nn.Sequential(Embedding(client.table(name, 1), gradient_scale=1), nn.Linear(1, 1))
+        model = nn.parallel.DistributedDataParallel(model) if wrapper == "DDP" else torch.compile(model)
+        save({"all": Everything(model)}, folder / "step", client).result(PATIENCE_S)
+        distributed.barrier()
+        load({"all": Everything(model)}, folder / "step", client)
+    distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("wrapper", ["DDP", "compile"])
+def test_a_checkpoint_of_a_wrapped_model_can_be_loaded(
+    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, wrapper: str
+) -> None:
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.multiprocessing.spawn(_go_back_wrapped, (cluster.address, name, tmp_path, wrapper), nprocs=2)
+
+
+def test_a_subclass_keeps_its_own_parameters_in_a_checkpoint(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    class Gained(Embedding):
+        def __init__(self, table: embedps.Table) -> None:
+            super().__init__(table)
+            self.gain = nn.Parameter(torch.ones(1))
+
+    module = Gained(client.table(name, 1))
+    model = nn.Sequential(module, nn.Linear(1, 1))
+    save({"model": model}, tmp_path, client, tables=[name]).result(PATIENCE_S)
+    nn.init.zeros_(module.gain)
+    load({"model": model}, tmp_path, client)
+    assert module.gain.item() == 1
+
+
+def test_a_checkpoint_without_stand_ins_loads(client: embedps.Client, name: str, tmp_path: Path) -> None:
+    """0.2.0 wrote such."""
+    model = nn.Sequential(Embedding(client.table(name, 1)), nn.Linear(1, 1))
+    old = {key: it.clone() for key, it in model.state_dict().items() if key != "0.stand_in"}
+    save({"model": old}, tmp_path, client, tables=[name]).result(PATIENCE_S)
+    nn.init.zeros_(model[1].weight)
+    load({"model": model}, tmp_path, client)
+    assert model[1].weight.equal(old["1.weight"])
+
+
+@pytest.mark.parametrize("form", ["a module", "a wrapper", "its tensors", "copies of its tensors"])
+def test_loading_a_model_leaves_the_tables_of_other_jobs_alone(
+    start_cluster: StartCluster, tmp_path: Path, form: str
+) -> None:
+    def row(client: embedps.Client, module: Embedding) -> float:
+        client.flush(PATIENCE_S)
+        return float(module.table.pull([0], PATIENCE_S).item())
+
+    cluster = start_cluster(1, replicas=1)
+    with cluster.connect() as ours, cluster.connect() as theirs:
+        model = nn.Sequential(Embedding(ours.table("ours", 1)), nn.Linear(1, 1))
+        other = Embedding(theirs.table("theirs", 1))
+        state = {
+            "a module": model,
+            "a wrapper": Everything(model),
+            "its tensors": model.state_dict(),
+            "copies of its tensors": {key: it.clone() for key, it in model.state_dict().items()},
+        }[form]
+        save({"model": state}, tmp_path, ours).result(PATIENCE_S)
+        for module in [other, model[0]] * 3:
+            module(IDS[:1]).backward()
+        assert (row(ours, model[0]), row(theirs, other)) == (-3, -3)
+        load({"model": state}, tmp_path, ours)
+        assert (row(ours, model[0]), row(theirs, other)) == (0, -3)

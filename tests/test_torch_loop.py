@@ -181,7 +181,8 @@ def test_copies_share_the_table_and_no_file_holds_rows(
     client: embedps.Client, counter: Embedding, ids: Tensor
 ) -> None:
     model = nn.Sequential(counter, nn.Linear(1, 1)).to(ids.device)
-    assert list(model.state_dict()) == ["1.weight", "1.bias"]
+    sizes = {key: it.numel() for key, it in model.state_dict().items()}
+    assert sizes == {"0.stand_in": 1, "1.weight": 1, "1.bias": 1} and model.state_dict()["0.stand_in"] == 0
     for batch in prefetch([ids], lambda batch: {counter: batch}):
         copy.deepcopy(model)[0](batch).backward()
     assert saved(client, counter) == -1

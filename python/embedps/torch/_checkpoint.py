@@ -10,11 +10,13 @@ import json
 import os
 import uuid
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, TypeVar
 
 import fsspec
-from torch import distributed
+from fsspec.implementations.local import LocalFileSystem
+from torch import Tensor, distributed
 
 from embedps import _native, _snapshots
 from embedps._arguments import as_seconds
@@ -23,6 +25,7 @@ from embedps._errors import SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
+from embedps.torch._optimizer import living_modules
 
 T = TypeVar("T")
 
@@ -47,6 +50,8 @@ def save(
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.save`.
+        tables: By default those of the embedps modules in any rank's `state_dict`, so that `load` takes back
+            no table of another job. If it has none, those of this client's modules.
         metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
     """
     # It takes a second to import.
@@ -54,6 +59,13 @@ def save(
 
     ranks, timeout = _Ranks(process_group), as_seconds(timeout)
     ranks.together(lambda: client.flush(timeout))
+    state_dict = ranks.together(lambda: _unwrap(state_dict))
+    if tables is None:
+        tables = sorted(set().union(*ranks.gather(_tables_of(state_dict, client))))
+        if not tables:
+            raise ValueError(
+                "the state_dict has no module of embedps.torch; name what to save with `tables=`"
+            )
     dense, metadata = ranks.gather((f"dense-{uuid.uuid4().hex}", metadata))[0]
     part = ranks.own, ranks.count
     handle = ranks.together(
@@ -106,30 +118,64 @@ def load(
     return json.loads(metadata)
 
 
+def _unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
+    """Asks each module or other object for its state. That may be collective, so all ranks keep one order."""
+    from torch.distributed.checkpoint.stateful import Stateful
+
+    return {
+        key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
+    }
+
+
+def _is_stand_in(key: object) -> bool:
+    return str(key).rpartition(".")[2] == "stand_in"
+
+
+def _stand_ins(state: Any) -> Iterator[Tensor]:
+    if isinstance(state, Mapping | list | tuple):
+        for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
+            if _is_stand_in(key) and isinstance(value, Tensor):
+                yield value
+            else:
+                yield from _stand_ins(value)
+
+
+def _tables_of(state_dict: dict[str, Any], client: Client) -> set[str]:
+    """A module is known by the memory of its stand-in. A copy of that could be any module's."""
+    modules = living_modules()
+    places = {it.data_ptr() for it in _stand_ins(state_dict)}
+    chosen = [it for it in modules if it.stand_in.data_ptr() in places]
+    if not places or places != {it.stand_in.data_ptr() for it in chosen}:
+        chosen += [it for it in modules if it._link.connection is client._connection]
+    return {table.name for it in chosen for table in it._link.tables}
+
+
 def _load_dense(state_dict: dict[str, Any], folder: str, process_group: Any, is_trial: bool) -> None:
     """A trial compares the names and shapes, and changes nothing."""
     from torch.distributed.checkpoint.api import CheckpointException
     from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
     from torch.distributed.checkpoint.planner import LoadPlan
     from torch.distributed.checkpoint.state_dict_loader import load as load_dense
-    from torch.distributed.checkpoint.stateful import Stateful
 
-    class ReadsNothing(DefaultLoadPlanner):
+    class Planner(DefaultLoadPlanner):
+        def create_local_plan(self) -> LoadPlan:
+            # Checkpoints of 0.2.0 have no stand-ins.
+            for key in self.state_dict.keys() - self.metadata.state_dict_metadata.keys():
+                if _is_stand_in(key):
+                    del self.state_dict[key]
+            return super().create_local_plan()
+
         def finish_plan(self, new_plan: LoadPlan) -> LoadPlan:
-            return dataclasses.replace(new_plan, items=[])
+            return dataclasses.replace(new_plan, items=[]) if is_trial else new_plan
 
-    planner, failure = None, "the rows are restored, but the dense half could not be loaded; call load again"
+    failure = "the rows are restored, but the dense half could not be loaded; call load again"
     if is_trial:
-        planner, failure = ReadsNothing(), "nothing was restored: the dense half does not fit"
-        # In one order on all ranks, since `state_dict()` may be a collective call.
-        state_dict = {
-            key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
-        }
+        state_dict, failure = _unwrap(state_dict), "nothing was restored: the dense half does not fit"
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "torch.distributed is disabled|load_state_dict restores no rows")
         try:
-            load_dense(state_dict, checkpoint_id=folder, planner=planner, process_group=process_group)
-        except CheckpointException as error:
+            load_dense(state_dict, checkpoint_id=folder, planner=Planner(), process_group=process_group)
+        except (CheckpointException, Exception) as error:
             raise SnapshotError(f"{failure}: {error}") from error
 
 
@@ -146,7 +192,19 @@ class _Dense:
 
         sums = {name: it for share in ranks.gather(ranks.together(sum_share)) for name, it in share.items()}
         text = json.dumps(sums, indent=1).encode()
-        ranks.together(lambda: ranks.own == 0 and self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text))
+        ranks.together(lambda: self._write_seal(text) if ranks.own == 0 else None)
+
+    def _write_seal(self, text: bytes) -> None:
+        self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text)
+        if isinstance(self._files, LocalFileSystem):
+            # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
+            seal = Path(self._folder, CHECKSUMS)
+            for path in seal, *(it for it in seal.parents if os.access(it, os.R_OK | os.W_OK)):
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
 
     def check(self, ranks: "_Ranks") -> None:
         """This rank's share of the files."""

@@ -51,7 +51,8 @@ class RemoteModule(nn.Module):
     """A module whose rows are on the servers.
 
     Its one parameter stands in for them, so that `requires_grad_`, `to` and an optimizer have something to
-    act on. Its value means nothing, and it is not in the `state_dict`.
+    act on. Its value means nothing. It is in the `state_dict`, where PyTorch's tools expect every parameter,
+    but a `state_dict` may lack it.
     """
 
     def __init__(self, link: Link) -> None:
@@ -65,9 +66,6 @@ class RemoteModule(nn.Module):
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)
         register(self)
-
-    def _save_to_state_dict(self, *_: Any) -> None:
-        pass
 
     def _load_from_state_dict(
         self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any

@@ -47,6 +47,10 @@ def register(module: Any) -> None:
     _modules.add(module)
 
 
+def living_modules() -> list[Any]:
+    return list(_modules)
+
+
 def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
     """Makes `optimizer.step()` push, instead of `backward()`, and returns the optimizer.
 

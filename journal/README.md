@@ -138,3 +138,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
 - [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
 - [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
+- [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)

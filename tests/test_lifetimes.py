@@ -1,14 +1,18 @@
 """Admission, expiry, assignment and deletion on real processes. The simulator tries them under faults."""
 
 import itertools
+import shutil
+import subprocess
 import time
+from collections.abc import Iterator
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 
 IDS = np.arange(2000)
 ONES = np.ones((len(IDS), 2), np.float32)
@@ -110,3 +114,60 @@ def test_refused_pushes_keep_their_rows_alive_while_other_rows_expire(start_clus
         eventually(only_idle_rows_have_expired, "the idle rows' expiry")
         with pytest.raises(embedps.PushError):
             client.flush()
+
+
+@pytest.fixture
+def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
+    """They are unmounted before the cluster's folder is deleted."""
+    mounts: list[Path] = []
+    yield mounts
+    for folder in mounts:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
+    node.data.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", node.data], check=True)
+    mounts.append(node.data)
+
+
+def leave_no_room(folder: Path) -> None:
+    """The kernel refuses if the node has written more since the look at its disk."""
+
+    def shrink() -> bool:
+        size = f"remount,size={shutil.disk_usage(folder).used}"
+        return subprocess.run(["mount", "-o", size, folder]).returncode == 0
+
+    eventually(shrink, "a full disk")
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("is_declined", [False, True], ids=["control", "declined"])
+def test_a_row_does_not_expire_while_its_push_waits_for_full_disks(
+    start_cluster: StartCluster, mounts: list[Path], is_declined: bool
+) -> None:
+    """Sweeps that were proposed meanwhile would be committed ahead of the push, and delete its row."""
+    cluster = start_cluster(shards=6, prepare=lambda node: mount(node, 512, mounts))
+    cluster.wait_settled()
+    with cluster.connect() as client:
+        table = client.table("users", dim=1, lifetime=embedps.Lifetime(expire_after=8))
+        bulk, ids = client.table("bulk", dim=1024), np.arange(1200)
+        row, elsewhere = ids[table.shard_of(ids) == 0][:1], ids[table.shard_of(ids) != 0]
+        # It opens the sessions.
+        bulk.push(ids, np.ones((len(ids), 1024), np.float32)).result(PATIENCE_S)
+        table.push(row, np.full((1, 1), -100, np.float32)).result(PATIENCE_S)
+
+        for folder in mounts:
+            leave_no_room(folder)
+        # Each node finds its disk full by this push, since each leads one of the other shards.
+        bulk.push(elsewhere, np.ones((len(elsewhere), 1024), np.float32))
+        # After 2 s they decline pushes. One that comes sooner waits in the log, and that stops the age.
+        time.sleep(3 if is_declined else 0)
+        ack = table.push(row, np.full((1, 1), -1, np.float32))
+        time.sleep(14)
+        assert not ack.done()
+
+        for folder in mounts:
+            subprocess.run(["mount", "-o", "remount,size=512m", folder], check=True)
+        ack.result(PATIENCE_S)
+        assert table.pull(row).item() == 101

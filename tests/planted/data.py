@@ -31,6 +31,19 @@ BUGS = [
         RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "turned away"),
     ),
     Bug(
+        "ages-while-disks-are-full",
+        "A leader with a full disk overlooks the pushes that it declines, and piles up sweeps.",
+        [
+            Edit(AGING, "age_s < last.age_s", "(@ && false)"),
+            Edit(
+                f"{GROUP}/leader.rs",
+                "(&mut self.leader, waiter)",
+                "(&mut self.leader, waiter.filter(|_| false))",
+            ),
+        ],
+        story("expiry", "a_row_outlives_a_leader_that_declines_its_pushes", EXPIRED),
+    ),
+    Bug(
         "stores-foreign-ids",
         "A shard takes a client's word that an ID is its own.",
         [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],

@@ -139,7 +139,7 @@ fn inbox_bounds(cx: &Context) -> InboxBounds {
 impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
         let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
-        let tag = proposal.tag();
+        let (tag, waiter) = (proposal.tag(), proposal.waiter());
         let taken = self.check_leading(cx, claims).and_then(|()| {
             let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
             let (leader, request) =
@@ -148,13 +148,26 @@ impl Replica {
                 return Ok(());
             }
             cx.cover("push declined as busy");
-            tag.into_iter().for_each(|tag| leader.aging.turned_away(tag, cx.now));
             Err(Decline::Busy)
         });
         if let Err(decline) = taken {
             cx.counters.declined_pushes += u64::from(tag.is_some());
-            self.respond(cx, asker, Err(decline));
+            self.put_off(cx, asker, waiter, Err(decline));
         }
+    }
+
+    /// Every push that is declined, or told to come now, goes through here. So the leader knows which pushes wait.
+    fn put_off(
+        &mut self,
+        cx: &mut Context,
+        asker: Asker,
+        waiter: Option<PushTag>,
+        result: Result<Answer, Decline>,
+    ) {
+        if let (Some(leader), Some(waiter)) = (&mut self.leader, waiter) {
+            leader.aging.turned_away(waiter, cx.now);
+        }
+        self.respond(cx, asker, result);
     }
 
     /// Puts a push of so many bytes in line, before it is sent.
@@ -166,7 +179,7 @@ impl Replica {
             leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
         });
         if let Err(decline) = taken {
-            self.respond(cx, asker, Err(decline));
+            self.put_off(cx, asker, Some(tag), Err(decline));
         }
     }
 
@@ -235,18 +248,13 @@ impl Replica {
         while self.has_admissible(cx)
             && let Some(((asker, proposal), _loan)) = self.leader_mut().inbox.pop()
         {
-            let tag = proposal.tag();
+            let (tag, waiter) = (proposal.tag(), proposal.waiter());
             let entry = match proposal {
                 Proposal::Command(command) => self.vet_command(cx, command),
                 Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
                     self.vet_push(cx, tag, writer, tables_version, batch, screened)
                 }
             };
-            match (tag, &entry) {
-                (Some(tag), Ok(_)) => self.leader_mut().aging.logged(tag),
-                (Some(tag), Err(_)) => self.leader_mut().aging.turned_away(tag, cx.now),
-                (None, _) => {}
-            }
             match entry {
                 Ok((command, payload)) => {
                     // The answers to all that is let in may be made at once.
@@ -259,12 +267,13 @@ impl Replica {
                         REQUEST_COST_BYTES + command.extra_bytes() + payload.len() + answer_bytes;
                     let index = self.propose(cx, command, payload);
                     let leader = self.leader_mut();
+                    waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
                     leader.majority.send(cx.now, index, cost_bytes);
                     leader.unanswered.push(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += u64::from(tag.is_some());
-                    self.respond(cx, asker, Err(decline));
+                    self.put_off(cx, asker, waiter, Err(decline));
                 }
             }
         }
@@ -276,9 +285,8 @@ impl Replica {
             && let Some(offer) = self.leader_mut().inbox.grant(cx.now, inbox_bounds(cx), &cx.push_reserve)
         {
             cx.cover("an offer is granted");
-            self.leader_mut().aging.turned_away(offer.tag, cx.now);
             let credit_bytes = self.standing_grant(cx, offer.bytes);
-            self.respond(cx, offer.asker, Ok(Answer::Granted { credit_bytes }));
+            self.put_off(cx, offer.asker, Some(offer.tag), Ok(Answer::Granted { credit_bytes }));
         }
     }
 

@@ -9,6 +9,9 @@
 //! its rows, by the entry that refuses it. Any other holds up the age: a second is counted only once the pushes that
 //! came before its end have been answered. A client whose window is full sends no more, so the age stands still for
 //! the pushes behind those too. Under overload it goes slower, but does not stop.
+//!
+//! A second is counted only once the one before it has been applied. So while a log commits nothing, sweeps do not pile
+//! up in it, to be applied ahead of the pushes that have waited for it all that time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +61,7 @@ impl Aging {
         }
     }
 
-    /// The sweep that is due, if any. `unanswered` is since when the leader has held its oldest request.
+    /// The sweep that is due, if any. `age_s` is as applied, and `unanswered` is since when the leader has held its oldest request.
     pub(crate) fn poll(
         &mut self,
         now: Time,
@@ -72,7 +75,7 @@ impl Aging {
             return Some(*last);
         }
         let end = *began + SECOND;
-        if now < end {
+        if now < end || age_s < last.age_s {
             return None;
         }
         self.turned_away.retain(|_, push| now - push.last_seen < RETRY_PATIENCE);
@@ -99,7 +102,16 @@ mod tests {
     }
 
     fn ages(aging: &mut Aging, ms: u64, unanswered_ms: Option<u64>) -> bool {
-        aging.poll(at(ms), 0, 0, unanswered_ms.map(at)).is_some()
+        let applied_s = aging.second.map_or(0, |(last, _)| last.age_s);
+        aging.poll(at(ms), applied_s, 0, unanswered_ms.map(at)).is_some()
+    }
+
+    #[test]
+    fn a_second_is_counted_once_the_one_before_is_applied() {
+        let aging = &mut Aging::default();
+        assert!(!ages(aging, 0, None) && ages(aging, 1000, None));
+        assert_eq!(aging.poll(at(9000), 0, 0, None), None, "sweeps pile up in the log");
+        assert_eq!(aging.poll(at(9000), 1, 0, None).map(|sweep| sweep.age_s), Some(2));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, WriterTag};
+use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, SessionId, WriterTag};
 
 use super::screening::Screened;
 use crate::asker::REQUEST_COST_BYTES;
@@ -31,6 +31,12 @@ impl Proposal {
 
     pub(crate) fn tag(&self) -> Option<PushTag> {
         if let Self::Push { tag, .. } = self { Some(*tag) } else { None }
+    }
+
+    /// The push that waits as long as this does: itself, or the first of a session that has no index yet.
+    pub(crate) fn waiter(&self) -> Option<PushTag> {
+        let &Self::Command(Command::OpenSession { key, .. }) = self else { return self.tag() };
+        Some(PushTag { session: SessionId { index: 0, key }, sequence: 0, answered_below: 0 })
     }
 
     pub(crate) fn cost_bytes(&self) -> usize {

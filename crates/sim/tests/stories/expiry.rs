@@ -116,3 +116,22 @@ fn a_row_outlives_a_leader_that_cannot_commit() {
         },
     );
 }
+
+#[test]
+fn a_row_outlives_a_leader_that_declines_its_pushes() {
+    tell(
+        |_| (),
+        |world| {
+            world.push_alone(TROUBLE);
+            let (mut pusher, nodes) = (Pusher::new(world), cast(world));
+            nodes.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Full));
+            // A sweep finds the disks full. No push is under way that could hold up the age.
+            world.run_for(Duration::from_millis(3200));
+            pusher.push_for(world, TROUBLE);
+            nodes.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+            pusher.push_for(world, TROUBLE);
+            pusher.assert_no_push_is_lost(world);
+            world.add_worker();
+        },
+    );
+}

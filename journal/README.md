@@ -139,3 +139,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
 - [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
 - [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
+- [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)

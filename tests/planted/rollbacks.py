@@ -20,6 +20,24 @@ BUGS = [
         Seeds(OWN_PUSHES, mode="--rollbacks"),
     ),
     Bug(
+        "tables-of-any-map",
+        "A shard takes the tables of a map that does not descend from the one that it has its own from.",
+        [Edit(f"{GROUP}/tables.rs", "Verdict::Contradicted => false", "Verdict::Contradicted => true")],
+        story(
+            "tables", "a_shard_drops_no_table_for_a_catalog_that_has_gone_another_way", "has dropped a table"
+        ),
+    ),
+    Bug(
+        "tables-of-a-forgetful-map",
+        "A shard takes the tables of any map that is too far on to say where it came from.",
+        [Edit(f"{GROUP}/tables.rs", ".is_some_and(|Descent", ".is_none_or(|Descent")],
+        story(
+            "tables",
+            "a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way",
+            "has dropped a table",
+        ),
+    ),
+    Bug(
         "never-halts",
         "A leader that lacks a claim only declines its holder, and serves everybody else.",
         [Edit(ROLLBACKS, "let is_lacking = self.lacks_entry(&loss.claim)", "@ && false")],
@@ -148,7 +166,7 @@ BUGS = [
     Bug(
         "newer-map-ignored",
         "A catalog that has gone back goes on, though nodes hold a newer map.",
-        [Edit(f"{REPLICA}/node/reports.rs", "maps.into_iter()", "@.take(0)")],
+        [Edit(f"{REPLICA}/node/reports.rs", "maps.iter().for_each", "maps.iter().take(0).for_each")],
         story("rollbacks", "the_nodes_halt_a_catalog_that_has_gone_back", "goes unnoticed"),
     ),
     Bug(

@@ -5,7 +5,9 @@ use embedps_table::{Cursor, Sweep, TableChanges, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
-use crate::{Change, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterTag};
+use crate::{
+    Change, Claim, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterTag,
+};
 
 /// One client's stream of pushes to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,7 +81,7 @@ pub enum Command {
         max_refusal_bytes: u32,
     },
     CloseSession(SessionId),
-    /// Brings the shard's tables up to date with the catalog's.
+    /// As [`Command::TablesOf`], from an unknown map. Only in logs of release 0.2.0.
     Tables(TableChanges),
     /// Replaces the group's members. It differs from the last such entry by one member.
     Members {
@@ -107,6 +109,8 @@ pub enum Command {
         op: Box<WriterOp>,
         max_bytes: u32,
     },
+    /// Brings the shard's tables up to date with those of the map that has this claim.
+    TablesOf(Box<Claim>, TableChanges),
 }
 
 /// One entry of a log.
@@ -125,7 +129,9 @@ impl Command {
     pub fn extra_bytes(&self) -> usize {
         match self {
             Self::Noop | Self::Push(_) | Self::Repeat(_) => 0,
-            Self::Tables(changes) => list_bytes(&changes.defined) + list_bytes(&changes.dropped),
+            Self::Tables(changes) | Self::TablesOf(_, changes) => {
+                size_of::<Claim>() + list_bytes(&changes.defined) + list_bytes(&changes.dropped)
+            }
             Self::Members { history, voters, learners } => {
                 list_bytes(&history.replaced) + list_bytes(voters) + list_bytes(learners)
             }

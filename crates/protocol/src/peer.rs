@@ -109,7 +109,8 @@ pub enum Note {
         leads: bool,
     },
     /// To the catalog: asks what it has recorded of these shards, and from their leaders says how far they are.
-    /// `maps` are the claims for this node's map, and for one that a client has shown it.
+    /// `maps` are the claims for this node's map, for others that its shards have their tables from, and for one that a
+    /// client has shown it.
     Report {
         process: u64,
         shards: Vec<(ShardId, Option<Progress>)>,
@@ -119,6 +120,10 @@ pub enum Note {
     Recorded {
         process: u64,
         shards: Vec<(ShardId, Claim)>,
+        /// Of the catalog's map.
+        map: Claim,
+        /// Those of the report's `maps` that came before it.
+        earlier_maps: Vec<Claim>,
     },
     /// Asks for what is newer than the frame's `map_version`.
     WantMap,

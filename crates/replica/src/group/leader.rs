@@ -15,6 +15,7 @@ use embedps_protocol::{
 };
 
 use super::Replica;
+use super::tables::Descent;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::Stalls;
 use crate::context::Context;
@@ -49,6 +50,8 @@ pub(super) struct Leader {
     pub(super) next_sequences: BTreeMap<SessionId, u64>,
     /// The last map whose tables it has put into the log.
     pub(super) proposed_map: Option<Arc<ClusterMap>>,
+    /// See [`super::tables`].
+    pub(super) descent: Option<Descent>,
     /// What is under way to a majority, and to each follower.
     pub(super) majority: Pipe,
     pub(super) followers: Followers,
@@ -72,6 +75,7 @@ impl Leader {
             unanswered: Unanswered::default(),
             next_sequences: BTreeMap::new(),
             proposed_map: None,
+            descent: None,
             majority: Pipe::default(),
             followers: Followers::default(),
             last_handover: now,

@@ -37,6 +37,7 @@ mod state;
 mod status;
 mod stop;
 mod stragglers;
+mod tables;
 mod vetting;
 
 use std::collections::VecDeque;

@@ -60,7 +60,7 @@ impl Replica {
     }
 
     /// Whether the claim says nothing against the applied state.
-    pub(super) fn has_reached(&self, claim: &Claim) -> bool {
+    pub(crate) fn has_reached(&self, claim: &Claim) -> bool {
         !matches!(self.judge(claim), Verdict::Ahead | Verdict::Contradicted)
     }
 

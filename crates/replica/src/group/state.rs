@@ -9,10 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{
-    Answer, Change, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position, PushTag,
-    Refusal, SessionId, WriterTag,
+    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position,
+    PushTag, Refusal, SessionId, WriterTag,
 };
-use embedps_table::{Cursor, TableSet, batch, mix};
+use embedps_table::{Cursor, TableChanges, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
 
 use super::{Replica, Stage};
@@ -45,16 +45,23 @@ pub(super) struct State {
     pub(super) map: Option<Arc<ClusterMap>>,
     /// Likewise.
     pub(super) records: Records,
+    /// Of the map that the tables are from. It is encoded behind the rest, where release 0.2.0 wrote nothing.
+    #[serde(skip)]
+    pub(super) tables_claim: Option<Claim>,
 }
 
 impl State {
     pub(super) fn encode(&self) -> Bytes {
         // A checkpoint's head stays in memory, where it must take no more than its length says.
-        postcard::to_stdvec(self).expect("a Vec accepts every state").into_boxed_slice().into()
+        let bytes = postcard::to_stdvec(&(self, self.tables_claim)).expect("a Vec accepts every state");
+        bytes.into_boxed_slice().into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        let state: Self = postcard::from_bytes(bytes).ok()?;
+        let (mut state, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        if !rest.is_empty() {
+            state.tables_claim = postcard::from_bytes(rest).ok()?;
+        }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
 }
@@ -101,13 +108,8 @@ impl Replica {
                 let page = self.state.writers.apply(index, op, *max_bytes);
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
-            Command::Tables(changes) => {
-                self.state.tables.apply(changes);
-                self.state.writers.follow_tables(&self.state.tables);
-                self.row_work.note_changed_tables();
-                let ticket = self.begin_applying(cx, entry);
-                cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
-            }
+            Command::Tables(changes) => self.apply_tables(cx, entry, changes, None),
+            Command::TablesOf(claim, changes) => self.apply_tables(cx, entry, changes, Some(**claim)),
             Command::Members { .. } => self.apply_members(cx),
             Command::Digest(from) => {
                 self.take_digest(cx, *from);
@@ -192,6 +194,21 @@ impl Replica {
                 Outcome::Other(Answer::SessionEnded { session: tag.session, recovered })
             }
         }
+    }
+
+    fn apply_tables(
+        &mut self,
+        cx: &mut Context,
+        entry: &Entry,
+        changes: &TableChanges,
+        claim: Option<Claim>,
+    ) {
+        self.state.tables.apply(changes);
+        self.state.tables_claim = claim;
+        self.state.writers.follow_tables(&self.state.tables);
+        self.row_work.note_changed_tables();
+        let ticket = self.begin_applying(cx, entry);
+        cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
     }
 
     fn apply_members(&mut self, cx: &mut Context) {

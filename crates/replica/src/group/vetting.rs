@@ -1,34 +1,19 @@
 //! Which entry a leader makes of a push: the push itself, a refusal, or the repeat of an earlier answer. And those that it adds
-//! by itself, for changed tables and for the passing of time.
+//! by itself, for the passing of time.
 //!
 //! Pushes are vetted against the sessions and tables as they will be at the end of the log, so many can be under
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
 
 use bytes::Bytes;
 use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
-use embedps_protocol::{Command, Decline, PushTag, Refusal, SessionId, ShardId, WriterTag};
-use embedps_table::{Sweep, TableSet, batch};
+use embedps_protocol::{Command, CutStep, Decline, PushTag, Refusal, SessionId, ShardId, WriterTag};
+use embedps_table::{Sweep, batch};
 
 use super::Replica;
 use crate::context::Context;
 use crate::push::screening::{self, Screened};
 
 impl Replica {
-    /// A push is checked against the tables, so a change to them enters the log first.
-    pub(super) fn propose_tables(&mut self, cx: &mut Context) {
-        let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
-        if map.tables.version > self.tables_at_end().version {
-            let changes = self.tables_at_end().changes_to(&map.tables);
-            self.leader_mut().proposed_map = Some(map);
-            self.propose(cx, Command::Tables(changes), Bytes::new());
-        }
-    }
-
-    fn tables_at_end(&self) -> &TableSet {
-        let proposed = self.leader.as_ref().and_then(|leader| leader.proposed_map.as_ref());
-        proposed.map_or(&self.state.tables, |map| &map.tables)
-    }
-
     /// No opening may end a session that is new, or still waits for its first turn. Its client would open another and go to
     /// the back of the line, so with more clients than sessions, hardly any would get anything done.
     pub(super) fn vet_command(
@@ -36,6 +21,13 @@ impl Replica {
         cx: &mut Context,
         command: Command,
     ) -> Result<(Command, Bytes), Decline> {
+        // The node has checked these against the tables of its map.
+        if matches!(command, Command::Noop | Command::Cut(CutStep::Take { .. }))
+            && self.shard != ShardId::CATALOG
+            && !cx.map.as_ref().is_some_and(|map| self.has_tables_of(map))
+        {
+            return Err(Decline::Behind);
+        }
         if let (&Command::OpenSession { key, max_sessions, .. }, Some(leader)) = (&command, &mut self.leader)
         {
             // Until the last one is applied, there is no telling whom this one would end.

@@ -126,7 +126,9 @@ impl Node {
                 self.deliver(sender, shard, (from, to), (&lives, claim), body)
             }
             Note::Report { process, shards, maps } => self.handle_report(sender.node, process, shards, maps),
-            Note::Recorded { process, shards } => self.handle_recorded(process, shards),
+            Note::Recorded { process, shards, map, earlier_maps } => {
+                self.handle_recorded(process, shards, map, &earlier_maps)
+            }
             Note::Invite { shard, leader, members } => {
                 self.handle_invite(sender.node, shard, leader, members)
             }

@@ -1,7 +1,7 @@
 //! Carries claims between a node's replicas and the catalog. See [`crate::trust`].
 //!
 //! A map is a claim too, and the catalog is held to it like any group: a node that has a newer map than the catalog
-//! shows that the catalog was rolled back.
+//! shows that the catalog was rolled back. So does a shard that has its tables from such a map.
 
 use embedps_protocol::peer::Note;
 use embedps_protocol::{
@@ -31,13 +31,20 @@ impl Node {
             return;
         }
         let concerned = shards().filter(|(_, replica)| replica.is_leader() || replica.awaits_record());
+        let mut claims = vec![map.claim()];
+        for claim in shards().filter_map(|(_, replica)| replica.open_tables_claim(&map)) {
+            if !claims.contains(&claim) {
+                claims.push(claim);
+            }
+        }
         let shards = concerned.map(|(shard, replica)| (*shard, replica.progress())).collect();
         self.reports
             .shown_map
             .take_if(|claim| !matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted));
-        let own = Loss { claim: map.claim(), holder: Holder::Node(self.cx.address.clone()) };
+        let own =
+            claims.into_iter().map(|claim| Loss { claim, holder: Holder::Node(self.cx.address.clone()) });
         let shown = self.reports.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
-        let maps = [own].into_iter().chain(shown).collect();
+        let maps = own.chain(shown).collect();
         let note = Note::Report { process: self.discovery.process, shards, maps };
         self.discovery.catalog_nodes(&map).for_each(|node| self.cx.send(node, note.clone()));
         self.reports.last_sent = Some(self.cx.now);
@@ -59,10 +66,10 @@ impl Node {
         maps: Vec<Loss>,
     ) {
         self.with(ShardId::CATALOG, |catalog, cx| {
-            maps.into_iter().for_each(|map| catalog.challenge(cx, map))
+            maps.iter().for_each(|map| catalog.challenge(cx, map.clone()))
         });
-        let catalog = self.replicas.get(&ShardId::CATALOG);
-        let Some(records) = catalog.and_then(|catalog| catalog.records(&self.cx)) else { return };
+        let Some(catalog) = self.replicas.get(&ShardId::CATALOG) else { return };
+        let Some((records, map)) = catalog.records(&self.cx).zip(catalog.map()) else { return };
         let count = self.cx.map.as_ref().map_or(0, |map| map.shards.len());
         let shards = shards.into_iter().filter(|(shard, _)| (shard.0 as usize) < count);
         let mut recorded = Vec::new();
@@ -75,15 +82,25 @@ impl Node {
             }
         }
         if !recorded.is_empty() {
-            self.cx.send(from, Note::Recorded { process, shards: recorded });
+            let earlier_maps = maps.iter().map(|it| it.claim).filter(|it| catalog.has_reached(it)).collect();
+            self.cx.send(from, Note::Recorded { process, shards: recorded, map: map.claim(), earlier_maps });
         }
     }
 
     /// An answer to an earlier run of the node may be older than what it lost.
-    pub(super) fn handle_recorded(&mut self, process: u64, shards: Vec<(ShardId, Claim)>) {
+    pub(super) fn handle_recorded(
+        &mut self,
+        process: u64,
+        shards: Vec<(ShardId, Claim)>,
+        map: Claim,
+        earlier_maps: &[Claim],
+    ) {
         if process == self.discovery.process {
             for (shard, recorded) in shards.into_iter().filter(|(shard, _)| *shard != ShardId::CATALOG) {
-                self.with(shard, |replica, cx| replica.handle_recorded(cx, recorded));
+                self.with(shard, |replica, cx| {
+                    replica.handle_descent(earlier_maps, map);
+                    replica.handle_recorded(cx, recorded);
+                });
             }
         }
     }

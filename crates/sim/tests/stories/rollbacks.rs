@@ -23,11 +23,11 @@ fn twelve_nodes(plan: &mut Plan) {
     (plan.nodes, plan.settings.shards) = (12, 4);
 }
 
-fn save(world: &World, nodes: &[usize]) -> Vec<(usize, Image)> {
+pub(crate) fn save(world: &World, nodes: &[usize]) -> Vec<(usize, Image)> {
     nodes.iter().map(|node| (*node, world.snapshot(*node))).collect()
 }
 
-fn reboot_onto(world: &mut World, disks: Vec<(usize, Image)>) {
+pub(crate) fn reboot_onto(world: &mut World, disks: Vec<(usize, Image)>) {
     let nodes: Vec<_> = disks.iter().map(|(node, _)| *node).collect();
     for (node, image) in disks {
         world.roll_back(node, image);
@@ -36,12 +36,12 @@ fn reboot_onto(world: &mut World, disks: Vec<(usize, Image)>) {
     nodes.into_iter().for_each(|node| world.start(node));
 }
 
-fn has_halted(world: &World, shard: ShardId) -> bool {
+pub(crate) fn has_halted(world: &World, shard: ShardId) -> bool {
     world.status().unwrap().groups().any(|group| group.id == shard && group.halted)
 }
 
 /// Keeps the workers and their claims away from these nodes.
-fn hide_from_workers(world: &mut World, nodes: &[usize]) -> embedps_sim::Cut {
+pub(crate) fn hide_from_workers(world: &mut World, nodes: &[usize]) -> embedps_sim::Cut {
     let (workers, nodes): (Vec<_>, Vec<_>) =
         ((0..10).map(Host::Worker).collect(), nodes.iter().copied().map(Host::Node).collect());
     world.cut(&workers, &nodes, true, None)

@@ -13,7 +13,7 @@ use embedps_table::{Cursor, Init, Optimizer, TableId, TableSpec};
 use crate::{SHARD, cast, tell};
 
 /// Asks the group's leader until it answers.
-fn insist(world: &mut World, group: ShardId, op: &Op) -> Answer {
+pub(crate) fn insist(world: &mut World, group: ShardId, op: &Op) -> Answer {
     for _ in 0..200 {
         if let Some(Ok(answer)) = world.leader(group).and_then(|leader| world.ask(leader, op.clone())) {
             return answer;

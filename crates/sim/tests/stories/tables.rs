@@ -1,0 +1,122 @@
+//! A shard takes its tables only from a map that descends from the one that gave it those that it has.
+
+use embedps_protocol::{Answer, Op, ShardId};
+use embedps_sim::{Plan, World, ms};
+use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec};
+
+use crate::rollbacks::{has_halted, hide_from_workers, reboot_onto, save};
+use crate::snapshots::insist;
+use crate::tell;
+
+/// More than a map remembers.
+const MANY_REIGNS: usize = 40;
+
+fn five_nodes(plan: &mut Plan) {
+    (plan.nodes, plan.settings.shards, plan.settings.grace) = (5, 10, ms(3_600_000));
+}
+
+fn create(world: &mut World, name: &str) -> Table {
+    let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+    match insist(world, ShardId::CATALOG, &Op::CreateTable { name: name.into(), spec }) {
+        Answer::Table { table, .. } => *table,
+        other => panic!("no table is made: {other:?}"),
+    }
+}
+
+fn await_tables(world: &mut World, shard: ShardId) {
+    let tables_version = world.map().unwrap().tables.version;
+    insist(world, shard, &Op::AwaitTables { shard, tables_version });
+}
+
+fn has_table(world: &mut World, shard: ShardId, table: &Table) -> bool {
+    let from = Cursor { table: table.id, hash: 0 };
+    let answer = insist(world, shard, &Op::Scan { shard, claims: [].into(), from, cut: None });
+    !matches!(answer, Answer::Refused(_))
+}
+
+/// Each of the catalog's next leaders changes the map.
+fn pass_reigns(world: &mut World, reigns: usize) {
+    for nth in 0..reigns {
+        create(world, &format!("of reign {nth}"));
+        let leader = world.leader(ShardId::CATALOG).expect("it has just answered");
+        world.crash(leader);
+        world.start(leader);
+    }
+}
+
+/// The nodes outside the catalog, and the shards that have their majority there.
+fn apart_from_the_catalog(world: &World) -> (Vec<usize>, Vec<ShardId>) {
+    let catalog = world.voters(ShardId::CATALOG);
+    let others: Vec<_> = (0..5).filter(|node| !catalog.contains(node)).collect();
+    let mut shards = world.shards();
+    shards.retain(|shard| others.iter().all(|node| world.voters(*shard).contains(node)));
+    assert!(!shards.is_empty());
+    (others, shards)
+}
+
+/// The catalog goes back to before a table, and goes its own way for so many reigns.
+fn go_another_way(world: &mut World, reigns: usize) {
+    let (catalog, (others, sound)) = (world.voters(ShardId::CATALOG), apart_from_the_catalog(world));
+    let disks = save(world, &catalog);
+    let table = create(world, "forgotten");
+    sound.iter().for_each(|shard| await_tables(world, *shard));
+    let true_map = world.map().unwrap();
+
+    hide_from_workers(world, &[0, 1, 2, 3, 4]);
+    world.expect_rollback(false);
+    others.iter().for_each(|node| world.crash(*node));
+    reboot_onto(world, disks);
+    for nth in 0.. {
+        let map = world.map().unwrap();
+        if map.version > true_map.version && map.tables.version > true_map.tables.version {
+            break;
+        }
+        create(world, &format!("new {nth}"));
+    }
+    pass_reigns(world, reigns);
+
+    others.iter().for_each(|node| world.start(*node));
+    world.run_for(ms(10_000));
+    // Each of the two is away in turn, so that the lead goes round.
+    for node in others {
+        world.crash(node);
+        world.run_for(ms(2000));
+        world.start(node);
+        world.run_for(ms(5000));
+    }
+    assert!(sound.iter().all(|shard| has_table(world, *shard, &table)), "a sound shard has dropped a table");
+    assert!(has_halted(world, ShardId::CATALOG), "the loss goes unnoticed");
+
+    world.see_rollback_through();
+    let later = create(world, "later");
+    for shard in sound {
+        await_tables(world, shard);
+        assert!(has_table(world, shard, &later));
+    }
+}
+
+#[test]
+fn a_shard_drops_no_table_for_a_catalog_that_has_gone_another_way() {
+    tell(five_nodes, |world| go_another_way(world, 0));
+}
+
+#[test]
+fn a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way() {
+    tell(five_nodes, |world| go_another_way(world, MANY_REIGNS));
+}
+
+#[test]
+fn a_shard_that_has_missed_more_reigns_than_a_map_remembers_takes_its_tables() {
+    tell(five_nodes, |world| {
+        let (others, shards) = apart_from_the_catalog(world);
+        let dropped = create(world, "dropped");
+        await_tables(world, shards[0]);
+        others.iter().for_each(|node| world.crash(*node));
+        insist(world, ShardId::CATALOG, &Op::DropTable { id: dropped.id });
+        pass_reigns(world, MANY_REIGNS);
+        let new = create(world, "new");
+        others.iter().for_each(|node| world.start(*node));
+        await_tables(world, shards[0]);
+        assert!(has_table(world, shards[0], &new) && !has_table(world, shards[0], &dropped));
+    });
+}

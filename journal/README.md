@@ -140,3 +140,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
 - [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
 - [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
+- [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
+- [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
+- [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
+- [198: One dead writer made every snapshot useless for a new cluster](198-unknown-positions.md)
+- [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
+- [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
+- [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)

@@ -380,16 +380,20 @@ def test_positions_that_differ_fit_only_their_own_cluster(
         table, ones = worker.table("t", 1), -np.ones((len(IDS), 1), np.float32)
         for batch in range(2):
             table.push(IDS, ones, batch=batch)
-            worker.snapshot(tmp_path, part=(batch, 2)).result(PATIENCE_S)
+            worker.snapshot(tmp_path, "torn", part=(batch, 2)).result(PATIENCE_S)
         table.push(IDS, ones, batch=2)
         worker.restore(tmp_path)
         assert counts(table) == {1, 2} and worker.resume(table) == 1
         table.push(IDS, ones, batch=1).result(PATIENCE_S)
         assert counts(table) == {2}
-    with start_cluster(1, shards=2, replicas=1).connect() as other:
-        with pytest.raises(embedps.SnapshotError, match='disagree on the position of writer "w"'):
-            other.restore(tmp_path)
-        assert other.tables() == {}
+    with embedps.connect(start_cluster(1, shards=2, replicas=1).address, PATIENCE_S, writer="w") as other:
+        other.restore(tmp_path)
+        table = other.table("t")
+        with pytest.raises(embedps.Error, match='writer "w" cannot go on'):
+            other.resume(table)
+        with pytest.raises(embedps.Error, match='writer "w" cannot go on'):
+            table.push(IDS, ones, batch=1)
+        assert counts(table) == {1, 2}
 
 
 def flip(file: Path) -> None:

@@ -88,7 +88,9 @@ def tell(stack: ExitStack) -> None:
 
     print("Monday: train from the stream, and serve.")
     with running(*worker(0)) as first:
-        wait_for(lambda: trainers.writers().get("clicks-0", {}).get("videos", 0) >= 50, "the first batches")
+        wait_for(
+            lambda: (trainers.writers().get("clicks-0", {}).get("videos") or 0) >= 50, "the first batches"
+        )
         first.kill()
     print("  the worker is killed")
     wait_for(lambda: "videos" in rankers.tables(), "the follower")

@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
-from embedps._errors import Error, TableConflict
+from embedps._errors import Error, TableConflict, TableNotFound
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location, restore, snapshot
 from embedps._table import Pull, Table, _native_table, push, renew
@@ -192,6 +192,8 @@ class Client:
         Raises:
             Fenced: The client no longer holds its writer's name.
             ShardUnavailable: Some shards did not answer within `timeout` seconds.
+            TableNotFound: A table has been dropped, even if another now has its name.
+            Error: A restore has left the position unknown. It stays so until `forget_writer`.
 
         Examples:
             >>> for restart in range(2):
@@ -213,7 +215,8 @@ class Client:
         # That is also the answer for a table that has been replaced, whose positions went with it.
         if batch == 0:
             for table in tables:
-                self.table(table.name, timeout=left_s)
+                if not self.table(table.name, timeout=left_s)._native.shares_origin(table._native):
+                    raise TableNotFound(f"table {table.name!r} has been dropped; open it again by its name")
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=left_s)
         self._connection.resumes += 1
@@ -232,8 +235,11 @@ class Client:
         finally:
             self._connection.batch = outer
 
-    def writers(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, dict[str, int]]:
-        """Returns all writers by name. Each has, by the name of a table, what `resume` would return."""
+    def writers(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, dict[str, int | None]]:
+        """Returns all writers by name. Each has, by the name of a table, what `resume` would return.
+
+        That is `None` where a restore has left the position unknown.
+        """
         return self._connection.native.writers(as_seconds(timeout))
 
     def forget_writer(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
@@ -281,11 +287,13 @@ class Client:
             path: An empty or new folder, or "s3://bucket/prefix".
             metadata: Anything that `json.dumps` takes, for `restore` to return. The default is `{}`.
             tables: The default is all.
-            part: `(i, n)` cuts and writes only share i of n of the shards. Give all n the same metadata.
+            part: `(i, n)` cuts and writes only share i of n of the shards. Give all n the same metadata,
+                and have them name the step: nothing else tells these parts from an earlier attempt's.
             timeout: How long a shard may fail to serve, not how long the whole may take.
 
         Raises:
             SnapshotError: From this call or from the handle. The folder then has no finished snapshot of it.
+            ValueError: There are several parts, and no metadata.
         """
         return snapshot(self._connection, path, metadata, tables, part, as_seconds(timeout))
 
@@ -295,6 +303,9 @@ class Client:
         Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
         tables. Those of other clients do so for pulls, and raise `TableRestored` for pushes. It needs the
         cluster's secret, and memory for the old tables and the restored ones together.
+
+        If the snapshot is of another cluster, and its shards disagree on a writer's position, a warning names
+        that writer. Its `resume` and its batches then fail until it is forgotten.
 
         Args:
             timeout: How long a shard may fail to serve, not how long the whole may take.

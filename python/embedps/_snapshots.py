@@ -75,7 +75,9 @@ def restore(connection: Connection, path: Location, timeout: float) -> Any:
         transfer.cancel()
         raise
     assert restored is not None
-    metadata, tables = restored
+    metadata, tables, warnings = restored
+    for warning in warnings:
+        print(f"embedps: WARNING: {warning}", file=sys.stderr, flush=True)
     for table in tables:
         renew(connection, table)
     return json.loads(metadata)

@@ -5,6 +5,8 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 STEPS = "crates/protocol/src/snapshot.rs"
 RESTORE = "crates/export/src/restore.rs"
 POSITIONS = "crates/export/src/positions.rs"
+PUBLISH = "crates/export/src/publish.rs"
+WRITERS = f"{REPLICA}/push/writers.rs"
 AS_THEY_WERE = RustTest("crates/table/tests/frozen.rs", "frozen_rows_are_read_as_they_were", "have changed")
 RECOVERED = "test_a_restore_fails_if_a_shard_is_recovered_after_its_last_rows"
 DAMAGED = "test_an_unfinished_or_damaged_export_is_refused_before_anything_changes"
@@ -42,14 +44,46 @@ BUGS = [
     Bug(
         "parts-of-two-snapshots",
         "Parts with different metadata are restored as one snapshot.",
-        [Edit(RESTORE, "part.about.notes == first.about.notes", "@ || true")],
+        [Edit(RESTORE, "part.about.notes.is_like(&first.about.notes)", "@ || true")],
         RustTest(RESTORE, "parts_with_different_notes_are_not_one_snapshot", "taken for one"),
     ),
     Bug(
         "positions-of-any-shard",
         "Rows are dealt out anew though their shards hold different batches.",
-        [Edit(POSITIONS, "if find(one) != find(other)", "@ && false")],
+        [Edit(POSITIONS, "all.len() == 1", "@ || true")],
         RustTest(POSITIONS, "positions_that_differ_go_back_only_to_their_own_shards", "pass for agreeing"),
+    ),
+    Bug(
+        "unknown-position-skips",
+        "A shard reports a writer's batches as saved though a restore has left its position unknown.",
+        [Edit(WRITERS, "Batch::UNKNOWN_POSITION => return Err(Refusal::UnknownPosition),", "")],
+        RustTest(
+            WRITERS,
+            "no_batch_is_taken_or_skipped_at_an_unknown_position_until_the_writer_is_forgotten",
+            "passes for saved",
+        ),
+    ),
+    Bug(
+        "stranger-part-published",
+        "A part is published though it does not belong with the others in its folder.",
+        [Edit(PUBLISH, "self.join(manifest).await?;", "")],
+        RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
+    ),
+    Bug(
+        "import-outlives-recover",
+        "An import reports success though a shard has lost some of its rows.",
+        [
+            Edit(
+                "crates/export/src/import.rs",
+                "histories.check(job.admin, job.patience).await?;",
+                "drop(histories);",
+            )
+        ],
+        PythonTest(
+            "tests/test_backups.py",
+            "test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows",
+            "rows are missing",
+        ),
     ),
     Bug(
         "staged-table-shows",

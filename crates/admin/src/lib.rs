@@ -9,6 +9,7 @@ mod caller;
 mod catalog;
 mod feed;
 mod group;
+mod histories;
 mod init;
 mod lately;
 mod outliers;
@@ -30,6 +31,7 @@ use embedps_net::Credentials;
 use embedps_protocol::{Address, NodeReport, Refusal, ShardId};
 
 pub use feed::{Feed, FeedPage, FeedRequest};
+pub use histories::Histories;
 pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
 pub use plan::{Force, RecoveryPlan, Restart, Source};

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{
-    ClusterMap, HistoryId, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState,
-};
+use embedps_protocol::{ClusterMap, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState};
 use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -13,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::ask::SLOW;
 use crate::caller::Caller;
 use crate::scan::{saved, writer_page};
-use crate::{Admin, Error, MIN_PATIENCE, PARALLEL_REQUESTS, Survey};
+use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS, Survey};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
@@ -28,8 +26,8 @@ pub struct Staged<'a> {
     admin: &'a Admin,
     key: u64,
     map: Arc<ClusterMap>,
-    /// Of each shard, before anything was loaded.
-    histories: Vec<HistoryId>,
+    /// Before anything was loaded.
+    histories: Histories,
     patience: Duration,
 }
 
@@ -43,7 +41,7 @@ impl Admin {
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
         let map = self.latest_map_within(known, patience).await?;
-        let histories = self.histories(&map, patience).await?;
+        let histories = self.histories(map.clone(), patience).await?;
         let (key, deadline) = (embedps_net::random(), Instant::now() + patience);
         let mut staged = Staged { admin: self, key, map, histories, patience };
         while staged.tables().next().is_none() {
@@ -55,13 +53,6 @@ impl Admin {
             staged.map = self.latest_map_within(staged.map.clone(), patience).await?;
         }
         Ok(staged)
-    }
-
-    /// Asks the shards, because one that has been recovered serves before the map says so.
-    async fn histories(&self, map: &Arc<ClusterMap>, patience: Duration) -> Result<Vec<HistoryId>, Error> {
-        let asks = stream::iter(map.shard_ids())
-            .map(async |shard| Ok(self.scan(map.clone(), shard, patience).await?.history()));
-        asks.buffered(PARALLEL_REQUESTS).try_collect().await
     }
 }
 
@@ -118,13 +109,7 @@ impl Staged<'_> {
 
     /// Fails if a shard has been recovered since the tables were staged, and so may have lost what it was given.
     pub async fn check_histories(&self) -> Result<(), Error> {
-        let present = self.admin.histories(&self.map, self.patience).await?;
-        match present.iter().zip(&self.histories).position(|(now, then)| now != then) {
-            None => Ok(()),
-            Some(shard) => Err(Error::Invalid(format!(
-                "shard {shard} has been through an `embedps recover`, and may have lost some of the snapshot's rows"
-            ))),
-        }
+        self.histories.check(self.admin, self.patience).await
     }
 
     /// Tells the catalog, for as long as it is awaited, that the tables are still wanted.
@@ -148,7 +133,17 @@ impl Staged<'_> {
         // From here on, giving up leaves the caller in doubt, which is worse than being late.
         self.patience = self.patience.max(SLOW);
         self.tell(Some(RestoreStep::Finish { key: self.key })).await?;
+        self.placed().await
+    }
+
+    /// Those of the tables that the catalog now has in place, or `None` if it has none.
+    pub async fn placed(&self) -> Result<Option<Vec<Table>>, Error> {
         let map = self.admin.latest_map_within(self.map.clone(), self.patience).await?;
+        if map.tables.staged_by(self.key).next().is_some() {
+            return Err(Error::Invalid(
+                "the catalog has lost the last step, as in an `embedps recover`".into(),
+            ));
+        }
         // Somebody may have dropped one since.
         let placed: Vec<_> = self.tables().filter_map(|table| map.tables.get(table.id)).cloned().collect();
         Ok(Some(placed).filter(|placed| !placed.is_empty()))

@@ -46,7 +46,7 @@ pub(crate) struct Snapshot {
     /// The tables' names [default: all]
     #[arg(value_name = "TABLE")]
     tables: Vec<String>,
-    /// What `restore` is to print, such as the offset in a stream. All parts must be given the same
+    /// What `restore` is to print, such as the offset in a stream. With --part it must name the step, alike for all parts
     #[arg(long, value_name = "JSON", default_value = "{}")]
     metadata: String,
 }
@@ -92,7 +92,8 @@ pub(crate) async fn snapshot(Snapshot { share, transfer, tables, metadata }: Sna
 }
 
 pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
-    let report = |Restored { metadata, tables, rows }| {
+    let report = |Restored { metadata, tables, rows, warnings }| {
+        warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
         metadata
     };

@@ -45,6 +45,8 @@ pub enum Error {
     /// The client was this writer.
     #[error("writer {0:?} is fenced: {fenced}", fenced = Refusal::Fenced)]
     Fenced(Arc<str>),
+    #[error("writer {writer:?} cannot go on in table {table:?}: {why}", why = Refusal::UnknownPosition)]
+    UnknownPosition { writer: Arc<str>, table: String },
 }
 
 impl Error {

@@ -95,14 +95,19 @@ impl Folder {
         }
     }
 
+    /// Deletes a file, unless somebody else has done so.
+    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+        match self.store.delete(&self.child(name)?).await {
+            Err(Error::NotFound { .. }) => Ok(()),
+            other => other.with_context(|| format!("cannot delete {name} in {}", self.location)),
+        }
+    }
+
     /// Deletes the files with such names, and those that an interrupted write has left under such a name.
     pub(crate) async fn delete_all(&self, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
         let failed = |name: &str| format!("cannot delete {name} in {}", self.location);
         for name in self.list().await?.keys().filter(|name| is_doomed(name)) {
-            match self.store.delete(&self.child(name)?).await {
-                Err(Error::NotFound { .. }) => {}
-                other => other.with_context(|| failed(name))?,
-            }
+            self.delete(name).await?;
         }
         // The store hides the latter from its list, but readers of Parquet would stumble on them.
         for file in self.local.iter().flat_map(std::fs::read_dir).flatten().flatten() {

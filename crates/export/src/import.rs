@@ -1,6 +1,7 @@
 //! Assigns the rows of an export, or of plain files of IDs and vectors, to a table.
 //!
-//! Nothing is changed before this part's files have all been read once and found sound.
+//! Nothing is changed before this part's files have all been read once and found sound. It succeeds only if no
+//! `embedps recover` can have lost any of its rows meanwhile.
 
 use std::io::Seek;
 use std::mem::discriminant;
@@ -68,8 +69,18 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
 
     let state = if keeps_state { spec.whole_row_floats() - spec.dim } else { 0 };
     let widths = Widths { vector: spec.dim as usize, state: state as usize };
-    let loading = load(job, &folder, &sources, &table, widths, rows).await;
-    loading.context("the import is incomplete, and can be run again")?;
+    let loading = async {
+        let histories = job.admin.histories(job.client.map(), job.patience).await?;
+        load(job, &folder, &sources, &table, widths, rows).await?;
+        histories.check(job.admin, job.patience).await?;
+        let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
+        ensure!(
+            is_there,
+            "table {name:?} has meanwhile been dropped, restored, or lost in an `embedps recover`"
+        );
+        Ok(())
+    };
+    loading.await.context("the import is incomplete, and can be run again")?;
     let state = if keeps_state { "" } else { ", without optimizer state" };
     let rate = exported_lr.filter(|lr| *lr != table.lr).map(|lr| {
         format!(" It keeps its learning rate of {}; --restore-lr would set the export's, {lr}.", table.lr)
@@ -179,5 +190,10 @@ pub(crate) async fn load(
         };
         try_join(async { reading.await? }, assigning).await.map(drop)
     });
-    loads.buffer_unordered(PARALLEL_FILES).try_collect().await
+    loads.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+    ensure!(
+        job.client.losses().take().is_empty(),
+        "a shard has lost some of the rows in an `embedps recover`"
+    );
+    Ok(())
 }

@@ -6,11 +6,13 @@
 //!
 //! `embedps snapshot` and `embedps restore` use the same files, for several tables as they were at one moment.
 
+mod claim;
 mod columns;
 mod export;
 mod folder;
 mod import;
 mod manifest;
+mod notes;
 mod positions;
 mod publish;
 mod restore;
@@ -27,8 +29,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::export::export;
 pub use self::import::import;
+pub use self::notes::{NoStep, Notes};
 pub use self::restore::{NOTHING_RESTORED, Restored, restore, snapshot_notes};
-pub use self::snapshot::{Notes, snapshot};
+pub use self::snapshot::snapshot;
 
 /// Shards or files that are worked on at once. Each holds the rows of two files in memory, twice over at most.
 const PARALLEL_FILES: usize = 4;

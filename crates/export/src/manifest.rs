@@ -13,12 +13,15 @@ use sha2::{Digest, Sha256};
 
 use crate::Part;
 use crate::folder::Folder;
+use crate::notes::Notes;
 use crate::snapshot::Snapshot;
 
 /// Grows when an older program would misread an export.
 const FORMAT: u32 = 1;
 /// Readers of Parquet folders pass over names that start with an underscore.
-const MANIFEST_PREFIX: &str = "_manifest-";
+pub(crate) const MANIFEST_PREFIX: &str = "_manifest-";
+/// Says what the folder is for, until it has a manifest. See [`crate::claim`].
+pub(crate) const CLAIM_NAME: &str = "_claim.json";
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 const ROWS_PREFIX: &str = "rows-";
@@ -33,6 +36,11 @@ pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
     type Other: Subject;
     /// What to tell someone who has taken it for the other.
     const IF_MISTAKEN: &str;
+
+    /// What its caller has given, and must give to all parts.
+    fn notes(&self) -> Option<&Notes> {
+        None
+    }
 }
 
 /// A table, and so the subject of an export.
@@ -63,7 +71,7 @@ pub(crate) struct Manifest<T> {
     pub(crate) source: String,
     #[serde(flatten)]
     pub(crate) about: T,
-    part: Part,
+    pub(crate) part: Part,
     pub(crate) files: Vec<Listed>,
     /// Of the manifest's compact JSON, with this empty.
     sha256: String,
@@ -107,7 +115,7 @@ impl Part {
             .iter()
             .find_map(|it| name.strip_prefix(it));
         let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
-        count == Some(&self.count.to_string())
+        name == CLAIM_NAME || count == Some(&self.count.to_string())
     }
 }
 

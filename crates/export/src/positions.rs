@@ -1,17 +1,19 @@
 //! The writers' positions in a snapshot, and which of them each shard gets in a restore.
 //!
 //! A position says which batches one shard's rows hold. Where the rows of several shards are dealt out anew, it is true
-//! of the result only if they all had the same.
+//! of the result only if they all had the same. Otherwise it becomes *unknown*: the rows are restored, and the writer can
+//! neither resume nor push a batch until it is forgotten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
-use embedps_protocol::{ShardId, WriterState};
+use embedps_protocol::{Batch, ShardId, WriterState};
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
-/// By the names of table and writer, the next batch. One that is not listed is 0.
-type Positions = BTreeMap<String, BTreeMap<String, u64>>;
+/// By the names of table and writer, the next batch. One that is not listed is 0, and `None` is unknown.
+type Positions = BTreeMap<String, BTreeMap<String, Option<u64>>>;
+/// By the name of a writer, the positions that shards had in the tables where they disagreed.
+pub(crate) type Disputes = BTreeMap<String, BTreeSet<u64>>;
 
 /// Shards with equal positions share an item, so there is only one after a barrier.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,7 +31,8 @@ impl ShardPositions {
         for WriterState { name, positions: own, .. } in writers {
             for (id, position) in own {
                 if let Ok(at) = tables.binary_search_by_key(id, |table| table.id) {
-                    positions.entry(tables[at].name.clone()).or_default().insert(name.to_string(), *position);
+                    let position = Some(*position).filter(|it| *it != Batch::UNKNOWN_POSITION);
+                    positions.entry(tables[at].name.clone()).or_default().insert(name.to_string(), position);
                 }
             }
         }
@@ -49,30 +52,51 @@ impl ShardPositions {
         }
     }
 
-    /// Fails unless the positions hold however the rows are divided into shards.
-    pub(crate) fn check_agreement(&self) -> Result<()> {
-        let [one, other, ..] = &self.0[..] else { return Ok(()) };
-        for (table, writers) in one.positions.iter().chain(&other.positions) {
-            for writer in writers.keys() {
-                let find =
-                    |it: &Alike| it.positions.get(table).and_then(|all| all.get(writer)).map_or(0, |at| *at);
-                let describe =
-                    |it: &Alike| format!("{} on shard {}", find(it), it.shards.first().unwrap_or(&0));
-                if find(one) != find(other) {
-                    bail!(
-                        "the snapshot's shards disagree on the position of writer {writer:?} in table {table:?}, which is \
-                         {} and {}, so it fits only the cluster that it was taken of. Take one while the writers have \
-                         flushed and wait",
-                        describe(one),
-                        describe(other)
-                    );
-                }
+    /// Leaves what holds however the rows are divided into shards: a position on which they disagree becomes unknown.
+    pub(crate) fn keep_only_agreed(&mut self) -> Disputes {
+        let (mut agreed, mut disputes) = (Positions::new(), Disputes::new());
+        for (table, writers) in self.0.iter().flat_map(|alike| &alike.positions) {
+            let agreed = agreed.entry(table.clone()).or_default();
+            for (writer, position) in writers {
+                agreed.entry(writer.clone()).or_insert_with(|| {
+                    let find = |it: &Alike| it.positions.get(table)?.get(writer).copied();
+                    let all: BTreeSet<_> = self.0.iter().map(|it| find(it).unwrap_or(Some(0))).collect();
+                    if all.len() > 1 && !all.contains(&None) {
+                        disputes.entry(writer.clone()).or_default().extend(all.iter().flatten());
+                    }
+                    position.filter(|_| all.len() == 1)
+                });
             }
         }
-        Ok(())
+        self.0 = vec![Alike { shards: Vec::new(), positions: agreed }];
+        disputes
     }
 
-    /// Those for one shard of these tables. Unless [all agree](Self::check_agreement), it must be the snapshot's own shard.
+    /// One for each writer with an unknown position.
+    pub(crate) fn warnings(&self, disputes: &Disputes) -> Vec<String> {
+        let mut unknown = BTreeMap::<_, BTreeSet<_>>::new();
+        for (table, writers) in self.0.iter().flat_map(|alike| &alike.positions) {
+            for (writer, _) in writers.iter().filter(|(_, position)| position.is_none()) {
+                unknown.entry(writer).or_default().insert(format!("table {table:?}"));
+            }
+        }
+        let warn = |(writer, tables): (&String, BTreeSet<String>)| {
+            let why = match disputes.get(writer).and_then(|all| all.first().zip(all.last())) {
+                Some((least, most)) => {
+                    format!("the snapshot's shards disagree on it, from {least} to {most}")
+                }
+                None => "it was so when the snapshot was taken".into(),
+            };
+            format!(
+                "the position of writer {writer:?} is unknown ({}): {why}. Its resume() and its batches fail until \
+                 forget_writer() is called for it; batches that it pushes again after that may count twice",
+                embedps_client::abridge(&Vec::from_iter(tables))
+            )
+        };
+        unknown.into_iter().map(warn).collect()
+    }
+
+    /// Those for one shard of these tables. Unless [all agree](Self::keep_only_agreed), it must be the snapshot's own shard.
     pub(crate) fn of<'a>(&self, shard: ShardId, tables: impl Iterator<Item = &'a Table>) -> Vec<WriterState> {
         let alike = self.0.iter().find(|alike| alike.shards.contains(&shard.0)).or(self.0.first());
         let mut states = Vec::new();
@@ -83,7 +107,7 @@ impl ShardPositions {
                 states.push(WriterState {
                     name: (**name).into(),
                     holder: None,
-                    positions: vec![(table.id, *position)],
+                    positions: vec![(table.id, position.unwrap_or(Batch::UNKNOWN_POSITION))],
                 });
             }
         }
@@ -104,16 +128,24 @@ mod tests {
         let at = |position| {
             vec![WriterState { name: "w".into(), holder: None, positions: vec![(TableId(1), position)] }]
         };
-        for other in [at(6), Vec::new()] {
+        let elsewhere = |parts: &[ShardPositions]| {
+            let mut all = ShardPositions::merge(parts.iter());
+            let disputes = all.keep_only_agreed();
+            (all.of(ShardId(9), tables.iter()), all.warnings(&disputes).len())
+        };
+        for other in [at(6), Vec::new(), at(Batch::UNKNOWN_POSITION)] {
             let mut parts = [ShardPositions::default(), ShardPositions::default()];
             parts[0].add(ShardId(0), &at(5), &tables);
             parts[1].add(ShardId(1), &at(5), &tables);
-            let all = ShardPositions::merge(parts.iter());
-            assert!(all.check_agreement().is_ok() && all.of(ShardId(9), tables.iter()) == at(5));
+            assert_eq!(elsewhere(&parts), (at(5), 0));
 
             parts[0].add(ShardId(2), &other, &tables);
+            assert_eq!(
+                elsewhere(&parts),
+                (at(Batch::UNKNOWN_POSITION), 1),
+                "shards that differ pass for agreeing"
+            );
             let all = ShardPositions::merge(parts.iter());
-            assert!(all.check_agreement().is_err(), "shards that differ pass for agreeing");
             assert_eq!([1, 2].map(|shard| all.of(ShardId(shard), tables.iter())), [at(5), other]);
         }
     }

@@ -7,13 +7,16 @@
 //!
 //! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
 //! missing is the first one.
+//!
+//! Only a manifest that agrees with the folder's [claim](crate::claim) is offered.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::claim::Claim;
 use crate::folder::Folder;
-use crate::manifest::{Listed, Manifest, Subject, sha256};
+use crate::manifest::{CLAIM_NAME, Listed, Manifest, Subject, sha256};
 use crate::{PARALLEL_FILES, Part};
 
 /// One part's files in a folder.
@@ -34,7 +37,12 @@ impl Publisher<'_> {
         if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
             bail!("{location} holds {name}, which is not of this {noun}; name an empty folder");
         }
-        Ok(present.contains_key(&part.choice_name()))
+        let is_chosen = present.contains_key(&part.choice_name());
+        // A choice of version 0.2.0 was made without a claim.
+        if is_chosen && let Ok(chosen) = Manifest::<T>::read_part(self.folder, &part.choice_name()).await {
+            self.join(&chosen).await?;
+        }
+        Ok(is_chosen)
     }
 
     /// A draft is named for its contents, so no run can spoil another's.
@@ -44,7 +52,25 @@ impl Publisher<'_> {
 
     /// It is chosen unless another has been. All its files must have been drafted.
     pub(crate) async fn offer(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
+        self.join(manifest).await?;
         self.folder.create(&self.part.choice_name(), manifest.encode()?).await
+    }
+
+    /// Fails unless the manifest belongs with all others that are or ever will be in the folder.
+    async fn join<T: Subject>(&self, manifest: &Manifest<T>) -> Result<()> {
+        let (Self { folder, part }, ours) = (self, Claim::of(manifest));
+        let holding = ours.make::<T>(folder).await?;
+        // Otherwise the drafts may also be those of a run that does belong here.
+        if holding.parts != part.count {
+            let _ = folder.delete_all(|name| name.starts_with(&part.draft_prefix())).await;
+        }
+        ours.check(&holding).map_err(|why| {
+            anyhow!(
+                "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder",
+                T::NOUN,
+                folder.location
+            )
+        })
     }
 
     /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
@@ -63,10 +89,12 @@ impl Publisher<'_> {
         Manifest::read_part(folder, &part.manifest_name()).await
     }
 
-    /// Deletes the choice and all runs' drafts. The part must be finished.
+    /// Deletes the claim, the choice and all runs' drafts. The part must be finished.
     pub(crate) async fn tidy(&self) -> Result<()> {
         let (drafts, choice) = (self.part.draft_prefix(), self.part.choice_name());
-        self.folder.delete_all(|name| name.starts_with(&drafts) || name.starts_with(&choice)).await
+        let is_spent =
+            |name: &str| name == CLAIM_NAME || name.starts_with(&drafts) || name.starts_with(&choice);
+        self.folder.delete_all(is_spent).await
     }
 
     pub(crate) async fn is_finished(&self) -> Result<bool> {
@@ -101,18 +129,41 @@ mod tests {
 
     /// Drafts one file, and offers its manifest.
     async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest<Described> {
+        let manifest = draft(publisher, "source", rows).await;
+        publisher.offer(&manifest).await.unwrap();
+        manifest
+    }
+
+    async fn draft(publisher: &Publisher<'_>, source: &str, rows: &'static str) -> Manifest<Described> {
         let (name, sha256) = (publisher.part.rows_prefix() + "0", sha256(rows.as_bytes()).unwrap());
         let file = Listed { name, table: None, rows: 1, bytes: rows.len() as u64, sha256 };
         publisher.draft(&file, rows.into()).await.unwrap();
         let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-        let manifest = Manifest::new(
-            "source".into(),
-            Described::new(&Table::new(TableId(1), "t".into(), spec)),
-            publisher.part,
-            vec![file],
+        let table = Described::new(&Table::new(TableId(1), "t".into(), spec));
+        Manifest::new(source.into(), table, publisher.part, vec![file])
+    }
+
+    #[tokio::test]
+    async fn only_parts_that_agree_with_the_first_offer_are_offered() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+        let publisher = |part: &str| Publisher { folder: &folder, part: part.parse().unwrap() };
+        let first = draft(&publisher("0/2"), "source", "rows").await;
+        publisher("0/2").offer(&first).await.unwrap();
+        for _before_and_after_it_is_published in 0..2 {
+            for (part, source) in [("0/1", "source"), ("1/3", "source"), ("1/2", "another")] {
+                let stranger = draft(&publisher(part), source, "rows").await;
+                assert!(publisher(part).offer(&stranger).await.is_err(), "a stranger is let in");
+            }
+            publisher("0/2").finish::<Described>().await.unwrap();
+        }
+        run(&publisher("1/2"), "rows").await;
+        publisher("1/2").finish::<Described>().await.unwrap();
+        let present = folder.list().await.unwrap();
+        assert_eq!(
+            (Manifest::<Described>::read_all(&folder, &present).await.unwrap().len(), present.len()),
+            (2, 4)
         );
-        publisher.offer(&manifest).await.unwrap();
-        manifest
     }
 
     #[tokio::test]

@@ -16,11 +16,13 @@ use crate::columns::Widths;
 use crate::folder::Folder;
 use crate::import::{Source, load};
 use crate::manifest::{Listed, Manifest};
-use crate::positions::ShardPositions;
-use crate::snapshot::{Notes, Snapshot};
+use crate::notes::Notes;
+use crate::positions::{Disputes, ShardPositions};
+use crate::snapshot::Snapshot;
 
 /// How the error of a restore that has changed nothing begins, also if it could not connect.
 pub const NOTHING_RESTORED: &str = "nothing was restored";
+const IN_DOUBT: &str = "the tables may or may not be restored; run it again";
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
 
 /// What a restore has done.
@@ -31,15 +33,18 @@ pub struct Restored {
     pub tables: Vec<Table>,
     /// In all tables.
     pub rows: u64,
+    /// One for each writer that cannot go on.
+    pub warnings: Vec<String>,
 }
 
 /// Replaces the tables that the snapshot holds. The job's client must have no other work, and its part is ignored.
 pub async fn restore(job: &Job<'_>) -> Result<Restored> {
     let folder = Folder::open(job.location).context(NOTHING_RESTORED)?;
     let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
-    let positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
+    let mut positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
+    let mut disputes = Disputes::new();
     if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
-        positions.check_agreement().context(NOTHING_RESTORED)?;
+        disputes = positions.keep_only_agreed();
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
     let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
@@ -59,7 +64,7 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
             return Err(error).context(NOTHING_RESTORED);
         }
     };
-    let placed = staged.finish().await.context("the tables may or may not be restored; run it again")?;
+    let placed = staged.finish().await.context(IN_DOUBT)?;
     let Some(tables) = placed else {
         bail!(
             "{NOTHING_RESTORED}: another restore has begun, or the catalog did not hear from this one for too long"
@@ -69,7 +74,10 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
     waiting.context("the tables are restored, but a shard has yet to hear of that")?;
     // A shard can be recovered between its last answer and the catalog's change, and no rule of the catalog could see that.
     staged.check_histories().await.context("the tables are in place, but may not be whole; run it again")?;
-    Ok(Restored { metadata: notes.metadata.clone(), tables, rows })
+    // The catalog can be recovered too, and the shards then confirm a map that lacks the change.
+    let still = staged.placed().await.context(IN_DOUBT)?;
+    ensure!(still.is_some(), "the tables were put in place, but have since been dropped, replaced or lost");
+    Ok(Restored { metadata: notes.metadata.clone(), tables, rows, warnings: positions.warnings(&disputes) })
 }
 
 /// Those of a snapshot whose parts are all there.
@@ -82,7 +90,7 @@ async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
     let parts = Manifest::<Snapshot>::read_all(folder, &folder.list().await?).await?;
     let Some(first) = parts.first() else { bail!("there is no finished snapshot at {}", folder.location) };
     ensure!(
-        parts.iter().all(|part| part.about.notes == first.about.notes),
+        parts.iter().all(|part| part.about.notes.is_like(&first.about.notes)),
         "the parts in {} have different metadata, so they are not of one snapshot",
         folder.location
     );
@@ -115,11 +123,6 @@ async fn load_all(
         load(job, folder, &sources, table, Widths::whole(&table.spec), rows).await?;
         all_rows += rows;
     }
-    ensure!(
-        job.client.losses().take().is_empty(),
-        "a shard has lost some of the rows in an `embedps recover`"
-    );
-    // The client hears of a loss only from a shard to which it sends more.
     staged.check_histories().await?;
     Ok(all_rows)
 }

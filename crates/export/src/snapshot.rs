@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::export::{SHARD_HASHES, write_rows};
 use crate::folder::Folder;
 use crate::manifest::{Described, Listed, Manifest, Subject};
+use crate::notes::{NoStep, Notes};
 use crate::positions::ShardPositions;
 use crate::publish::Publisher;
 use crate::{Job, PARALLEL_FILES, progress_bar};
@@ -39,20 +40,15 @@ pub(crate) struct Snapshot {
     pub(crate) writers: ShardPositions,
 }
 
-/// What the caller keeps with a snapshot. All its parts must have the same.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Notes {
-    /// JSON, as it was given.
-    pub metadata: String,
-    /// The subfolder with the dense parameters of the same step, if there is one.
-    pub dense: Option<String>,
-}
-
 impl Subject for Snapshot {
     const NOUN: &str = "snapshot";
     const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
     type Other = Described;
     const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
+
+    fn notes(&self) -> Option<&Notes> {
+        Some(&self.notes)
+    }
 }
 
 /// Writes this part's shards of the named tables, or of all, and says what it has done. `on_cut` is called once later
@@ -74,6 +70,7 @@ pub async fn snapshot(
         publisher.finish::<Snapshot>().await?;
         bail!("{location} already holds part {part} of a snapshot, by an earlier run; name an empty folder");
     }
+    ensure!(part.count == 1 || !notes.is_empty(), NoStep);
 
     let (files, writers) = cut_and_draft(job, &publisher, &tables, on_cut).await?;
     let ids: Vec<_> = tables.iter().map(|table| table.id.0.to_string()).collect();

@@ -58,6 +58,11 @@ pub enum Refusal {
          --memory-limit"
     )]
     TooManyWriters,
+    #[error(
+        "the table was restored from a snapshot whose shards disagreed on this writer's position, so some of its batches \
+         could count twice; call forget_writer(), connect anew, and choose the batch to go on from"
+    )]
+    UnknownPosition,
 }
 
 /// What an entry does.

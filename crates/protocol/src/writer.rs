@@ -41,6 +41,9 @@ pub struct Batch {
 impl Batch {
     /// So that the position after it is an int64.
     pub const MAX_NUMBER: u64 = i64::MAX as u64 - 1;
+    /// Stands for the position in a table that was restored from shards which disagreed on it. The rows hold parts of
+    /// batches, and no shard can tell which. It is above all real positions, so it stays until the writer is forgotten.
+    pub const UNKNOWN_POSITION: u64 = Self::MAX_NUMBER + 2;
     /// So that the tag fits in the head of a request.
     pub const MAX_TABLES: usize = 2048;
 

@@ -204,13 +204,18 @@ impl Client {
         block_on(py, self.client.get()?.resume(&tables, seconds(timeout)))?.map_err(exception)
     }
 
-    /// By the names of writers and tables.
-    fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, u64>>> {
+    /// By the names of writers and tables. `None` is an unknown position.
+    fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, Option<u64>>>> {
         let client = self.client.get()?;
         let writers = block_on(py, client.writers(seconds(timeout)))?.map_err(exception)?;
         let tables = block_on(py, client.tables(seconds(timeout)))?.map_err(exception)?;
+        let known =
+            |position: &u64| Some(*position).filter(|it| *it != embedps_protocol::Batch::UNKNOWN_POSITION);
         let named = |positions: &BTreeMap<_, u64>| {
-            tables.iter().filter_map(|table| Some((table.name.clone(), *positions.get(&table.id)?))).collect()
+            tables
+                .iter()
+                .filter_map(|table| Some((table.name.clone(), known(positions.get(&table.id)?))))
+                .collect()
         };
         Ok(writers.iter().map(|(name, positions)| (name.to_string(), named(positions))).collect())
     }

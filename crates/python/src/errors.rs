@@ -44,7 +44,7 @@ pub(crate) fn exception(error: Error) -> PyErr {
         Error::TableRestored(_) => python::TableRestored::new_err(message),
         Error::TableConflict { .. } => python::TableConflict::new_err(message),
         Error::Connect(_) => python::ConnectError::new_err(message),
-        Error::Refused(_) | Error::Closed => python::Error::new_err(message),
+        Error::Refused(_) | Error::UnknownPosition { .. } | Error::Closed => python::Error::new_err(message),
     }
 }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use embedps_admin::Admin;
 use embedps_client::{Client, Config, Error};
-use embedps_export::{Job, NOTHING_RESTORED, Notes, Part, Restored};
+use embedps_export::{Job, NOTHING_RESTORED, NoStep, Notes, Part, Restored};
 use embedps_net::Credentials;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use tokio::sync::{Notify, SetOnce};
 
@@ -19,6 +20,8 @@ use crate::table::Table;
 /// A snapshot or a restore under way. It goes on when this is dropped.
 #[pyclass(frozen, module = "embedps._native")]
 pub(crate) struct Transfer(Local<Arc<Progress>>);
+
+type Report = (String, Vec<Table>, Vec<String>);
 
 #[derive(Default)]
 struct Progress {
@@ -110,10 +113,10 @@ impl Transfer {
         self.0.get().map(|progress| progress.cancelled.notify_one())
     }
 
-    /// Waits for a restore's metadata and tables.
-    fn restored(&self, py: Python) -> PyResult<Option<(String, Vec<Table>)>> {
+    /// Waits for a restore's metadata, tables and warnings.
+    fn restored(&self, py: Python) -> PyResult<Option<Report>> {
         let tables = |it: &Restored| it.tables.iter().cloned().map(Table).collect();
-        Ok(self.outcome(py)?.as_ref().map(|it| (it.metadata.clone(), tables(it))))
+        Ok(self.outcome(py)?.as_ref().map(|it| (it.metadata.clone(), tables(it), it.warnings.clone())))
     }
 }
 
@@ -131,6 +134,7 @@ fn admin(config: &Config) -> Result<Admin> {
 fn exception(error: &anyhow::Error) -> PyErr {
     match error.downcast_ref() {
         Some(missing @ Error::NoSuchTable(_)) => errors::exception(missing.clone()),
+        _ if error.is::<NoStep>() => PyValueError::new_err(error.to_string()),
         _ => errors::snapshot(format!("{error:#}")),
     }
 }

@@ -40,7 +40,12 @@ impl Table {
 
     /// Whether restores have put this table in the place of that one.
     fn replaces(&self, old: &Self) -> bool {
-        self.0.origin == old.0.origin && self.0.id > old.0.id
+        self.shares_origin(old) && self.0.id > old.0.id
+    }
+
+    /// Whether it is that table, or restores have put one of the two in the place of the other.
+    fn shares_origin(&self, other: &Self) -> bool {
+        self.0.origin == other.0.origin
     }
 
     #[getter]

@@ -52,6 +52,13 @@ impl Writer {
         if self.is_fenced {
             return Err(Error::Fenced(self.name.clone()));
         }
+        let is_unknown = |it: &Progress| it.known.contains(&Batch::UNKNOWN_POSITION);
+        if number.is_some()
+            && let Some(table) =
+                tables.iter().find(|table| self.tables.get(&table.id).is_some_and(is_unknown))
+        {
+            return Err(Error::UnknownPosition { writer: self.name.clone(), table: table.name.clone() });
+        }
         let batch = number.map(|number| self.batch(tables, number)).transpose().map_err(Error::Invalid)?;
         Ok(WriterTag { name: self.name.clone(), holder: self.holder, batch })
     }

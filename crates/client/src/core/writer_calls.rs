@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use embedps_protocol::{Answer, Decline, Op, ShardId, Time, WriterOp, WriterPage};
+use embedps_protocol::{Answer, Batch, Decline, Op, ShardId, Time, WriterOp, WriterPage};
 use embedps_table::TableId;
 
 use super::asking::Asking;
@@ -30,6 +30,7 @@ pub enum WriterCall {
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
+/// It is [`Batch::UNKNOWN_POSITION`] if any shard's is.
 pub type Positions = BTreeMap<Arc<str>, BTreeMap<TableId, u64>>;
 
 #[derive(Default)]
@@ -88,6 +89,10 @@ impl Round {
     fn known(&self, name: &str, table: TableId) -> BTreeSet<u64> {
         let found = self.positions.get(name).and_then(|tables| tables.get(&table));
         let Spread { shards, mut positions } = found.cloned().unwrap_or_default();
+        // Also if a call to forget the name has reached only some shards.
+        if positions.contains(&Batch::UNKNOWN_POSITION) {
+            return [Batch::UNKNOWN_POSITION].into();
+        }
         positions.extend((shards < self.seen.len()).then_some(0));
         positions
     }

@@ -40,6 +40,11 @@ impl Client {
         let positions = self
             .ask_shards(WriterCall::Resume(ids.clone()), timeout.saturating_sub(started.elapsed()))
             .await?;
+        for (writer, own) in &positions {
+            if let Some(table) = tables.iter().find(|it| own.get(&it.id) == Some(&Batch::UNKNOWN_POSITION)) {
+                return Err(Error::UnknownPosition { writer: writer.clone(), table: table.name.clone() });
+            }
+        }
         let is_resumed = |batch: &Batch| batch.tables.iter().all(|(table, _)| ids.contains(table));
         self.driver().lock().failures.retain(|failure| !failure.batch.as_ref().is_some_and(is_resumed));
         let position = |table| positions.values().next().and_then(|own| own.get(table).copied()).unwrap_or(0);

@@ -122,7 +122,7 @@ impl Writers {
                     self.enrol(name)?;
                     for (table, position) in positions {
                         self.check_room_for(&self.by_name[name], [*table].into_iter())?;
-                        self.raise(name, *table, (*position).min(Batch::MAX_NUMBER + 1));
+                        self.raise(name, *table, (*position).min(Batch::UNKNOWN_POSITION));
                     }
                 }
                 return Ok(page);
@@ -142,6 +142,7 @@ impl Writers {
         let mut held = Vec::new();
         for (table, follows) in &batch.tables {
             match writer.position(*table).unwrap_or(0) {
+                Batch::UNKNOWN_POSITION => return Err(Refusal::UnknownPosition),
                 position if position > batch.number => held.push(*table),
                 position if position < *follows => return Err(Refusal::LacksBatch { position }),
                 _ => {}
@@ -250,6 +251,23 @@ mod tests {
         push(writers, 7, 10, &[(USERS, 0)]).unwrap();
         assert_eq!(push(writers, 7, 30, &[(USERS, 21)]), Err(Refusal::LacksBatch { position: 11 }));
         assert_eq!(push(writers, 7, 20, &[(USERS, 11)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn no_batch_is_taken_or_skipped_at_an_unknown_position_until_the_writer_is_forgotten() {
+        let (writers, positions) = (&mut Writers::default(), vec![(USERS, Batch::UNKNOWN_POSITION)]);
+        let raise =
+            WriterOp::Raise { writers: vec![WriterState { name: "w".into(), holder: None, positions }] };
+        writers.apply(1, &raise, ROOM_BYTES).unwrap();
+        take(writers, 3, 7, 2);
+        for number in [0, Batch::MAX_NUMBER] {
+            let outcome = push(writers, 7, number, &[(USERS, 0), (VIDEOS, 0)]);
+            assert_eq!(outcome, Err(Refusal::UnknownPosition), "a batch passes for saved");
+        }
+        assert_eq!(push(writers, 7, 0, &[(VIDEOS, 0)]), Ok(vec![]));
+        writers.apply(5, &WriterOp::Forget { name: "w".into(), seen: 4 }, ROOM_BYTES).unwrap();
+        take(writers, 7, 8, 6);
+        assert_eq!(push(writers, 8, 0, &[(USERS, 0)]), Ok(vec![]));
     }
 
     #[test]

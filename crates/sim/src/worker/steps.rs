@@ -242,9 +242,10 @@ impl World {
                         Refusal::Invalid(_) | Refusal::TooLarge { .. } => {
                             ("worker: push given up", worker.closed)
                         }
-                        Refusal::Fenced | Refusal::LacksBatch { .. } | Refusal::TooManyWriters => {
-                            ("worker: push refused as a writer's", false)
-                        }
+                        Refusal::Fenced
+                        | Refusal::LacksBatch { .. }
+                        | Refusal::TooManyWriters
+                        | Refusal::UnknownPosition => ("worker: push refused as a writer's", false),
                     };
                     (name, is_excused, embedps_checker::Outcome::Refused)
                 }

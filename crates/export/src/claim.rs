@@ -1,0 +1,78 @@
+//! Keeps parts that do not belong together out of one folder, so that they fail when they are written.
+//!
+//! A run that has drafted all its rows creates the folder's *claim*, a file that only one can create. It goes on only if
+//! it agrees with a manifest in the folder or, if there is none, with the claim. So all finished parts agree with the
+//! first claim, and a run that fails earlier leaves the folder free.
+//!
+//! The claim is deleted only once a manifest is there. So a claim that is read before all manifests are found missing is
+//! the first one.
+
+use std::io::BufReader;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::folder::Folder;
+use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest, Subject};
+use crate::notes::Notes;
+
+/// S3 may turn a write away for another that is still under way, and whose file cannot be read yet.
+const TRIES: usize = 3;
+
+/// What all parts in a folder have in common.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Claim {
+    noun: String,
+    pub(crate) parts: u32,
+    /// The source and the notes. A part that is the whole need agree with no other, and may be tried again with others.
+    shared: Option<(String, Option<Notes>)>,
+}
+
+impl Claim {
+    pub(crate) fn of<T: Subject>(manifest: &Manifest<T>) -> Self {
+        let parts = manifest.part.count;
+        let shared = (parts > 1).then(|| (manifest.source.clone(), manifest.about.notes().cloned()));
+        Self { noun: T::NOUN.into(), parts, shared }
+    }
+
+    /// Makes this claim. Returns the one that holds in the folder, for good.
+    pub(crate) async fn make<T: Subject>(&self, folder: &Folder) -> Result<Self> {
+        let mut tries = 1..TRIES;
+        loop {
+            let first = async {
+                folder.create(CLAIM_NAME, serde_json::to_vec_pretty(self)?.into()).await?;
+                let first = serde_json::from_reader(BufReader::new(folder.read(CLAIM_NAME).await?));
+                first.with_context(|| {
+                    format!("{CLAIM_NAME} in {} is damaged; name an empty folder", folder.location)
+                })
+            };
+            let first = first.await;
+            if let Some(name) = folder.list().await?.keys().find(|name| name.starts_with(MANIFEST_PREFIX)) {
+                folder.delete(CLAIM_NAME).await?;
+                return Ok(Self::of(&Manifest::<T>::read_part(folder, name).await?));
+            }
+            if first.is_ok() || tries.next().is_none() {
+                return first;
+            }
+        }
+    }
+
+    /// Says how the claim that holds differs from this one.
+    pub(crate) fn check(&self, holding: &Self) -> Result<()> {
+        let Self { noun, parts, shared } = holding;
+        ensure!(self.noun == *noun, "it was begun by `embedps {noun}`");
+        ensure!(self.parts == *parts, "it was begun with another number of parts, {parts}");
+        let Some(((source, notes), (our_source, our_notes))) = shared.as_ref().zip(self.shared.as_ref())
+        else {
+            return Ok(());
+        };
+        ensure!(
+            source == our_source,
+            "it was begun with other tables, as when one is created, dropped or restored between two parts"
+        );
+        let are_alike =
+            notes.as_ref().zip(our_notes.as_ref()).is_none_or(|(theirs, ours)| theirs.is_like(ours));
+        ensure!(are_alike, "it was begun with different metadata, or by another `embedps.torch.save`");
+        Ok(())
+    }
+}

@@ -133,6 +133,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 
 ## Bugs mended after 0.2.0
 
+- [170: A leader that gets nothing done gives way](170-a-leader-with-a-full-log.md)
+- [171: A leader with a hung disk stayed while a follower recovered](171-a-hung-leader-and-a-recovering-follower.md)
+- [172: A new leader whose entries did not get through stayed](172-a-leader-that-never-takes-office.md)
+- [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
+- [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
+- [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
 - [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
 - [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
 - [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)

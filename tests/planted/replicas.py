@@ -69,7 +69,14 @@ BUGS = [
     Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
-        [Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false")],
+        [
+            Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false"),
+            Edit(
+                f"{GROUP}/impasses.rs",
+                "Some(impasse) = due else",
+                "Some(impasse) = due.filter(|_| false) else",
+            ),
+        ],
         story(
             "failover",
             "a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard",

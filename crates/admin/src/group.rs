@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use embedps_protocol::{
-    Address, ClusterMap, Durability, History, Loss, Member, Membership, NodeState, Phase, Relic,
+    Address, ClusterMap, Durability, History, Impasse, Loss, Member, Membership, NodeState, Phase, Relic,
     ReplicaReport, Settings, ShardId,
 };
 
@@ -152,6 +152,12 @@ impl<'a> Group<'a> {
         leaders.max_by_key(|(_, replica)| replica.term).map(|(node, _)| node)
     }
 
+    /// The leader, if it gets nothing done, and why.
+    pub(crate) fn impasse(&self) -> Option<(&'a Address, Impasse)> {
+        let leader = self.leader()?;
+        Some((leader, self.voters().filter(|(node, _)| *node == leader).find_map(|(_, it)| it.impasse)?))
+    }
+
     pub(crate) fn has_majority(&self) -> bool {
         self.voters().count() >= self.members.majority()
     }
@@ -171,7 +177,7 @@ impl<'a> Group<'a> {
 
     /// Whether a leader hears a majority that can write, and no voter's node lacks the memory for new rows.
     pub(crate) fn takes_pushes(&self, reports: &Reports) -> bool {
-        let Some(leader) = self.leader() else { return false };
+        let Some(leader) = self.leader().filter(|_| self.impasse().is_none()) else { return false };
         let is_durable = self.id == ShardId::CATALOG || self.settings.durability == Durability::Disk;
         let is_heard =
             |node: &Address| self.voters().all(|(at, it)| at != leader || !it.missing.contains(node));
@@ -194,6 +200,7 @@ impl<'a> Group<'a> {
         // The catalog may keep a voter on a node that is no longer active, for want of another.
         (voters == self.wanted || (self.id == ShardId::CATALOG && voters > self.wanted))
             && self.leader().is_some()
+            && self.impasse().is_none()
             && self.halted().next().is_none()
             && self.voters().filter(|(_, replica)| replica.fresh).count() == voters
     }

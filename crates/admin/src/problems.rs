@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embedps_protocol::{Address, ClusterMap, NodeState, Phase, ShardId};
+use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
 
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
@@ -153,6 +153,20 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         } else {
             "no leader yet. If that lasts, check that the nodes can reach each other".into()
         };
+    }
+    if let Some((leader, impasse)) = group.impasse() {
+        let remedy = match impasse {
+            Impasse::Disk => "mend that disk",
+            Impasse::Log => "make room for checkpoints on the disks, or raise --log-limit",
+            Impasse::Entries => {
+                "check the disks of the replicas, and that large packets get through between them"
+            }
+            Impasse::Map => "check that the other nodes can open connections to it, and use idle ones",
+        };
+        return format!(
+            "the leader on {leader} holds pushes up, because {impasse}. It gives way if the others can do without \
+             it; if that lasts, {remedy}"
+        );
     }
     let behind = sorted(group.voters().filter(|(_, replica)| !replica.fresh).map(|(node, _)| node));
     let learners: Vec<_> = group.members.learners.iter().map(|learner| &learner.node).collect();

@@ -31,7 +31,7 @@ pub use map::{
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
 pub use position::{Position, Reign};
-pub use report::{Counters, Gauges, NodeReport, Phase, Relic, ReplicaReport};
+pub use report::{Counters, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};
 pub use role::Role;
 pub use room::{Shortfall, row_limit_bytes};

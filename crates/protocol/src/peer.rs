@@ -298,6 +298,11 @@ pub enum Body {
     Absent,
     /// From a follower, to all voters.
     Complaint(Complaint),
+    /// From a leader that gets nothing done, and has stepped down. `doublings` is for the next one's [`Prospects`].
+    GivesWay {
+        term: u64,
+        doublings: u8,
+    },
 }
 
 /// The leader of this term is much slower than another voter would be.
@@ -324,6 +329,21 @@ pub struct Status {
     pub checked: bool,
     /// Whether it could take over as leader.
     pub fit: bool,
+    /// For a leader that may have to give way, or to hand over.
+    pub prospects: Prospects,
+}
+
+/// Whether a replica could help its group to do better than under its present leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prospects {
+    /// Whether it can take entries.
+    pub can_write: bool,
+    /// Whether it also hears a majority that can, and has not lately given way.
+    pub wants_lead: bool,
+    /// Whether it is among such a majority without its leader.
+    pub needs_no_leader: bool,
+    /// How often the time has doubled for which the group's leader may get nothing done.
+    pub doublings: u8,
 }
 
 /// Raft's heartbeat, or the answer to it.

@@ -106,6 +106,8 @@ pub struct ReplicaReport {
     pub missing: Vec<Address>,
     /// Whom its recovery waits for. That can be a voter that only a log names, and `members` does not.
     pub awaited: Vec<Member>,
+    /// If it leads, and has for some seconds got nothing done.
+    pub impasse: Option<Impasse>,
     /// Whether its disk is known to lack writes that were synced, while that keeps it from voting.
     pub rolled_back: bool,
     /// Once it knows that its group has lost committed entries.
@@ -119,6 +121,30 @@ pub struct ReplicaReport {
     /// Completed since the node started.
     pub checkpoints: u64,
     pub gauges: Gauges,
+}
+
+/// What keeps a leader from saving pushes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Impasse {
+    /// It turns pushes away because its disk does not finish writes.
+    Disk,
+    /// It turns them away because its log is at its limit.
+    Log,
+    /// Its oldest work does not move.
+    Entries,
+    /// Others have a newer map, which does not reach it. It turns away the pushes of clients that know newer tables.
+    Map,
+}
+
+impl std::fmt::Display for Impasse {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Disk => "its disk does not finish writes",
+            Self::Log => "its log is full",
+            Self::Entries => "its entries are not committed and applied",
+            Self::Map => "it cannot get the newest map",
+        })
+    }
 }
 
 /// How far a replica is behind, and what waits in it.

@@ -35,6 +35,9 @@ pub struct Limits {
     pub barrier_timeout: Duration,
     /// How long a push may go unanswered before its leader looks for what holds it up.
     pub push_patience: Duration,
+    /// How long a leader may get nothing done before it gives way, at the least. A new one may have to wait out
+    /// [`Self::catalog_patience`] within that.
+    pub leader_patience: Duration,
     /// The pause after a checkpoint that failed.
     pub checkpoint_backoff: Duration,
     /// The least that a copier waits for a parcel, and for how long a source keeps the request of a silent copier.
@@ -134,6 +137,7 @@ impl Limits {
         for (wait, usual) in [
             (&mut self.barrier_timeout, usual.barrier_timeout),
             (&mut self.push_patience, usual.push_patience),
+            (&mut self.leader_patience, usual.leader_patience),
             (&mut self.checkpoint_backoff, usual.checkpoint_backoff),
             (&mut self.parcel_timeout, usual.parcel_timeout),
             (&mut self.handover_delay, usual.handover_delay),
@@ -169,6 +173,7 @@ impl Default for Limits {
             disk_patience: Duration::from_secs(2),
             barrier_timeout: Duration::from_secs(2),
             push_patience: Duration::from_secs(2),
+            leader_patience: Duration::from_secs(6),
             checkpoint_backoff: Duration::from_secs(2),
             parcel_timeout: Duration::from_secs(2),
             handover_delay: Duration::from_secs(1),

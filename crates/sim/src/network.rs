@@ -101,6 +101,7 @@ pub(crate) struct Network {
     cuts_made: u64,
     /// When the last message that kept its place arrives.
     lane_tails: BTreeMap<(Host, Host, Lane), Duration>,
+    cut_lanes: BTreeSet<(Host, Host, Lane)>,
     /// Of the ways that carry only so many bytes of entries and copies a second: that number, and when they are
     /// next idle. A way leads to one host, or to all.
     narrow: BTreeMap<(Host, Option<Host>), (f64, Duration)>,
@@ -111,6 +112,10 @@ pub(crate) struct Network {
 impl Network {
     pub(crate) fn narrow(&mut self, from: Host, to: Option<Host>, bytes_per_s: f64) {
         self.narrow.insert((from, to), (bytes_per_s, Duration::ZERO));
+    }
+
+    pub(crate) fn cut_lane(&mut self, from: Host, to: Host, lane: Lane) {
+        self.cut_lanes.insert((from, to, lane));
     }
 
     pub(crate) fn delay(&mut self, from: Host, to: Host, span: Duration) {
@@ -144,6 +149,7 @@ impl Network {
 
     pub(crate) fn mend_all(&mut self) {
         self.partitions.clear();
+        self.cut_lanes.clear();
         self.narrow.clear();
         self.delays.clear();
     }
@@ -169,7 +175,7 @@ impl Network {
         for partition in self.partitions.values().filter(|partition| partition.links.contains(&(from, to))) {
             leaves = leaves.max(partition.ends?);
         }
-        if dice.chance(weather.loss) {
+        if self.cut_lanes.contains(&(from, to, lane)) || dice.chance(weather.loss) {
             return None;
         }
         let mut arrives =

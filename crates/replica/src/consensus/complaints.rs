@@ -46,9 +46,14 @@ impl Complaints {
         };
         let delay = members.voters.iter().filter_map(|voter| delay_of(voter.id)).min();
         let delay = delay.filter(|_| members.is_majority(|id| delay_of(id).is_some()))?;
-        self.heard.clear();
-        self.upheld = Some((complaint.term, now));
+        self.uphold(now, complaint.term);
         Some(delay)
+    }
+
+    /// Takes the leader of this term for gone.
+    pub(crate) fn uphold(&mut self, now: Time, term: u64) {
+        self.heard.clear();
+        self.upheld = Some((term, now));
     }
 
     /// Whether the leader of this term was voted out within `span`.

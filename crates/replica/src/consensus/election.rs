@@ -3,6 +3,9 @@
 //! Voters stand in the order of their *rank*, each one step after the last, where a step is the time of a vote. So
 //! they do not split the vote, and if the first lacks an entry, the next wins a step later. A replica that knows that
 //! there is no leader tries again after a few steps, and backs off from there. All times grow with the round trip.
+//!
+//! A trial vote waits for no disk. A real one waits for the candidate's and then for the voters', and nobody knows how long
+//! those take. So while terms keep passing in vain, all who take part leave each twice the time of the last.
 //! Only timers are set here, so nothing bears on safety.
 
 use std::time::Duration;
@@ -15,6 +18,10 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(1600);
 const STEP_TICKS: u32 = 2;
 /// What a replica allows an election that is under way, before the first rank tries again.
 const RETRY_STEPS: u32 = 2;
+/// So many terms in a row may come to nothing for a split vote or a lost message.
+const QUICK_TERMS: u32 = 2;
+/// The longest wait is then about half a minute.
+const MAX_DOUBLINGS: u32 = 6;
 
 /// What a replica knows of itself and its group at a tick.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +42,11 @@ pub(crate) struct ElectionTimer {
     tries: u32,
     /// That leader has been voted out, so there is no election to wait for.
     is_voted_out: bool,
+    /// The last term that it has seen, and how many it has seen begin since one came to a commit.
+    term: Option<u64>,
+    vain_terms: u32,
+    /// It has not stood since that term began, so the votes may still be on their way to the disks.
+    awaits_votes: bool,
 }
 
 /// Silence for this long means that the leader, or a leader's majority, is gone.
@@ -44,15 +56,27 @@ pub(crate) fn timeout(limits: &Limits, round_trip: Duration) -> Duration {
 
 impl ElectionTimer {
     pub(crate) fn vote_out_leader(&mut self, term: u64) {
-        *self = Self { led_term: Some(term), tries: 0, is_voted_out: true };
+        (self.led_term, self.tries, self.is_voted_out) = (Some(term), 0, true);
     }
 
     pub(crate) fn note_leader(&mut self, term: u64) {
-        *self = Self { led_term: Some(term), ..Self::default() };
+        (self.led_term, self.tries, self.is_voted_out) = (Some(term), 0, false);
+        self.awaits_votes = false;
+    }
+
+    /// At each tick. `has_committed` is whether an entry of this term is known to be committed.
+    pub(crate) fn note_term(&mut self, term: u64, has_committed: bool) {
+        if self.term.replace(term).is_some_and(|before| before != term) {
+            (self.vain_terms, self.awaits_votes) = (self.vain_terms.saturating_add(1), true);
+        }
+        if has_committed {
+            self.vain_terms = 0;
+        }
     }
 
     pub(crate) fn stand(&mut self) {
         (self.tries, self.is_voted_out) = (self.tries.saturating_add(1), false);
+        self.awaits_votes = false;
     }
 
     /// How long after the leader's last word, or the last step of an election, the replica should stand. `chance` is
@@ -73,8 +97,10 @@ impl ElectionTimer {
         let longest = timeout + limits.tick + step * rank;
         let terms = self.led_term.map_or(0, |led| term.saturating_sub(led)).try_into().unwrap_or(u32::MAX);
         let failures = self.tries.max(terms).saturating_sub(1);
+        let doublings = self.vain_terms.saturating_sub(QUICK_TERMS).min(MAX_DOUBLINGS);
         let wait = match self.led_term {
             Some(led) if self.is_voted_out && led == term => step * rank,
+            _ if self.awaits_votes && doublings > 0 => longest * (1 << doublings),
             Some(_) if !has_leader => (step * (RETRY_STEPS + rank) * (1 << failures.min(8))).min(longest),
             _ => longest,
         };
@@ -116,5 +142,17 @@ mod tests {
         timer.vote_out_leader(LED.term);
         let waits = [(); 5].map(|()| (wait_ms(&mut timer, LEADERLESS), timer.stand()).0);
         assert_eq!(waits, [0, 100, 200, 400, 425]);
+    }
+
+    #[test]
+    fn terms_that_pass_in_vain_get_ever_longer_and_trial_votes_do_not() {
+        let mut timer = ElectionTimer::default();
+        let mut wait_in = |(term, has_committed)| {
+            timer.note_term(term, has_committed);
+            (wait_ms(&mut timer, Situation { term, ..LEADERLESS }), timer.stand()).0
+        };
+        let waits = [4, 5, 6, 7, 8, 9, 9].map(|term| wait_in((term, false)));
+        assert_eq!(waits, [425, 425, 425, 850, 1700, 3400, 425]);
+        assert_eq!([(9, true), (10, false)].map(wait_in), [425, 425]);
     }
 }

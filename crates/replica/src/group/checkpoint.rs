@@ -13,6 +13,10 @@ impl Replica {
         self.checkpoints.draft_index().is_some()
     }
 
+    pub(crate) fn has_failed_checkpoint(&self) -> bool {
+        self.checkpoints.has_failed()
+    }
+
     pub(crate) fn take_finished_checkpoint(&mut self) -> Option<CheckpointHead> {
         self.checkpoints.take_finished()
     }

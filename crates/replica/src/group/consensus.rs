@@ -340,6 +340,7 @@ impl Replica {
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {
         let voters = self.voters(cx);
+        self.election_timer.note_term(self.meta.term, self.committed_position().term == self.meta.term);
         if self.leader.is_none() {
             return self.await_leader(cx, &voters);
         }
@@ -349,6 +350,7 @@ impl Replica {
             self.engine.tick_leader();
         }
         self.absorb(cx, Vec::new());
+        self.give_way_if_stuck(cx, &voters);
     }
 
     /// Stands once the leader has been silent for as long as the [`crate::consensus::ElectionTimer`] allows.
@@ -376,7 +378,7 @@ impl Replica {
     }
 
     /// How many voters should stand before this one. The catalog's choice comes first, and the rest in an order that
-    /// differs between shards. The last leader comes after them, and so does a slow node.
+    /// differs between shards. The last leader comes after them, and so does one that would lead badly.
     fn rank(&self, cx: &Context, voters: &Voters) -> u32 {
         let (members, preferred) = (&self.state.members.voters, self.target(cx).first());
         let order = |id: ReplicaId, node| {
@@ -384,7 +386,8 @@ impl Replica {
         };
         let own = order(self.meta.id, &cx.address);
         let before = members.iter().filter(|voter| order(voter.id, &voter.node) < own).count();
-        (before + if voters.is_slow(self.meta.id) { members.len() - 1 } else { 0 }) as u32
+        let is_poor = voters.is_slow(self.meta.id) || self.is_poor_candidate(cx);
+        (before + if is_poor { members.len() - 1 } else { 0 }) as u32
     }
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.
@@ -397,7 +400,10 @@ impl Replica {
     }
 
     pub(super) fn may_stand(&self, cx: &Context) -> bool {
-        self.is_eligible(cx) && self.log().synced == self.log().last().index && !cx.arrival.forbids_standing()
+        self.is_eligible(cx)
+            && self.log().synced == self.log().last().index
+            && !cx.arrival.forbids_standing()
+            && !self.retreat.forbids_standing(cx.now)
     }
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.

@@ -1,7 +1,8 @@
 //! When the lead passes from a leader that is still there to another voter.
 //!
 //! The leader *hands over* to the voter that the catalog prefers, or when its node stops. It is *voted out* when its
-//! node's [delay](crate::link::Delays) holds the group up. Either ends in an election, so neither bears on safety.
+//! node's [delay](crate::link::Delays) holds the group up. It *gives way* when it gets nothing done ([`super::impasses`]).
+//! Each ends in an election, so none bears on safety.
 
 use std::time::Duration;
 
@@ -16,6 +17,10 @@ use crate::link::Ages;
 
 /// An entry may take this long for its size alone, so that large pushes do not make their leader slow.
 const TIME_PER_BYTE: Duration = Duration::from_nanos(40);
+
+pub(super) fn time_for_size(bytes: usize) -> Duration {
+    TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX)
+}
 
 impl Replica {
     pub(super) fn voters(&self, cx: &Context) -> Voters {
@@ -55,7 +60,7 @@ impl Replica {
         let last = self.followed().map(|_| self.log().last().index);
         ages.local = ages.local.max(self.dropped.tick(cx.now, last));
         if let Some((since, bytes)) = self.leader.as_ref().and_then(|leader| leader.oldest_entry()) {
-            let for_size = TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
+            let for_size = time_for_size(bytes);
             let for_turns = cx.limits.turn * TURNS_PER_ENTRY;
             let explained = self.voters(cx).explained_wait(self.meta.id).saturating_add(for_size + for_turns);
             ages.in_transit = (cx.now - since).saturating_sub(explained);
@@ -92,11 +97,16 @@ impl Replica {
         }
         if (self.engine.term(), self.engine.leader()) == (Some(complaint.term), Some(complaint.leader)) {
             cx.cover("slow leader voted out");
-            self.engine.step_down(complaint.term);
-            self.election_timer.vote_out_leader(complaint.term);
-            self.last_leader = Some(complaint.leader);
-            self.absorb(cx, Vec::new());
+            self.drop_leader(cx, complaint.leader, complaint.term);
         }
+    }
+
+    /// Has the next election begin at once. The leader may be this replica.
+    pub(super) fn drop_leader(&mut self, cx: &mut Context, leader: ReplicaId, term: u64) {
+        self.engine.step_down(term);
+        self.election_timer.vote_out_leader(term);
+        self.last_leader = Some(leader);
+        self.absorb(cx, Vec::new());
     }
 
     pub(super) fn hand_over_if_wanted(&mut self, cx: &mut Context) {
@@ -105,7 +115,7 @@ impl Replica {
         }
     }
 
-    fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
+    pub(super) fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
         cx.cover("leadership handed over");
         self.leader_mut().last_handover = cx.now;
         self.engine.hand_over(heir);
@@ -120,17 +130,20 @@ impl Replica {
             return None;
         }
         let voters = self.voters(cx);
-        let order =
-            |voter: &&Member| (rank(&voter.node) == usize::MAX, voters.is_slow(voter.id), rank(&voter.node));
+        let order = |voter: &&Member| {
+            let rank = rank(&voter.node);
+            (rank == usize::MAX, !self.wants_lead(cx, voter.id), voters.is_slow(voter.id), rank)
+        };
         let best = self.fit_voters(cx).min_by_key(order)?;
         if cx.stopping {
             return Some(best.id);
         }
         // A handover holds up pushes for a moment, so it waits until both sides have been steady.
         let (delay, peer) = (cx.limits.handover_delay, self.peers.get(best.id)?);
+        let is_as_good = self.wants_lead(cx, best.id) && voters.is_about_as_quick(best.id, self.meta.id);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= delay
             && cx.now - peer.fit_since? >= delay
-            && (voters.is_about_as_quick(best.id, self.meta.id) || self.is_leaving(cx, &cx.address))
+            && (is_as_good || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.reconnect_time + delay / 2);
         let better =
             rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
@@ -143,7 +156,7 @@ impl Replica {
         !target.is_empty() && !target.contains(node)
     }
 
-    fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
+    pub(super) fn fit_voters(&self, cx: &Context) -> impl Iterator<Item = &Member> {
         self.state
             .members
             .voters

@@ -17,14 +17,14 @@ use embedps_protocol::{
 use super::Replica;
 use super::tables::Descent;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
-use crate::consensus::Stalls;
+use crate::consensus::{Impasses, Stalls};
 use crate::context::Context;
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds};
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
 
 /// An entry waits for the leader's disk and then a follower's, each time behind a sync that is under way.
-const SYNCS_PER_ENTRY: u32 = 3;
+pub(super) const SYNCS_PER_ENTRY: u32 = 3;
 /// A longer sync is taken for a queue of our own making. Making room for it would make it longer still.
 const USUAL_SYNC_TICKS: u32 = 2;
 /// With a longer sync, even the working bytes are cut down, in proportion.
@@ -59,6 +59,9 @@ pub(super) struct Leader {
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
     pub(super) stalls: Stalls,
+    pub(super) impasses: Impasses,
+    /// When it last turned a push away because its client knew newer tables.
+    pub(super) declined_for_tables: Option<Time>,
     /// The catalog's claim, once that has been found in order in this term. See [`super::rollbacks`].
     pub(super) checked: Option<Claim>,
     /// Whether it has proposed to halt the group.
@@ -81,6 +84,8 @@ impl Leader {
             last_handover: now,
             aging: Aging::default(),
             stalls: Stalls::default(),
+            impasses: Impasses::default(),
+            declined_for_tables: None,
             checked: None,
             is_halting: false,
         }
@@ -121,6 +126,11 @@ impl Leader {
     pub(super) fn oldest_entry(&self) -> Option<(Time, usize)> {
         let oldest = self.unanswered.iter().next()?;
         Some((oldest.admitted, oldest.cost_bytes))
+    }
+
+    /// Of the entry that is next to be answered.
+    pub(super) fn oldest_index(&self) -> Option<u64> {
+        self.unanswered.iter().next().map(|oldest| oldest.index)
     }
 
     pub(super) fn is_idle(&self) -> bool {

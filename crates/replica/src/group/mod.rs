@@ -21,6 +21,7 @@ mod copy;
 mod cuts;
 mod founding;
 mod handover;
+mod impasses;
 mod journal;
 mod leader;
 mod lives;
@@ -56,7 +57,7 @@ use self::row_work::RowWork;
 use self::state::State;
 use crate::RowResult;
 use crate::asker::Asker;
-use crate::consensus::{Complaints, ElectionTimer, Engine, Log};
+use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
 use crate::context::Context;
 use crate::disk::{Meta, Origin, Record, Ticket, Trust};
 use crate::link::{Dropped, Lag};
@@ -105,6 +106,8 @@ pub(crate) struct Replica {
 
     election_timer: ElectionTimer,
     complaints: Complaints,
+    patience: Patience,
+    retreat: Retreat,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
@@ -152,6 +155,7 @@ pub(crate) enum Fate {
 pub(crate) struct Sender<'a> {
     pub(crate) node: &'a Address,
     pub(crate) out_of_memory: bool,
+    pub(crate) map_version: u64,
     /// The round of this node's that the frame echoes.
     pub(crate) echo: Option<u64>,
 }
@@ -192,6 +196,8 @@ impl Replica {
             in_history_since: cx.now,
             election_timer: ElectionTimer::default(),
             complaints: Complaints::default(),
+            patience: Patience::default(),
+            retreat: Retreat::default(),
             stand_in_term: None,
             former_life: None,
             last_leader: None,

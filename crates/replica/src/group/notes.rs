@@ -37,6 +37,7 @@ impl Replica {
         // Of three voters, the one that a stuck one waits for is needed to replace it too. A learner can always be replaced.
         let is_replaceable = self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from);
         peer.out_of_memory = sender.out_of_memory;
+        peer.map_version = sender.map_version;
         peer.hear(cx.now, cx.election_timeout(), &body, is_replaceable);
         if !self.meta.members.contains(from)
             && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
@@ -55,6 +56,7 @@ impl Replica {
             }
             Body::Parcel { nonce, parcel } => self.handle_parcel(cx, from, nonce, parcel),
             Body::Complaint(complaint) => self.handle_complaint(cx, from, complaint),
+            Body::GivesWay { term, doublings } => self.handle_gives_way(cx, from, term, doublings),
             Body::Joining => self.handle_joining(cx, from, sender.node),
             // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
             Body::Away { .. } => self.tell_members(cx, from),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Headway};
+use embedps_protocol::peer::{Body, Headway, Prospects};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
 use crate::grants::Straggler;
@@ -28,6 +28,9 @@ pub(super) struct Peer {
     /// Whether it has ever spoken after that, as it does once a former disk is put back.
     reappeared: bool,
     pub(super) out_of_memory: bool,
+    /// Of its node.
+    pub(super) map_version: u64,
+    pub(super) prospects: Prospects,
     /// Whether it has asked for a status since the last one.
     pub(super) awaits_status: bool,
     /// The term of its heartbeat that the next status is to answer.
@@ -128,6 +131,8 @@ impl Peers {
             absent_since: None,
             reappeared: false,
             out_of_memory: false,
+            map_version: 0,
+            prospects: Prospects::default(),
             awaits_status: false,
             unanswered_beat: None,
             append_round: None,

@@ -1,7 +1,7 @@
 //! What a replica says of itself, to operators, to its leader and to the clients that it turns away.
 
 use embedps_protocol::peer::Headway;
-use embedps_protocol::{Address, Decline, Gauges, Member, Phase, ReplicaReport, Time};
+use embedps_protocol::{Address, Decline, Gauges, Impasse, Member, Phase, ReplicaReport, Time};
 use embedps_table::Cursor;
 
 use super::{Replica, Stage};
@@ -46,6 +46,7 @@ impl Replica {
                 "its pushes wait for a majority to confirm them"
             }
             Some(_) if is_late => "its pushes wait for their turn",
+            Some(_) if self.impasse(cx) == Some(Impasse::Map) => "it cannot get the newest map",
             Some(_) => return None,
         })
     }
@@ -73,6 +74,7 @@ impl Replica {
             members: self.meta.members.clone(),
             missing: self.missing(cx, &self.meta.members.voters),
             awaited: self.awaited(),
+            impasse: self.impasse(cx),
             rolled_back: self.is_rolled_back(),
             halted: self.meta.halted.clone().filter(|_| self.takeover.is_none()),
             updates: self.state.updates,

@@ -7,6 +7,7 @@ use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Status};
 use embedps_protocol::{Position, ReplicaId};
 
 use super::Replica;
+use crate::consensus::Patience;
 use crate::context::Context;
 use crate::trust::Probation;
 
@@ -37,6 +38,7 @@ impl Replica {
             trusted: self.trusted_commit(cx).is_some(),
             checked: self.probation == Probation::Over,
             fit: self.proofs.cover(cx.now) && self.is_able(cx),
+            prospects: self.prospects(cx),
         }
     }
 
@@ -65,6 +67,7 @@ impl Replica {
         peer.awaits_status |= status.asks;
         peer.knows = peer.knows.max(status.knows);
         peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        peer.prospects = status.prospects;
         if status.trusted {
             peer.note_progress(committed.index, cx.now);
             if let Some(round) = round.filter(|_| status.checked) {
@@ -92,6 +95,10 @@ impl Replica {
         }
         if let Some(beat) = status.beat.filter(|beat| self.is_for_raft(cx, from, *beat)) {
             self.handle_raft(cx, from, beat.message());
+        }
+        if matches!(status.beat, Some(Beat::Leads { .. })) && self.followed() == Some(from) {
+            self.patience = Patience::new(status.prospects.doublings);
+            self.retreat.note_successor();
         }
         // With the leader gone, this lets the follower that heard less from it serve too.
         self.learn_commit(committed);

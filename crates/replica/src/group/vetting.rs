@@ -70,6 +70,7 @@ impl Replica {
             }
         }
         if tables_version > self.tables_at_end().version {
+            self.leader_mut().declined_for_tables = Some(cx.now);
             return Err(Decline::Behind);
         }
         let map = cx.map.clone().ok_or(Decline::Uninitialized)?;

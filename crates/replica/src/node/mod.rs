@@ -110,14 +110,15 @@ impl Node {
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
             self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
-            let sender = Sender { node: &frame.from, out_of_memory: frame.out_of_memory, echo };
+            let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);
+            let sender = Sender { node: &frame.from, out_of_memory, map_version, echo };
             for note in frame.notes {
-                self.handle_note(&sender, frame.map_version, note);
+                self.handle_note(&sender, note);
             }
         }
     }
 
-    fn handle_note(&mut self, sender: &Sender, map_version: u64, note: Note) {
+    fn handle_note(&mut self, sender: &Sender, note: Note) {
         match note {
             Note::Replica { shard, from, to, lives, history, committed, body } => {
                 let named =
@@ -134,7 +135,7 @@ impl Node {
             }
             Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
             Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
-            Note::WantMap => self.send_map(sender.node, map_version),
+            Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
             Note::Relay(request) => self.handle_relay(sender.node, request),
             Note::Relayed { process, connection, response } => {
@@ -294,8 +295,9 @@ impl Node {
                 break;
             }
             for (node, note) in own {
-                let sender = Sender { node: &node, out_of_memory: self.cx.out_of_memory, echo: None };
-                self.handle_note(&sender, self.cx.map_version(), note);
+                let (out_of_memory, map_version) = (self.cx.out_of_memory, self.cx.map_version());
+                let sender = Sender { node: &node, out_of_memory, map_version, echo: None };
+                self.handle_note(&sender, note);
             }
         }
         self.cx.links.post(self.cx.notes.drain(..));
@@ -467,7 +469,7 @@ impl Node {
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),
-            disk_trouble: cx.disk_trouble(),
+            disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self

@@ -78,6 +78,11 @@ impl Node {
         self.replicas.values().map(|replica| replica.pinned_log_bytes(&self.cx)).max().unwrap_or(0)
     }
 
+    /// The log's files are reused, so it may still be written on a disk that has no room for a checkpoint.
+    pub(super) fn cannot_free_log(&self) -> bool {
+        self.cx.log_full && self.replicas.values().any(Replica::has_failed_checkpoint)
+    }
+
     /// What the log should stay within: its bound, or less while its entries are so small that their number matters.
     /// They are on the disk until every replica has let go of that part of the log, though their own has long done so.
     fn log_room_bytes(&mut self) -> u64 {

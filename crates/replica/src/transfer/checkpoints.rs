@@ -20,7 +20,8 @@ pub(crate) struct Checkpoints {
     /// The index at which this replica's finished checkpoint began, or 0.
     covered: u64,
     last_begun: Time,
-    retry_at: Time,
+    /// If the last one failed.
+    retry_at: Option<Time>,
     count: u64,
     /// For the node to collect.
     finished: Option<CheckpointHead>,
@@ -47,7 +48,7 @@ pub(crate) enum CheckpointStep {
 
 impl Checkpoints {
     pub(crate) fn new(covered: u64, now: Time) -> Self {
-        Self { draft: None, covered, last_begun: now, retry_at: now, count: 0, finished: None }
+        Self { draft: None, covered, last_begun: now, retry_at: None, count: 0, finished: None }
     }
 
     /// The rows before this are in the checkpoint that is being written.
@@ -69,7 +70,11 @@ impl Checkpoints {
     }
 
     pub(crate) fn is_backing_off(&self, now: Time) -> bool {
-        now < self.retry_at
+        self.retry_at.is_some_and(|at| now < at)
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.retry_at.is_some()
     }
 
     /// Of the one that is being written.
@@ -138,13 +143,14 @@ impl Checkpoints {
         self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
         let Some(Draft { head, .. }) = self.draft.take_if(|draft| draft.finishing) else { return false };
         self.count += 1;
+        self.retry_at = None;
         self.covered = head.position.index;
         self.finished = Some(head);
         true
     }
 
     pub(crate) fn fail(&mut self, retry_at: Time) {
-        (self.draft, self.retry_at) = (None, retry_at);
+        (self.draft, self.retry_at) = (None, Some(retry_at));
     }
 
     pub(crate) fn take_finished(&mut self) -> Option<CheckpointHead> {

@@ -21,6 +21,8 @@ pub enum DiskHealth {
     /// It does.
     #[default]
     Sound,
+    /// The log is written, and drafts of checkpoints fail.
+    Cramped,
     /// Writes to the log wait, and drafts of checkpoints fail.
     Full,
     /// Nothing completes.
@@ -80,7 +82,7 @@ impl Disk {
             (DiskHealth::Full, Stream::Log) => {
                 self.log_queue.iter().take_while(|op| !matches!(op, LogOp::Write { .. })).count()
             }
-            (DiskHealth::Sound, Stream::Log) => self.log_queue.len(),
+            (DiskHealth::Sound | DiskHealth::Cramped, Stream::Log) => self.log_queue.len(),
             (_, Stream::Checkpoints) => self.checkpoint_queue.len(),
         }
     }
@@ -150,7 +152,7 @@ impl Disk {
 
     fn step_checkpoints(&mut self) -> Option<DiskEvent> {
         let (shard, op) = self.checkpoint_queue.pop_front()?;
-        let has_room = self.health != DiskHealth::Full;
+        let has_room = !matches!(self.health, DiskHealth::Cramped | DiskHealth::Full);
         let no_draft = || panic!("a checkpoint is written that was not begun: shard {shard}");
         match op {
             CheckpointOp::Begin(head) => {

@@ -139,6 +139,17 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
 - [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
 - [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
+- [120: `recover` started a shard empty after it had promised to lose nothing](120-an-order-names-its-source.md)
+- [121: `recover` preferred any replica, however old, to the newest checkpoint](121-an-old-replica-beat-a-new-checkpoint.md)
+- [122: `recover` of a catalog that was rolled back ignored the newest map](122-the-newest-map-was-ignored.md)
+- [123: `recover` dropped all rows behind one bad byte, though sound checkpoints existed](123-a-damaged-checkpoint-passed-for-whole.md)
+- [124: Of two histories, `recover` kept the one that the map named](124-the-empty-history-was-kept.md)
+- [125: `recover` of the catalog took a map that was never committed](125-a-map-that-was-never-committed.md)
+- [126: Two runs of `recover` at once blocked each other](126-two-runs-blocked-each-other.md)
+- [127: `recover` waited out its timeout if the chosen node rebooted](127-recover-waited-for-a-rebooted-node.md)
+- [128: `recover --force all` exited with 0 though it had left shards alone](128-recover-succeeded-with-shards-left-alone.md)
+- [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
+- [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
 - [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
 - [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
 - [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)

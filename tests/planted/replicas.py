@@ -59,7 +59,7 @@ BUGS = [
     Bug(
         "recover-asks-nobody",
         "A node starts a group anew on the operator's word, though it serves out of the operator's sight.",
-        [Edit("crates/replica/src/node/requests.rs", "match if force {", "match if force || true {")],
+        [Edit("crates/replica/src/node/orders.rs", "match if force {", "match if force || true {")],
         story(
             "disasters",
             "a_shard_that_the_operator_cannot_see_refuses_recover",
@@ -141,7 +141,7 @@ BUGS = [
         "An order is carried out though the group has been recovered since its plan was made.",
         [
             Edit(
-                f"{REPLICA}/node/requests.rs",
+                f"{REPLICA}/node/orders.rs",
                 "_ if !follows(&listed) => return refuse(OUTDATED_PLAN),",
                 "_ if true => {}",
             )

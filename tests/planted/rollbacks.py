@@ -206,7 +206,7 @@ BUGS = [
     Bug(
         "recover-keeps-later-term",
         "After a halt, `recover` keeps the branch with the later term, and not the one with the pushes.",
-        [Edit("crates/admin/src/group.rs", "has_halted.then_some(replica.updates)", "has_halted")],
+        [Edit("crates/admin/src/remains.rs", "is_ahead && !has_halted", "is_ahead && (true || has_halted)")],
         RustTest(
             "crates/admin/tests/judgements.rs",
             "after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term",

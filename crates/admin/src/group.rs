@@ -103,25 +103,6 @@ impl<'a> Group<'a> {
         current.filter_map(|&(node, replica)| Some((node, replica.halted.as_ref()?)))
     }
 
-    /// The whole replica that `recover` would start from: of the map's history, and the furthest there. After a
-    /// rollback there may be two branches, and the one with the later term need not be the one with more in it.
-    pub(crate) fn best(&self) -> Option<(&'a Address, &'a ReplicaReport)> {
-        let has_halted = self.halted().next().is_some();
-        self.replicas.iter().copied().filter(|(_, replica)| replica.whole).max_by_key(|(_, replica)| {
-            let history = &replica.members.history;
-            let rank = (!self.is_replaced(history), history.id == self.members.history.id);
-            (rank, has_halted.then_some(replica.updates), replica.last, replica.applied)
-        })
-    }
-
-    /// The nodes whose replicas may hold pushes that the [best](Self::best) lacks, as they are of another reign.
-    pub(crate) fn other_branches(&self) -> Vec<&'a Address> {
-        let reign = self.best().map(|(_, best)| best.last.reign);
-        let current =
-            self.replicas.iter().filter(|(_, it)| it.whole && !self.is_replaced(&it.members.history));
-        sorted(current.filter(|(_, it)| Some(it.last.reign) != reign).map(|(node, _)| *node))
-    }
-
     /// Whether `recover` has put another history in the place of this one.
     pub(crate) fn is_replaced(&self, history: &History) -> bool {
         self.memberships().any(|members| members.history.replaces(history.id))
@@ -130,6 +111,11 @@ impl<'a> Group<'a> {
     /// Every one that is known, of whichever history.
     pub(crate) fn memberships(&self) -> impl Iterator<Item = &'a Membership> {
         self.replicas.iter().map(|(_, replica)| &replica.members).chain([self.members])
+    }
+
+    /// Whether it has yet to regrow to a majority of its replicas, after `recover`.
+    pub(crate) fn is_a_minority(&self) -> bool {
+        self.members.voters.len() <= self.settings.replicas as usize / 2
     }
 
     /// Whether a voter waits to hear if the group has grown, as its voters are too few to vouch for each other.

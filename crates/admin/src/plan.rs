@@ -8,15 +8,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use embedps_protocol::{
-    Address, ClusterMap, History, HistoryId, NodeState, Op, Phase, Position, ReplicaId, ShardId,
+    Address, ClusterMap, History, HistoryId, NodeState, Op, Order, Phase, ReplicaId, ShardId, Source,
 };
+use embedps_table::{Table, TableSet};
 
-use crate::Reports;
 use crate::group::{Group, groups};
+use crate::remains::{Remains, remains};
 use crate::text::{group_names, listed};
+use crate::{Reports, rival_maps};
 
 /// What `embedps recover` would do.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct RecoveryPlan {
     /// The catalog first, if it is among them.
     pub restarts: Vec<Restart>,
@@ -24,6 +26,8 @@ pub struct RecoveryPlan {
     pub dead: Vec<Address>,
     /// Groups that do not serve now, but may by themselves.
     pub waiting: Vec<ShardId>,
+    /// The names of the tables that only one of two contradicting maps has, or that must share their name.
+    pub kept_tables: Vec<String>,
 }
 
 /// The groups that are to be started anew even if they serve, or might by themselves.
@@ -36,7 +40,7 @@ pub enum Force {
 }
 
 impl Force {
-    fn covers(&self, group: ShardId) -> bool {
+    pub(crate) fn covers(&self, group: ShardId) -> bool {
         match self {
             Self::Groups(groups) => groups.contains(&group),
             Self::All => true,
@@ -45,7 +49,7 @@ impl Force {
 }
 
 /// One group that is started anew, with a single voter.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Restart {
     /// Or the catalog.
     pub shard: ShardId,
@@ -53,6 +57,10 @@ pub struct Restart {
     pub node: Address,
     /// From what.
     pub source: Source,
+    /// All that is left of it, beginning with the source.
+    pub remains: Vec<Remains>,
+    /// For the catalog: the tables that it keeps from other maps.
+    pub tables: Vec<Table>,
     /// The highest index of the group that anyone reports.
     pub above: u64,
     /// The histories that anyone reports, or knows of.
@@ -71,21 +79,10 @@ pub struct Restart {
     pub forgetful: Vec<Address>,
     /// Whether it has halted, because it lacks an entry that it once committed.
     pub halted: bool,
-    /// Whether it has, and other replicas may have gone another way than the source.
+    /// Whether other replicas or checkpoints may have gone another way than the source.
     pub forked: bool,
     /// Whether a voter has rebooted, and they are too few to tell whether the group has grown.
     pub alone: bool,
-}
-
-/// The best that is left of a group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
-    /// A replica with all its rows, whose log ends here.
-    Replica(Position),
-    /// A checkpoint that was begun here.
-    Relic(Position),
-    /// Nothing is left.
-    Nothing,
 }
 
 impl RecoveryPlan {
@@ -115,6 +112,15 @@ impl RecoveryPlan {
         plan.dead = dead.into_iter().collect();
         plan
     }
+
+    /// Has the catalog, if it is started anew from `map`, keep the tables of those `others` that contradict that.
+    pub fn keep_tables(&mut self, map: &ClusterMap, others: &[Arc<ClusterMap>], reports: &Reports) {
+        let Some(catalog) = self.restarts.iter_mut().find(|it| it.shard == ShardId::CATALOG) else { return };
+        catalog.tables = rival_maps::tables_to_keep(map, others, reports);
+        let mut all = TableSet::clone(&map.tables);
+        catalog.tables.iter().for_each(|table| all.keep(table.clone()));
+        self.kept_tables = map.tables.changes_to(&all).defined.into_iter().map(|table| table.name).collect();
+    }
 }
 
 impl Restart {
@@ -122,8 +128,43 @@ impl Restart {
     pub fn op(&self, random: u64, map: Arc<ClusterMap>) -> Op {
         let (replica, id) = (ReplicaId(random.max(1)), HistoryId(random.max(1)));
         let history = History::after(id, self.above, self.replaces.iter().copied());
-        let (given_up, force) = (self.given_up.clone(), self.forced);
-        Op::Recover { shard: self.shard, replica, history, map, given_up, force }
+        let (shard, source, force) = (self.shard, self.source, self.forced);
+        let (tables, given_up) = (self.tables.clone(), self.given_up.clone());
+        Op::Recover(Order { shard, replica, history, source, map, tables, given_up, force }.into())
+    }
+
+    /// Whether it loses no more than the one that the operator has `accepted`. A forced group may have gone on since.
+    pub(crate) fn is_covered_by(&self, accepted: &Self) -> bool {
+        let pushes = |it: &Self| it.remains.first().map(|best| best.pushes);
+        let histories = |it: &Self| it.replaces.iter().copied().collect::<BTreeSet<_>>();
+        let has_only_gone_on =
+            matches!((self.source, accepted.source), (Source::Replica(_), Source::Replica(_)))
+                && (self.shard, &self.tables, histories(self))
+                    == (accepted.shard, &accepted.tables, histories(accepted))
+                && (accepted.alive || !self.alive)
+                && (accepted.halted || !self.halted)
+                && !self.forked
+                && pushes(self) >= pushes(accepted)
+                && self.given_up.iter().all(|node| accepted.given_up.contains(node));
+        self == accepted || (self.forced && has_only_gone_on)
+    }
+
+    /// As "a has 103, b 3 (checkpoint)".
+    fn counts(&self) -> String {
+        let count = |it: &Remains| {
+            let kind = match it.source {
+                Source::Relic(_) => " (checkpoint)",
+                Source::DamagedRelic(_) => " (damaged checkpoint)",
+                Source::Replica(_) | Source::Nothing => "",
+            };
+            format!(
+                "{} has {}{kind}{}",
+                it.node,
+                it.pushes,
+                if it.is_apart { " (perhaps of another history)" } else { "" }
+            )
+        };
+        self.remains.iter().map(count).collect::<Vec<_>>().join(", ")
     }
 
     fn consequence(&self) -> String {
@@ -141,15 +182,15 @@ impl Restart {
         match self.source {
             _ if self.shard == ShardId::CATALOG => format!(
                 "start anew on {node}, from the newest map that a node holds.\n    \
-                 MAY LOSE: tables created or dropped just before the failure."
-            ),
-            Source::Replica(_) if self.alive => format!(
-                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
-                 MAY LOSE: pushes that are acknowledged until its other replicas have heard of that."
+                 MAY LOSE: tables created, restored or dropped since that map, with their rows."
             ),
             Source::Replica(_) if self.forked => format!(
                 "start anew from the replica on {node}.\n    \
                  LOSES: acknowledged pushes that it lacks, even if they are in another history on another node."
+            ),
+            Source::Replica(_) if self.alive => format!(
+                "STILL SERVES, and is forced to start anew from the replica on {node}.\n    \
+                 MAY LOSE: pushes that are acknowledged until its other replicas have heard of that."
             ),
             Source::Replica(_) if self.halted => format!(
                 "start anew from the replica on {node}.\n    \
@@ -174,6 +215,10 @@ impl Restart {
             Source::Relic(_) => format!(
                 "start anew from the last checkpoint on {node}.\n    \
                  LOSES: every push since that checkpoint; those made while it was written, in part."
+            ),
+            Source::DamagedRelic(_) => format!(
+                "start anew from a DAMAGED checkpoint on {node}, as no sound one with any push is left.\n    \
+                 LOSES: every row that comes after the damage, however old, and every push since that checkpoint."
             ),
             Source::Nothing => format!(
                 "start anew on {node}, EMPTY: no replica and no checkpoint is left.\n    \
@@ -211,13 +256,18 @@ fn is_stuck(group: &Group, history: &[&Group], reports: &Reports) -> bool {
     group.in_phase(Phase::Copying).is_empty() && !group.missing().is_empty()
 }
 
+/// Whether the history that an order has `begun` is nowhere to be seen, or needs `recover` in its turn.
+pub(crate) fn has_failed_since(group: &Group, begun: HistoryId, reports: &Reports) -> bool {
+    let loading = group.replicas.iter().any(|(_, replica)| replica.phase == Phase::Loading);
+    !loading && (!group.members.history.includes(begun) || is_stuck(group, &[group], reports))
+}
+
 /// `None` if no node is left to start on.
 fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
-    let best_relic = group.relics.iter().max_by_key(|(_, relic)| relic.position);
-    let (node, source) = match (group.best(), best_relic) {
-        (Some((node, replica)), _) => (node, Source::Replica(replica.last)),
-        (None, Some(&(node, relic))) => (node, Source::Relic(relic.position)),
-        (None, None) => {
+    let remains = remains(group);
+    let (node, source) = match remains.first() {
+        Some(best) => (&best.node, best.source),
+        None => {
             let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
             let mut nodes = group.target.iter().chain(active.map(|(node, _)| node)).chain(reports.keys());
             (nodes.find(|&node| reports.contains_key(node))?, Source::Nothing)
@@ -228,24 +278,35 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
     let losses = group.replicas.iter().filter_map(|(_, replica)| Some(replica.halted.as_ref()?.claim));
     let known =
         group.memberships().map(|members| members.index).chain(losses.clone().map(|it| it.position.index));
-    let histories = group.memberships().flat_map(|members| members.history.ids());
-    let map_version = if group.id == ShardId::CATALOG { map.version } else { 0 };
+    let of_relics = group.relics.iter().map(|(_, relic)| &relic.history);
+    let histories = of_relics.chain(group.memberships().map(|it| &it.history)).flat_map(History::ids);
+    let is_catalog = group.id == ShardId::CATALOG;
+    // A node takes the new map only if that knows the history of its own.
+    let maps = reports.values().filter(|_| is_catalog).map(|report| report.map_claim);
+    let map_version = maps.clone().map(|it| it.position.index).chain(is_catalog.then_some(map.version));
+    let forked = remains.iter().any(|it| it.is_apart);
+    let holds_all = matches!(source, Source::Replica(_)) && !forked;
     let missing: Vec<_> = group.missing_witnesses().into_iter().cloned().collect();
     Some(Restart {
         shard: group.id,
         node: node.clone(),
         source,
-        above: replicas.chain(relics).chain(known).fold(map_version, u64::max),
-        replaces: histories.chain(losses.map(|claim| claim.history)).collect(),
+        above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
+        replaces: histories.chain(losses.chain(maps).map(|claim| claim.history)).collect(),
         given_up: missing.iter().filter(|&node| !reports.contains_key(node)).cloned().collect(),
         missing,
-        intact: group.intact_majority().map(|nodes| nodes.into_iter().cloned().collect()),
+        intact: group
+            .intact_majority()
+            .filter(|_| holds_all)
+            .map(|nodes| nodes.into_iter().cloned().collect()),
         forced: false,
         alive: is_alive(group),
         forgetful: group.forgetful().into_iter().cloned().collect(),
         halted: group.halted().next().is_some(),
-        forked: group.halted().next().is_some() && !group.other_branches().is_empty(),
+        forked,
         alone: group.is_too_small_to_prove(),
+        tables: Vec::new(),
+        remains,
     })
 }
 
@@ -262,6 +323,19 @@ impl fmt::Display for RecoveryPlan {
                 alike.entry(restart.consequence()).or_default().push(restart.shard);
             }
             alike.iter().try_for_each(|(what, ids)| writeln!(f, "  {}: {what}", group_names(ids)))?;
+            if !self.kept_tables.is_empty() {
+                let names = self.kept_tables.join(", ");
+                writeln!(
+                    f,
+                    "The nodes' maps contradict each other, so the tables of all are kept. Look at: {names}."
+                )?;
+            }
+            let mut counted =
+                self.restarts.iter().filter(|it| it.shard != ShardId::CATALOG && !it.remains.is_empty());
+            if counted.clone().next().is_some() {
+                writeln!(f, "The pushes that each is known to hold, beginning with what is kept:")?;
+            }
+            counted.try_for_each(|it| writeln!(f, "  shard {} - {}", it.shard, it.counts()))?;
             writeln!(f, "Pushes to them that are still unanswered will be reported as in doubt.")?;
         }
         if !self.dead.is_empty() {

@@ -6,6 +6,7 @@ use embedps_protocol::{Address, ClusterMap, Impasse, NodeState, Phase, ShardId};
 
 use crate::NodeStatus;
 use crate::group::{Group, sorted};
+use crate::remains::remains;
 use crate::text::{group_names, listed};
 
 /// One survey cannot tell whether a repair advances, so it promises nothing.
@@ -78,8 +79,10 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let missing = group.missing();
     let (voters, wanted) = (group.members.voters.len(), group.wanted);
     if let Some((_, loss)) = group.halted().next() {
-        let remedy = match (group.best(), &group.other_branches()[..]) {
-            (Some((best, _)), others @ [_, ..]) => format!(
+        let remains = remains(group);
+        let others = sorted(remains.iter().filter(|it| it.is_apart).map(|it| &it.node));
+        let remedy = match (remains.first().map(|best| &best.node), &others[..]) {
+            (Some(best), others @ [_, ..]) => format!(
                 "There may be two histories. Save the folders and run `embedps recover`, which keeps the one with the \
                  most, on {best}; to keep that on {}, first stop the other nodes",
                 listed(others)

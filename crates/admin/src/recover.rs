@@ -1,17 +1,21 @@
 //! Watches the cluster, and carries out a [`RecoveryPlan`] once the operator has accepted it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Answer, ClusterMap, NodeState, Op, ShardId};
+use embedps_net::Callee;
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, HistoryId, NodeState, Op, ShardId};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use crate::ask::{SLOW, excuse};
+use crate::group::groups;
+use crate::plan::has_failed_since;
 use crate::text::group_names;
 use crate::{
     Admin, Error, Force, GroupStatus, RETRY_PAUSE, RecoveryPlan, Restart, Silences, Status, Survey,
-    without_repeats,
+    rival_maps, without_repeats,
 };
 
 /// Together, several times the longest election.
@@ -19,6 +23,12 @@ const WATCH_SURVEYS: usize = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(750);
 /// Each may take two seconds, while its node waits for word from the dead.
 const PARALLEL_RESTARTS: usize = 128;
+/// Time for a chosen node to be restarted. After that, another plan is better than waiting.
+const MAX_SILENCE: Duration = Duration::from_secs(20);
+/// A group that has needed `recover` again for so long is not just electing. Nor is one that was left alone.
+const MAX_STANDSTILL: Duration = Duration::from_secs(5);
+
+const AGAIN: &str = "run `embedps recover` again";
 
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
@@ -34,21 +44,44 @@ impl Admin {
             sleep(2 * WATCH_PAUSE).await;
             survey = self.survey_from(survey.map).await;
         }
-        let Survey { mut map, reports, mut silences } = survey;
-        let mut watch = vec![reports];
+        let mut watch = Vec::new();
         loop {
-            let plan = RecoveryPlan::draw_with(&map, &watch, force);
+            watch.push(survey.reports.clone());
+            let mut plan = RecoveryPlan::draw_with(&survey.map, &watch, force);
             if watch.len() == WATCH_SURVEYS || plan == RecoveryPlan::default() {
-                return spare_the_living(&plan, &silences).map(|()| plan);
+                self.complete(&mut plan, force, &survey).await?;
+                return Ok(plan);
             }
             sleep(WATCH_PAUSE).await;
-            let survey = self.survey_from(map).await;
-            (map, silences) = (survey.map, survey.silences);
-            watch.push(survey.reports);
+            survey = self.survey_from(survey.map).await;
         }
     }
 
+    /// Adds what only the nodes' maps tell, and fails if the plan must not be carried out.
+    async fn complete(&self, plan: &mut RecoveryPlan, force: &Force, survey: &Survey) -> Result<(), Error> {
+        let Survey { map, reports, silences } = survey;
+        spare_the_living(plan, silences)?;
+        let loading: Vec<_> = plan.waiting.iter().copied().filter(|id| force.covers(*id)).collect();
+        if !loading.is_empty() {
+            return Err(Error::Invalid(format!(
+                "nothing was changed: a replica of {} is still loading, and may be the best. Wait until `embedps \
+                 status` shows none that is, and {AGAIN}",
+                group_names(&loading)
+            )));
+        }
+        if plan.restarts.iter().any(|restart| restart.shard == ShardId::CATALOG) {
+            let mut others = Vec::new();
+            for node in rival_maps::holders(map, reports) {
+                others.push(self.map_of(node, Callee::Member(Some(map.cluster))).await?);
+            }
+            plan.keep_tables(map, &others, reports);
+        }
+        Ok(())
+    }
+
     /// Starts the plan's groups anew, and waits until they serve and the map says so. **It may lose acknowledged pushes.**
+    ///
+    /// It fails unless all of them do, and those that the plan leaves alone too.
     pub async fn recover(
         &self,
         plan: &RecoveryPlan,
@@ -57,86 +90,164 @@ impl Admin {
     ) -> Result<Status, Error> {
         let mut progress = without_repeats(progress);
         let deadline = Instant::now() + timeout;
-
-        // The operator may have thought for a long time, and a node may have come back meanwhile.
-        let Survey { mut map, reports, silences } = self.survey().await?;
-        spare_the_living(plan, &silences)?;
-        let present = RecoveryPlan::draw(&map, &[reports]);
-        if !plan.restarts.iter().all(|restart| restart.forced || present.restarts.contains(restart)) {
-            let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
-            return Err(Error::Invalid(why.into()));
+        let (map, restarts) = self.look_again(plan).await?;
+        for (now, accepted) in restarts.iter().zip(&plan.restarts).filter(|(now, it)| now.node != it.node) {
+            let group = group_names(&[now.shard]);
+            progress(&format!(
+                "{group}: {} is now at least as far as {}, and takes its place",
+                now.node, accepted.node
+            ));
         }
 
-        let ids: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
+        let begun: BTreeMap<_, _> =
+            restarts.iter().map(|it| (it.shard, HistoryId(embedps_net::random().max(1)))).collect();
+        let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
-        let (catalog, shards) = plan.restarts.iter().partition(|restart| restart.shard == ShardId::CATALOG);
+        let (catalog, shards) = restarts.iter().partition(|restart| restart.shard == ShardId::CATALOG);
         for restarts in [catalog, shards] {
             let restarts: Vec<&Restart> = restarts;
-            let starting: Vec<_> = restarts.into_iter().map(|it| self.restart(it, &map, deadline)).collect();
+            let starting: Vec<_> =
+                restarts.into_iter().map(|it| self.restart(it, begun[&it.shard], &map, deadline)).collect();
             // One group's refusal must not cut off the orders of others halfway.
             let outcomes: Vec<_> = stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).collect().await;
             outcomes.into_iter().collect::<Result<(), _>>()?;
         }
-        for node in plan.dead.iter().filter(|&node| map.nodes.contains_key(node)) {
-            progress(&format!("giving up {node}"));
-            let op = Op::SetNodeState { node: node.clone(), state: NodeState::Dead };
-            match self.ask_catalog(map.clone(), op, deadline).await {
-                // The catalog may have given it up by itself, and already forgotten it.
-                Ok(_) | Err(Error::Refused(_)) => {}
-                Err(error) => return Err(error),
-            }
-        }
+        let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
+        let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
+        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline, progress).await
+    }
 
-        loop {
-            let survey = self.survey_from(map).await;
-            let status = survey.status();
-            let works = |group: &GroupStatus| group.serving && group.leader.is_some();
-            // A catalog that is down can record nothing, and the shards do not need it to serve.
-            let is_unrecorded = |id| {
-                let history = survey.map.placement(id).map(|placement| placement.members.history.id);
-                let replaces =
-                    |it: &Restart| it.shard == id && history.is_some_and(|old| it.replaces.contains(&old));
-                works(&status.catalog) && plan.restarts.iter().any(replaces)
-            };
-            let idle = status.groups().filter(|group| !works(group) || is_unrecorded(group.id));
-            let idle: Vec<_> = idle.map(|group| group.id).filter(|id| ids.contains(id)).collect();
-            let halted: Vec<_> = status.groups().filter(|group| group.halted).map(|group| group.id).collect();
-            if halted.iter().any(|id| ids.contains(id)) {
-                return Err(Error::Invalid(format!(
-                    "{} halted again, for a history that the disks had forgotten; run `embedps recover` once more",
-                    group_names(&halted)
-                )));
-            }
-            if idle.is_empty() {
-                return Ok(status);
-            }
-            if Instant::now() >= deadline {
-                return Err(Error::TimedOut { what: "the shards to serve", why: status.problems.join("; ") });
-            }
-            progress(&format!("waiting for {}", group_names(&idle)));
-            map = survey.map;
-            sleep(RETRY_PAUSE).await;
+    /// The operator may have thought for a long time. A node may have come back meanwhile, or a replica have moved.
+    async fn look_again(&self, plan: &RecoveryPlan) -> Result<(Arc<ClusterMap>, Vec<Restart>), Error> {
+        let force = Force::Groups(plan.restarts.iter().filter(|it| it.forced).map(|it| it.shard).collect());
+        let survey = self.survey().await?;
+        let mut present = RecoveryPlan::draw_with(&survey.map, std::slice::from_ref(&survey.reports), &force);
+        present.restarts.retain(|now| plan.restarts.iter().any(|accepted| accepted.shard == now.shard));
+        spare_the_living(plan, &survey.silences)?;
+        self.complete(&mut present, &force, &survey).await?;
+        if present.restarts.len() < plan.restarts.len()
+            || !present.restarts.iter().zip(&plan.restarts).all(|(now, accepted)| now.is_covered_by(accepted))
+        {
+            let why = "the cluster has changed since the plan was drawn, so nothing was done; run it again";
+            return Err(Error::Invalid(why.into()));
         }
+        Ok((survey.map, present.restarts))
     }
 
     async fn restart(
         &self,
         restart: &Restart,
+        history: HistoryId,
         map: &Arc<ClusterMap>,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let op = restart.op(embedps_net::random(), map.clone());
+        let (op, mut heard) = (restart.op(history.0, map.clone()), Instant::now());
         loop {
-            let why = match self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await {
+            let reply = self.links.ask(&restart.node, Some(map.cluster), op.clone(), SLOW).await;
+            match reply {
                 Ok(Ok(Answer::Done)) => return Ok(()),
                 Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                other => format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, other)),
-            };
+                Ok(Err(Decline::Behind)) => heard = Instant::now(),
+                _ => {}
+            }
+            let why = format!("{}, on {}", group_names(&[restart.shard]), excuse(&restart.node, reply));
             if Instant::now() >= deadline {
                 return Err(Error::TimedOut { what: "a group to start anew", why });
             }
+            if heard.elapsed() >= MAX_SILENCE {
+                return Err(Error::Invalid(format!(
+                    "cannot recover {why}. Bring that node back if you can, and {AGAIN}"
+                )));
+            }
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Gives up the `dead`, and waits until each group serves in the history that has been `begun` for it.
+    async fn see_through(
+        &self,
+        mut map: Arc<ClusterMap>,
+        begun: &BTreeMap<ShardId, HistoryId>,
+        mut dead: Vec<&Address>,
+        left_alone: &[ShardId],
+        deadline: Instant,
+        mut progress: impl FnMut(&str),
+    ) -> Result<Status, Error> {
+        let (mut last_sound, mut last_busy) = (Instant::now(), Instant::now());
+        loop {
+            let survey = self.survey_from(map).await;
+            let (status, groups) = (survey.status(), groups(&survey.map, &survey.reports));
+            let works = |group: &GroupStatus| group.serving && group.leader.is_some();
+            let is_begun = |id: ShardId| {
+                let listed =
+                    survey.map.placement(id).is_some_and(|it| it.members.history.includes(begun[&id]));
+                // A catalog that is down can record nothing, and the shards do not need it to serve.
+                groups[&id].members.history.includes(begun[&id]) && (listed || !works(&status.catalog))
+            };
+            let ours = |test: &dyn Fn(&GroupStatus) -> bool| -> Vec<_> {
+                status.groups().filter(|it| begun.contains_key(&it.id) && test(it)).map(|it| it.id).collect()
+            };
+            let halted = ours(&|group| group.halted);
+            if !halted.is_empty() {
+                return Err(Error::Invalid(format!(
+                    "{} halted again, for a history that this run did not know of; run `embedps recover` once more",
+                    group_names(&halted)
+                )));
+            }
+            let stuck = ours(&|it| has_failed_since(&groups[&it.id], begun[&it.id], &survey.reports));
+            if stuck.is_empty() {
+                last_sound = Instant::now();
+            } else if last_sound.elapsed() >= MAX_STANDSTILL {
+                return Err(Error::Invalid(format!(
+                    "{} was started anew, but a node has failed since. Bring it back if you can, and {AGAIN}",
+                    group_names(&stuck)
+                )));
+            }
+            if works(&status.catalog) {
+                self.give_up(&mut dead, &survey.map, &mut progress).await?;
+            }
+
+            let idle = ours(&|group| !works(group) || !is_begun(group.id));
+            let others = status.groups().filter(|it| left_alone.contains(&it.id) && !works(it));
+            let others: Vec<_> = others.map(|group| group.id).collect();
+            if !idle.is_empty() {
+                last_busy = Instant::now();
+                progress(&format!("waiting for {}", group_names(&idle)));
+            } else if others.is_empty() && dead.is_empty() {
+                return Ok(status);
+            } else if last_busy.elapsed() >= MAX_STANDSTILL && !(others.is_empty() && works(&status.catalog))
+            {
+                let others = group_names(if others.is_empty() { &[ShardId::CATALOG] } else { &others });
+                return Err(Error::Invalid(format!(
+                    "the plan's groups were started anew, but there is still no service from {others}; see `embedps status`"
+                )));
+            }
+            if Instant::now() >= deadline {
+                return Err(Error::TimedOut { what: "the shards to serve", why: status.problems.join("; ") });
+            }
+            map = survey.map.clone();
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Leaves those in the list that the catalog does not answer for.
+    async fn give_up(
+        &self,
+        dead: &mut Vec<&Address>,
+        map: &Arc<ClusterMap>,
+        mut progress: impl FnMut(&str),
+    ) -> Result<(), Error> {
+        while let Some(&node) = dead.first() {
+            progress(&format!("giving up {node}"));
+            let op = Op::SetNodeState { node: node.clone(), state: NodeState::Dead };
+            match self.ask_catalog(map.clone(), op, Instant::now() + SLOW).await {
+                // The catalog may have given it up by itself, and already forgotten it.
+                Ok(_) | Err(Error::Refused(_)) => _ = dead.remove(0),
+                Err(Error::TimedOut { .. }) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 }
 

@@ -2,10 +2,14 @@
 
 mod fixtures;
 
+use std::sync::Arc;
+
 use embedps_admin::{RecoveryPlan, Reports, Source, Status};
 use embedps_protocol::{
-    Address, Holder, Loss, Member, NodeReport, Phase, Relic, ReplicaId, ReplicaReport, ShardId,
+    Address, History, HistoryId, Holder, Loss, Member, NodeReport, Phase, Position, Reign, Relic, ReplicaId,
+    ReplicaReport, ShardId,
 };
+use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 use fixtures::{SHARD, at, map, well};
 
 const NODES: [&str; 3] = ["a", "b", "c"];
@@ -22,6 +26,10 @@ fn stalled(up: &[&str]) -> Reports {
 
 fn node<'a>(reports: &'a mut Reports, name: &str) -> &'a mut NodeReport {
     reports.get_mut(&name.into()).unwrap()
+}
+
+fn relic(index: u64, updates: u64) -> Relic {
+    Relic { shard: SHARD, position: at(index), history: History::default(), updates, damaged: false }
 }
 
 fn restart_of_shard(watch: &[Reports]) -> Option<(String, Source, u64)> {
@@ -134,8 +142,8 @@ fn the_best_remains_are_a_whole_replica_then_a_checkpoint_then_nothing() {
     let mut reports = stalled(&["a", "b"]);
     node(&mut reports, "a").replicas[0].phase = Phase::Recovering;
     node(&mut reports, "a").replicas[0].last = at(120);
-    node(&mut reports, "a").relics.push(Relic { shard: SHARD, position: at(30) });
-    node(&mut reports, "b").relics.push(Relic { shard: SHARD, position: at(20) });
+    node(&mut reports, "a").relics.push(relic(30, 0));
+    node(&mut reports, "b").relics.push(relic(20, 0));
     assert_eq!(restart_of_shard(&[reports.clone()]), Some(("a".into(), Source::Replica(at(120)), 120)));
     node(&mut reports, "a").replicas[0].whole = false;
     assert_eq!(restart_of_shard(&[reports.clone()]), Some(("b".into(), Source::Replica(at(100)), 120)));
@@ -178,4 +186,77 @@ fn after_a_halt_the_branch_with_the_most_pushes_is_kept_and_not_the_later_term()
     }
     let restart = restart_of_shard(&[reports]);
     assert_eq!(restart, Some(("b".into(), Source::Replica(at(100)), 100)), "the pushes are given up");
+}
+
+/// Node a has a replica with 10 pushes, and the others only these checkpoints.
+fn source_among(relics: [Option<Relic>; 2], change: impl Fn(&mut ReplicaReport)) -> (String, Source) {
+    let mut reports = stalled(&NODES);
+    let replica = &mut node(&mut reports, "a").replicas[0];
+    replica.updates = 10;
+    change(replica);
+    for (name, relic) in ["b", "c"].into_iter().zip(relics) {
+        node(&mut reports, name).replicas.clear();
+        node(&mut reports, name).relics.extend(relic);
+    }
+    restart_of_shard(&[reports]).map(|(node, source, _)| (node, source)).unwrap()
+}
+
+#[test]
+fn a_checkpoint_is_preferred_to_a_replica_whose_log_does_not_reach_it() {
+    let best = |relic| source_among([Some(relic), None], |_| ());
+    assert_eq!(best(relic(101, 21)), ("b".into(), Source::Relic(at(101))), "the pushes are given up");
+    assert_eq!(best(relic(100, 20)), ("a".into(), Source::Replica(at(100))));
+}
+
+#[test]
+fn a_damaged_checkpoint_is_taken_only_if_no_sound_one_has_a_push() {
+    let damaged = Relic { damaged: true, ..relic(300, 200) };
+    let best = |sound| source_among([Some(damaged.clone()), Some(sound)], |replica| replica.whole = false);
+    assert_eq!(best(relic(200, 100)), ("c".into(), Source::Relic(at(200))), "the rows are given up");
+    assert_eq!(best(relic(1, 0)), ("b".into(), Source::DamagedRelic(at(300))));
+}
+
+#[test]
+fn a_history_outranks_the_one_that_it_replaces_only_once_it_may_have_saved_pushes() {
+    let history = History::after(HistoryId(7), 50, [HistoryId(0)]);
+    let best = |entries| {
+        let mut position = history.first_position();
+        position.index += entries;
+        let relic = Relic { position, history: history.clone(), ..relic(0, 5) };
+        source_among([Some(relic), None], |_| ()).0
+    };
+    assert_eq!([best(0), best(9)], ["a", "b"]);
+}
+
+#[test]
+fn of_two_histories_the_plan_keeps_the_one_with_the_most_pushes_and_counts_both() {
+    let mut reports = stalled(&["a", "b"]);
+    for (name, id, updates) in [("a", 7, 3), ("b", 8, 103)] {
+        let replica = &mut node(&mut reports, name).replicas[0];
+        let history = History::after(HistoryId(id), 100, [HistoryId(0)]);
+        (replica.last, replica.members.index) = (at(history.first_index + 200), history.first_index);
+        (replica.members.history, replica.updates) = (history, updates);
+        replica.halted = Some(Loss { claim: Default::default(), holder: Holder::Client });
+    }
+    let plan = RecoveryPlan::draw(&map(NODES), &[reports]).to_string();
+    assert!(plan.contains("shard 0: start anew from the replica on b"), "the pushes are given up: {plan}");
+    assert!(plan.contains("b has 103, a has 3 (perhaps of another history)"), "{plan}");
+}
+
+#[test]
+fn the_tables_of_contradicting_maps_are_all_kept_and_a_name_goes_with_the_rows() {
+    let branch = |reign, index, tables: &[(u64, &str)]| {
+        let (mut map, spec) = (map(NODES), TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));
+        map.advance_to(Position { reign: Reign(reign), ..at(index) });
+        tables.iter().for_each(|&(id, name)| map.tables.keep(Table::new(TableId(id), name.into(), spec)));
+        Arc::new(map)
+    };
+    // Only table 1 has rows.
+    let newest = branch(7, 500, &[(5, "both"), (6, "empty")]);
+    let rival = branch(8, 400, &[(1, "both"), (2, "empty"), (3, "one")]);
+    let older = [branch(7, 300, &[(4, "dropped")]), branch(8, 300, &[(4, "dropped")])];
+    let reports = stalled(&["a"]);
+    let mut plan = RecoveryPlan::draw(&newest, std::slice::from_ref(&reports));
+    plan.keep_tables(&newest, &[&older[..], &[rival]].concat(), &reports);
+    assert_eq!(plan.kept_tables, ["both", "empty.2", "one", "both.5"], "a table is given up");
 }

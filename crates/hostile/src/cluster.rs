@@ -20,7 +20,7 @@ const ROUND: Duration = Duration::from_millis(5);
 const MAX_OUTPUTS: usize = 5_000;
 
 pub(crate) struct Cluster {
-    now: Time,
+    pub(crate) now: Time,
     pub(crate) machines: Vec<Machine>,
     /// Each with the number of the node that it is for.
     pub(crate) in_flight: Vec<(usize, Frame)>,

@@ -10,8 +10,8 @@ use std::time::Duration;
 use embedps_protocol::codec::Message;
 use embedps_protocol::peer::{Body, Frame, Note, RaftKind, RaftMessage};
 use embedps_protocol::{
-    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, MapDelta, MapUpdate, Op,
-    Position, Refusal, Request, Response, Settings, ShardId,
+    Answer, ClusterId, ClusterMap, Decline, Durability, History, HistoryId, MapDelta, MapUpdate, Op, Order,
+    Position, Refusal, Request, Response, Settings, ShardId, Source,
 };
 use embedps_replica::disk::Trust;
 
@@ -163,7 +163,7 @@ impl<'a> Attack<'a> {
             _ => forge(&mut self.dice),
         };
         match op {
-            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::Recover { .. }) if !as_operator => {}
+            Some(Op::SetNodeState { .. } | Op::SetRepairs { .. } | Op::Recover(_)) if !as_operator => {}
             // That many shards are allowed, and take seconds.
             Some(Op::Init { settings: Settings { shards: 9..=Settings::MAX_SHARDS, .. }, .. }) | None => {}
             Some(op) => {
@@ -177,16 +177,25 @@ impl<'a> Attack<'a> {
     }
 
     fn recovery_order(&mut self) -> Option<Op> {
-        let map = self.dice.pick(&self.cluster.machines)?.node.map()?.clone();
+        let node = &self.dice.pick(&self.cluster.machines)?.node;
+        let (map, report) = (node.map()?.clone(), node.report(self.cluster.now));
         let shard = if self.dice.one_in(2) { SHARD } else { ShardId::CATALOG };
-        let op = Op::Recover {
+        let replica = report.replicas.iter().find(|it| it.shard == shard && it.whole);
+        let relic = report.relics.iter().find(|it| it.shard == shard);
+        let op = Op::Recover(Box::new(Order {
             shard,
             replica: forge(&mut self.dice)?,
             history: History::after(HistoryId(self.dice.number()), self.dice.number(), [HistoryId(0)]),
+            source: match (replica, relic) {
+                (Some(replica), _) => Source::Replica(replica.last),
+                (None, Some(relic)) => Source::DamagedRelic(relic.position),
+                (None, None) => Source::Nothing,
+            },
             map,
+            tables: Vec::new(),
             given_up: Vec::new(),
             force: !self.dice.one_in(4),
-        };
+        }));
         let request = Request { cluster: None, relay: false, id: 0, op };
         Some(if self.dice.one_in(2) { request } else { mutate(&mut self.dice, request)? }.op)
     }

@@ -1,6 +1,6 @@
 //! Words for the requests that an operator may later have to account for. The node that takes one logs who sent it.
 
-use embedps_protocol::{ClusterMap, NodeState, Op, RestoreStep, ShardId};
+use embedps_protocol::{ClusterMap, NodeState, Op, Order, RestoreStep, ShardId};
 
 /// What the caller asks for, if it is one of those.
 pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
@@ -12,7 +12,8 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {node}"),
         Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {node}"),
         Op::SetNodeState { node, state: NodeState::Dead } => format!("give {node} up for dead"),
-        Op::Recover { shard, force, .. } => {
+        Op::Recover(order) => {
+            let Order { shard, force, .. } = &**order;
             let group =
                 if *shard == ShardId::CATALOG { "the catalog".into() } else { format!("shard {shard}") };
             format!("recover {group}{}", if *force { " by force" } else { "" })

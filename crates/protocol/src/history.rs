@@ -183,6 +183,11 @@ impl Lineage {
         self.ends.iter().rev().position(|end| end.covers(position))
     }
 
+    /// Whether the entry is older than the list.
+    pub fn has_forgotten(&self, position: Position) -> bool {
+        position.index <= self.forgotten_through
+    }
+
     /// `history` is that of the state.
     pub fn judge(&self, history: &History, claim: &Claim) -> Verdict {
         let index = claim.position.index;

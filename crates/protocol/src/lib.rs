@@ -9,6 +9,7 @@ mod entry;
 mod history;
 mod map;
 mod names;
+mod order;
 pub mod peer;
 mod position;
 mod report;
@@ -30,6 +31,7 @@ pub use map::{
     NodeState, Placement, Settings,
 };
 pub use names::{Address, ClusterId, Identity, ReplicaId, ShardId};
+pub use order::{Order, Source};
 pub use position::{Position, Reign};
 pub use report::{Counters, Gauges, Impasse, NodeReport, Phase, Relic, ReplicaReport};
 pub use request::{Answer, ClaimFate, Claims, Decline, LeaderHint, Op, Request, Response};

@@ -317,6 +317,15 @@ impl ClusterMap {
         self.version > other.version && self.judge(&other.claim()) != Verdict::Contradicted
     }
 
+    /// Whether it is the map of this claim, or has been made of that by changes. Then it lacks no table that was not dropped.
+    pub fn comes_from(&self, claim: &Claim) -> bool {
+        match self.judge(claim) {
+            Verdict::Held | Verdict::Forgotten => true,
+            Verdict::Replaced => self.lineage.has_forgotten(claim.position),
+            Verdict::Ahead | Verdict::Contradicted => false,
+        }
+    }
+
     /// What it says of the claim for another map.
     pub fn judge(&self, claim: &Claim) -> Verdict {
         self.lineage.judge(&self.catalog.members.history, claim)

@@ -5,7 +5,9 @@ use std::time::Duration;
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Activity, Address, Loss, Member, Membership, Position, ReplicaId, ShardId, Shortfall};
+use crate::{
+    Activity, Address, Claim, History, Loss, Member, Membership, Position, ReplicaId, ShardId, Shortfall,
+};
 
 /// One node, now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub struct NodeReport {
     pub uptime: Duration,
     /// 0 before `embedps init`.
     pub map_version: u64,
+    /// Tells its map from another of that version.
+    pub map_claim: Claim,
     /// Held by the shards: their rows and indexes, sessions and tables.
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,
@@ -166,11 +170,17 @@ pub struct Gauges {
     pub progress: Option<f32>,
 }
 
-/// A checkpoint on a node's disk. Where no whole replica is left, `embedps recover` can start from it.
+/// A checkpoint on a node's disk. `embedps recover` can start from it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relic {
     /// Whose it is.
     pub shard: ShardId,
     /// It holds every push up to here, and parts of some later ones.
     pub position: Position,
+    /// The one that it was written in.
+    pub history: History,
+    /// As [`ReplicaReport::updates`].
+    pub updates: u64,
+    /// Whether the node has tried to read it, and could not get to its end.
+    pub damaged: bool,
 }

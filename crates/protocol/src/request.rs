@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Claim, ClusterId, ClusterMap, CutFate, CutStep, History, MapUpdate, NodeReport, NodeState,
-    PushTag, Refusal, ReplicaId, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp,
-    WriterPage, WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, MapUpdate, NodeReport, NodeState, Order, PushTag, Refusal,
+    RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage, WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -89,18 +88,7 @@ pub enum Op {
     ReadDigest { shard: ShardId, index: u64 },
     /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
     /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
-    ///
-    /// `replica` and the ID of `history` are drawn by the asker, and make a retry harmless. `map` is the newest that any
-    /// node holds. Without `force` it is refused if the group still serves, or if one of the nodes that are `given_up`,
-    /// as the asker does not hear them, is running and holds a part of it.
-    Recover {
-        shard: ShardId,
-        replica: ReplicaId,
-        history: History,
-        map: Arc<ClusterMap>,
-        given_up: Vec<Address>,
-        force: bool,
-    },
+    Recover(Box<Order>),
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },

@@ -48,7 +48,7 @@ impl Op {
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
             | Self::Init { .. }
-            | Self::Recover { .. } => Role::Owner,
+            | Self::Recover(_) => Role::Owner,
         }
     }
 }

@@ -16,6 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::asker::{Asker, Route};
 use crate::disk::{CheckpointOp, Found, LogOp, Record, Ticket};
 use crate::grants::Congestion;
+use crate::group::Flaw;
 use crate::link::{Delays, Links};
 use crate::push::Bundles;
 use crate::reserve::Reserve;
@@ -61,6 +62,8 @@ pub(crate) struct Context {
     /// When the node may next ask for a piece of a copy.
     pub(crate) next_piece_at: Time,
     pub(crate) counters: Counters,
+    /// What reading has shown of each shard's checkpoint, and the index of that checkpoint.
+    pub(crate) flaws: BTreeMap<ShardId, (u64, Flaw)>,
     pub(crate) coverage: BTreeMap<&'static str, u64>,
 
     pub(crate) outputs: Vec<Output>,
@@ -112,6 +115,7 @@ impl Context {
             push_reserve: Reserve::new(config.limits.reserve_bytes),
             next_piece_at: now,
             counters: Counters::default(),
+            flaws: BTreeMap::new(),
             coverage: BTreeMap::new(),
             outputs: Vec::new(),
             notes: Vec::new(),

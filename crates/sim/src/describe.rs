@@ -19,7 +19,9 @@ pub(crate) fn input(input: &Input) {
                 trace!(%shard, "<- {from} #{id} Pull {:?}", claims.iter().map(|it| it.claim).collect::<Vec<_>>())
             }
             (Op::Push { shard, tag, .. }, id) => trace!(%shard, "<- {from} #{id} {tag:?}"),
-            (Op::Recover { shard, history, .. }, id) => trace!(%shard, ?history, "<- {from} #{id} Recover"),
+            (Op::Recover(it), id) => {
+                trace!(shard = %it.shard, history = ?it.history, source = ?it.source, "<- {from} #{id} Recover")
+            }
             (op, id) => trace!("<- {from} #{id} {op:?}"),
         },
         Input::Frame(frame) => notes(&format!("<- {}", frame.from), frame),

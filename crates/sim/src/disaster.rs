@@ -105,7 +105,9 @@ impl World {
             };
             let surveys: Vec<_> = (0..SURVEYS).map(|_| survey()).collect();
             let map = world.map().ok_or("no node has a map")?;
-            let plan = RecoveryPlan::draw(&map, &surveys);
+            let mut plan = RecoveryPlan::draw(&map, &surveys);
+            let held = world.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
+            plan.keep_tables(&map, &held.cloned().collect::<Vec<_>>(), &world.reports());
             let mut named: Vec<_> = plan.restarts.iter().map(|restart| restart.shard).collect();
             named.sort();
             drawn = Some((plan, map));

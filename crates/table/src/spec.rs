@@ -249,6 +249,11 @@ impl Table {
         Self { id, name, spec, lr: spec.optimizer.lr(), version: id.0, staged: None, origin: id }
     }
 
+    /// The same table, under a name that no other has.
+    pub fn set_aside(&self) -> Self {
+        Self { name: format!("{}.{}", self.name, self.id.0), ..self.clone() }
+    }
+
     /// Its definition with the present learning rate.
     pub fn present_spec(&self) -> TableSpec {
         self.spec.with_lr(self.lr)
@@ -295,6 +300,17 @@ impl TableSet {
                 Err(at) => self.tables.insert(at, table.clone()),
             }
         }
+    }
+
+    /// Takes in a table from a set that has gone another way. One that has its name is [set aside](Table::set_aside).
+    pub fn keep(&mut self, table: Table) {
+        let namesake = self.named(&table.name).filter(|other| other.id != table.id).map(Table::set_aside);
+        let (version, dropped) = (self.version.max(table.version), Vec::new());
+        self.apply(&TableChanges {
+            version,
+            defined: namesake.into_iter().chain([table]).collect(),
+            dropped,
+        });
     }
 
     /// The table with this ID.

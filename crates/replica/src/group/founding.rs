@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use embedps_protocol::{ClusterMap, History, Member, Membership, Position, Reign, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, Reign, ReplicaId, ShardId, Source};
 
 use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
@@ -22,8 +22,41 @@ const TABLE_VERSIONS_PER_INDEX: u64 = 1 << 12;
 
 /// An operator's order to start the group anew from this replica alone.
 pub(crate) struct Takeover {
-    pub(crate) id: ReplicaId,
-    pub(crate) history: History,
+    order: Order,
+    /// The catalog's map as it was before the end of the log, which may never have been committed, was applied.
+    committed_map: Option<Arc<ClusterMap>>,
+}
+
+impl Takeover {
+    pub(crate) fn new(order: Order) -> Self {
+        Self { order, committed_map: None }
+    }
+
+    pub(super) fn accepts_damage(&self) -> bool {
+        matches!(self.order.source, Source::DamagedRelic(_))
+    }
+
+    /// The map that the catalog goes on from, with the tables of all maps that are known to have been committed.
+    ///
+    /// A higher version alone is no reason to prefer one: it may be a deposed leader's, or come after a rollback.
+    fn map(&self, held: Option<&Arc<ClusterMap>>, logged: Option<&Arc<ClusterMap>>) -> ClusterMap {
+        let mut newest = &self.order.map;
+        for map in held.into_iter().chain(logged) {
+            if map.version > newest.version && map.comes_from(&newest.claim()) {
+                newest = map;
+            }
+        }
+        let mut map = ClusterMap::clone(newest);
+        self.order.tables.iter().for_each(|table| map.tables.keep(table.clone()));
+        let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
+        for table in rivals.flat_map(|rival| rival.tables.visible()) {
+            if map.tables.get(table.id).is_none() {
+                let is_taken = map.tables.named(&table.name).is_some();
+                map.tables.keep(if is_taken { table.set_aside() } else { table.clone() });
+            }
+        }
+        map
+    }
 }
 
 impl Replica {
@@ -49,8 +82,12 @@ impl Replica {
         relic: Option<&CheckpointHead>,
         takeover: Takeover,
     ) -> Self {
-        let mut replica =
-            Self::new(cx, shard, Self::first_meta(takeover.id, Membership::default()), Stage::Whole);
+        let mut replica = Self::new(
+            cx,
+            shard,
+            Self::first_meta(takeover.order.replica, Membership::default()),
+            Stage::Whole,
+        );
         replica.takeover = Some(takeover);
         match relic {
             Some(head) => replica.start_loading(cx, head, Log::after(head.position)),
@@ -70,6 +107,11 @@ impl Replica {
         }
     }
 
+    /// Whether this very entry is in its log, or has been applied.
+    pub(crate) fn has_entry(&self, position: Position) -> bool {
+        self.log().holds(position) || self.state.lineage.reigns_since(position).is_some()
+    }
+
     /// Starts the group anew from this replica, which is whole.
     pub(crate) fn take_over(&mut self, cx: &mut Context, takeover: Takeover) {
         self.leave_group(cx);
@@ -83,20 +125,20 @@ impl Replica {
 
     /// The identity that this replica has or is about to take.
     pub(crate) fn intended_id(&self) -> ReplicaId {
-        self.takeover.as_ref().map_or(self.meta.id, |takeover| takeover.id)
+        self.takeover.as_ref().map_or(self.meta.id, |takeover| takeover.order.replica)
     }
 
     pub(super) fn continue_takeover(&mut self, cx: &mut Context) {
+        if let Some(takeover) = self.takeover.as_mut().filter(|it| it.committed_map.is_none()) {
+            takeover.committed_map.clone_from(&self.state.map);
+        }
         // The lost replicas may have committed and acknowledged any entry that is here.
         self.meta.commit = self.log().last().index;
         self.apply_committed(cx);
-        let Some(Takeover { id, mut history }) = self.takeover.take_if(|_| self.applied == self.meta.commit)
-        else {
-            return;
-        };
+        let Some(takeover) = self.takeover.take_if(|_| self.applied == self.meta.commit) else { return };
+        let (id, mut history) = (takeover.order.replica, takeover.order.history.clone());
         tracing::warn!(shard = %self.shard, "starting the group anew from this node, as the operator ordered");
         cx.cover("group recovered by the operator");
-        // The operator does not see which history a checkpoint is from.
         history.replace(self.state.members.history.ids());
         let position @ Position { term, index, reign } = history.first_position();
         let members = Membership {
@@ -110,16 +152,13 @@ impl Replica {
         // A session cannot tell which of its pushes were lost, so each must learn that they are in doubt.
         self.state.sessions = Sessions::default();
         if self.shard == ShardId::CATALOG {
-            let newest = self.state.map.iter().chain(&cx.map).max_by_key(|map| map.version);
-            self.state.map = newest.map(|map| {
-                let mut map = ClusterMap::clone(map);
-                map.advance_to(position);
-                map.catalog.members = members.clone();
-                // Shards and clients may know of tables that lost entries made, and must take them for dropped.
-                let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
-                map.tables.version = map.tables.version.max(least);
-                Arc::new(map)
-            });
+            let mut map = takeover.map(cx.map.as_ref(), self.state.map.as_ref());
+            map.advance_to(position);
+            map.catalog.members = members.clone();
+            // Shards and clients may know of tables that lost entries made, and must take them for dropped.
+            let least = index.saturating_mul(TABLE_VERSIONS_PER_INDEX).min(u64::MAX / 2);
+            map.tables.version = map.tables.version.max(least);
+            self.state.map = Some(Arc::new(map));
         }
         self.found(cx, id, members, position);
     }

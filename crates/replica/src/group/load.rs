@@ -1,11 +1,11 @@
 //! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
 
-use embedps_protocol::{Entry, ShardId};
+use embedps_protocol::{Entry, Lineage, Membership, Relic, ShardId};
 use embedps_table::{Cursor, Piece};
 
 use super::state::State;
 use super::stop::is_in_memory;
-use super::{Replica, Stage};
+use super::{Replica, Stage, Takeover};
 use crate::RowJob;
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
@@ -18,6 +18,22 @@ pub(super) struct Load {
     pub(super) intake: Intake,
     next_number: u64,
     reading: Option<Ticket>,
+}
+
+/// What is wrong with a checkpoint. It is kept all the same, as it may be the last copy of some rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    /// The pieces before the damage can be read.
+    Damaged,
+    /// It is as it was written, and cannot be loaded.
+    Useless,
+}
+
+/// Reads only the first fields of the [`State`], since the others may be large.
+pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
+    let ((members, _, updates), _) =
+        postcard::take_from_bytes::<(Membership, Lineage, u64)>(&head.state).ok()?;
+    Some(Relic { shard, position: head.position, history: members.history, updates, damaged })
 }
 
 impl Replica {
@@ -67,6 +83,7 @@ impl Replica {
 
     pub(super) fn start_loading(&mut self, cx: &mut Context, head: &CheckpointHead, log: Log) {
         let Some(state) = State::decode(&head.state) else {
+            cx.flaws.insert(self.shard, (head.position.index, Flaw::Useless));
             return self.give_up(cx, "the head of its checkpoint does not parse");
         };
         self.peers.meet_all(&state.members);
@@ -101,13 +118,16 @@ impl Replica {
         self.row_work.note_changed_rows();
         match piece {
             Ok(piece) => self.install(cx, piece),
-            Err(Damaged) if self.takeover.is_some() => {
+            Err(Damaged) if self.takeover.as_ref().is_some_and(Takeover::accepts_damage) => {
                 tracing::error!(shard = %self.shard, "the checkpoint is damaged; recovering the rows before the damage");
                 let (from, stamp) = (load.intake.next(), load.intake.newest_stamp());
                 let rest = Piece { from, to: Cursor::END, stamp, table: None, rows: Default::default() };
                 self.install(cx, rest);
             }
-            Err(Damaged) => self.give_up(cx, "a piece of its checkpoint is damaged"),
+            Err(Damaged) => {
+                cx.flaws.insert(self.shard, (self.applied, Flaw::Damaged));
+                self.give_up(cx, "a piece of its checkpoint is damaged");
+            }
         }
     }
 
@@ -124,7 +144,10 @@ impl Replica {
             return;
         }
         match self.stage {
-            Stage::Loading(_) => self.give_up(cx, "a piece of its checkpoint does not fit"),
+            Stage::Loading(_) => {
+                cx.flaws.insert(self.shard, (self.applied, Flaw::Useless));
+                self.give_up(cx, "a piece of its checkpoint does not fit");
+            }
             _ => self.restart_copy(cx),
         }
     }

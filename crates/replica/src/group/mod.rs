@@ -52,6 +52,7 @@ use embedps_protocol::{
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
 use self::leader::Leader;
 use self::load::Load;
+pub(crate) use self::load::{Flaw, describe_checkpoint};
 use self::peers::Peers;
 use self::row_work::RowWork;
 use self::state::State;

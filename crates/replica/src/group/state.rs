@@ -30,6 +30,7 @@ use crate::push::writers::Writers;
 pub(super) const MAX_REIGNS: usize = 1024;
 
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
+/// [`super::describe_checkpoint`] reads the first three fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
     pub(super) members: Membership,

@@ -5,6 +5,7 @@ mod hold_ups;
 mod init;
 mod lobby;
 mod maps;
+mod orders;
 mod relay;
 mod reports;
 mod requests;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use embedps_protocol::peer::{Body, Frame, Lives, Note};
 use embedps_protocol::{
-    Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, Relic, ReplicaId, ShardId, Time,
+    Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, ReplicaId, ShardId, Time,
 };
 
 use self::discovery::Discovery;
@@ -465,6 +466,7 @@ impl Node {
             zone: self.zone.clone(),
             uptime: now - self.started,
             map_version: cx.map_version(),
+            map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
             row_bytes: self.memory_bytes() + self.cut_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,
@@ -472,11 +474,7 @@ impl Node {
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
-            relics: self
-                .checkpoints
-                .iter()
-                .map(|(shard, head)| Relic { shard: *shard, position: head.position })
-                .collect(),
+            relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),
             shortfall: self.steward.as_ref().and_then(Steward::shortfall),
             activity: Default::default(),
         }

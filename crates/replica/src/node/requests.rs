@@ -3,18 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use embedps_protocol::peer::Holding;
 use embedps_protocol::{
-    Address, Answer, Change, ClusterMap, Command, CutStep, Decline, History, Membership, NodeInfo, NodeState,
-    Op, Phase, Refusal, ReplicaId, Request, RestoreStep, ShardId, Time,
+    Address, Answer, Change, ClusterMap, Command, CutStep, Decline, NodeInfo, NodeState, Op, Refusal,
+    Request, RestoreStep, ShardId, Time,
 };
 use embedps_table::TableSpec;
 
 use super::Node;
-use super::roll_call::{RollCall, Verdict};
 use crate::asker::{Asker, Route};
-use crate::consensus::MAX_INDEX;
-use crate::group::{Replica, Takeover};
+use crate::group::Replica;
 use crate::push::sessions::opening;
 use crate::push::{Proposal, writers};
 use crate::read::{Pull, Wanted};
@@ -23,9 +20,6 @@ use crate::{ConnectionId, Output, Screened};
 const MAX_TABLE_NAME_BYTES: usize = 255;
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
-
-const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
-const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
 
 impl Node {
     /// A client's request has arrived.
@@ -122,15 +116,12 @@ impl Node {
             Op::LatestMap { have } => {
                 return self.hand_to(ShardId::CATALOG, |replica, cx| replica.handle_barrier(cx, asker, have));
             }
-            Op::Recover { .. } if self.cx.stopping => return Some(Err(Decline::Stopping)),
+            Op::Recover(_) if self.cx.stopping => return Some(Err(Decline::Stopping)),
             Op::Map { have, claims } => {
                 self.handle_map_claims(map, &claims);
                 return Some(Ok(Answer::Map(self.map_update(map, have))));
             }
-            Op::Recover { shard, replica, history, map, given_up, force } => {
-                let takeover = Takeover { id: replica, history };
-                return Some(self.recover(shard, takeover, map, given_up, force));
-            }
+            Op::Recover(order) => return Some(self.recover(map, *order)),
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, writer, claims, tables_version, batch } => {
@@ -215,97 +206,6 @@ impl Node {
         let Some((replica, cx)) = self.touch(shard) else { return Some(Err(Decline::NotHere)) };
         act(replica, cx);
         None
-    }
-
-    /// Declines with `Behind` until the group has been started anew.
-    fn recover(
-        &mut self,
-        shard: ShardId,
-        takeover: Takeover,
-        map: Arc<ClusterMap>,
-        given_up: Vec<Address>,
-        force: bool,
-    ) -> Result<Answer, Decline> {
-        let refuse =
-            |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
-        let (id, history, index) = (takeover.id, &takeover.history, takeover.history.first_index);
-        self.adopt_map(map);
-        let listed = self.cx.placement(shard).map(|it| it.members.clone());
-        let is_sound = index < MAX_INDEX / 2 && id.0 != 0 && history.id.0 != 0;
-        let Some(listed) = listed.filter(|_| is_sound && history.replaced.len() <= History::MAX_REPLACED)
-        else {
-            return refuse("there is no such shard or position");
-        };
-        let follows = |members: &Membership| history.replaces(members.history.id) && members.index < index;
-        self.bury(shard);
-        let report =
-            self.replicas.get(&shard).map(|replica| (replica.intended_id(), replica.report(&self.cx)));
-        match &report {
-            Some((intended, report)) if *intended == id => {
-                let is_done = report.fresh || report.halted.is_some();
-                return if is_done { Ok(Answer::Done) } else { Err(Decline::Behind) };
-            }
-            // A late copy of an order that has been carried out must not be carried out again.
-            _ if listed.history.includes(history.id) => return Ok(Answer::Done),
-            _ if !follows(&listed) => return refuse(OUTDATED_PLAN),
-            Some((_, report)) if !follows(&report.members) || report.last.index >= index => {
-                return refuse(OUTDATED_PLAN);
-            }
-            _ => {}
-        }
-        match if force { Verdict::GoAhead } else { self.call_the_roll(shard, id, given_up) } {
-            Verdict::Pending => return Err(Decline::Behind),
-            Verdict::Refuse(why) => {
-                self.cx.cover("recover refused by the group");
-                return refuse(&format!("{why}. {UNSEEN}"));
-            }
-            Verdict::GoAhead => {}
-        }
-        match report {
-            Some((_, report)) if report.whole => {
-                self.with(shard, |replica, cx| replica.take_over(cx, takeover))
-            }
-            _ => {
-                self.with(shard, Replica::make_way);
-                let relic = self.checkpoints.get(&shard).filter(|head| head.position.index < index);
-                self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, takeover));
-                self.touched.insert(shard);
-            }
-        }
-        Err(Decline::Behind)
-    }
-
-    fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: Vec<Address>) -> Verdict {
-        // It will soon either serve or step down. A group that was rolled back can elect useless leaders for ever.
-        if self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
-            return Verdict::Pending;
-        }
-        if self.holding(shard) == Holding::Serving {
-            return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
-        }
-        let earlier = self.roll_calls.remove(&shard).filter(|call| call.is_for(&self.cx, order));
-        let mut call = earlier.unwrap_or_else(|| {
-            let own = self.replicas.get(&shard).map(|replica| replica.report(&self.cx).members);
-            let map = self.cx.map.clone();
-            let placement = map.as_ref().and_then(|map| map.placement(shard));
-            let members = own.iter().chain(placement.map(|it| &it.members)).flat_map(|it| it.members());
-            let nodes = members.map(|member| &member.node).chain(placement.iter().flat_map(|it| &it.target));
-            RollCall::new(&mut self.cx, (shard, order), nodes.cloned(), given_up)
-        });
-        let verdict = call.poll(&mut self.cx);
-        if matches!(verdict, Verdict::Pending) {
-            self.roll_calls.insert(shard, call);
-        }
-        verdict
-    }
-
-    pub(super) fn holding(&self, shard: ShardId) -> Holding {
-        match self.replicas.get(&shard).map(|replica| replica.report(&self.cx)) {
-            Some(report) if report.fresh || report.phase == Phase::Leading => Holding::Serving,
-            Some(report) if report.whole => Holding::Remains,
-            _ if self.checkpoints.contains_key(&shard) => Holding::Remains,
-            _ => Holding::Nothing,
-        }
     }
 }
 

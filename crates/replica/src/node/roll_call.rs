@@ -53,10 +53,13 @@ impl RollCall {
         }
     }
 
-    /// Whether it is for this order, and its answers are recent enough to act on.
-    pub(super) fn is_for(&self, cx: &Context, order: ReplicaId) -> bool {
+    pub(super) fn is_for(&self, order: ReplicaId) -> bool {
         self.order == order
-            && self.last_call.is_none_or(|at| cx.now - at < cx.limits.tick * CALL_TICKS * CALLS)
+    }
+
+    /// Whether its order is still being repeated, so that its answers are recent enough to act on.
+    pub(super) fn is_recent(&self, cx: &Context) -> bool {
+        self.last_call.is_none_or(|at| cx.now - at < cx.limits.tick * CALL_TICKS * CALLS)
     }
 
     pub(super) fn hear(&mut self, node: &Address, nonce: u64, holding: Holding) {

@@ -1,0 +1,107 @@
+//! Which of a group's replicas and checkpoints `embedps recover` starts from: the one that holds the most pushes.
+//!
+//! Each counts the pushes that it has applied, but a log may hold more. So each is credited with the count of every other
+//! that it is known to contain. Only a history that another has replaced is out of the running, as the loss of its
+//! pushes has been accepted, and that of the other's has not.
+
+use embedps_protocol::{Address, History, Position, Source};
+
+use crate::group::Group;
+
+/// A whole replica, or a checkpoint on a node that has none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remains {
+    /// Where it is.
+    pub node: Address,
+    /// What it is.
+    pub source: Source,
+    /// How many it is known to hold. In the catalog, changes to the map.
+    pub pushes: u64,
+    /// Whether it may hold acknowledged pushes that the best lacks.
+    pub is_apart: bool,
+}
+
+struct Candidate<'a> {
+    node: &'a Address,
+    source: Source,
+    history: &'a History,
+    last: Position,
+    applied: u64,
+    updates: u64,
+}
+
+impl Candidate<'_> {
+    /// After a halt there may be two branches, and the one with the later term need not be the one with more in it.
+    fn contains(&self, other: &Self, has_halted: bool) -> bool {
+        let is_ahead = self.last > other.last && self.last.index >= other.applied;
+        self.history.id == other.history.id && (self.last.covers(other.last) || (is_ahead && !has_halted))
+    }
+
+    /// A history that has saved no push of its own has no such claim. Its node may have crashed as it began, and the old one
+    /// have gone on without it.
+    fn supersedes(&self, other: &Self, group: &Group) -> bool {
+        let is_new = self.last.index == self.history.first_index
+            || (self.history.id == group.members.history.id && group.is_a_minority());
+        self.history.replaces(other.history.id) && !is_new && self.is_sound()
+    }
+
+    fn is_sound(&self) -> bool {
+        !matches!(self.source, Source::DamagedRelic(_))
+    }
+}
+
+/// The best first.
+pub(crate) fn remains(group: &Group) -> Vec<Remains> {
+    let all = candidates(group);
+    let has_halted = group.halted().next().is_some();
+    let pushes = |it: &Candidate| {
+        let contained = all.iter().filter(|other| it.contains(other, has_halted));
+        contained.map(|other| other.updates).fold(it.updates, u64::max)
+    };
+    let is_superseded = |it: &Candidate| all.iter().any(|other| other.supersedes(it, group));
+    let mut ranked: Vec<_> = all.iter().collect();
+    ranked.sort_by_key(|it| {
+        // A part of the rows is better than none.
+        let (is_sound, is_replica) = (it.is_sound(), matches!(it.source, Source::Replica(_)));
+        let most = (is_sound && pushes(it) > 0, pushes(it), is_sound);
+        (!is_superseded(it), most, it.history.id == group.members.history.id, it.last, is_replica, it.applied)
+    });
+    let Some(&best) = ranked.last() else { return Vec::new() };
+    let is_apart = |it: &Candidate| {
+        let is_accepted = best.history.replaces(it.history.id) || it.last == it.history.first_position();
+        it.is_sound() && !best.contains(it, has_halted) && !is_accepted && !is_superseded(it)
+    };
+    let describe = |it: &Candidate| Remains {
+        node: it.node.clone(),
+        source: it.source,
+        pushes: pushes(it),
+        is_apart: is_apart(it),
+    };
+    ranked.into_iter().rev().map(describe).collect()
+}
+
+fn candidates<'a>(group: &Group<'a>) -> Vec<Candidate<'a>> {
+    let whole = || group.replicas.iter().filter(|(_, replica)| replica.whole);
+    let replicas = whole().map(|&(node, replica)| Candidate {
+        node,
+        source: Source::Replica(replica.last),
+        history: &replica.members.history,
+        last: replica.last,
+        applied: replica.applied,
+        updates: replica.updates,
+    });
+    let relics = group.relics.iter().filter(|(node, _)| whole().all(|(other, _)| other != node));
+    let relics = relics.map(|&(node, relic)| Candidate {
+        node,
+        source: if relic.damaged {
+            Source::DamagedRelic(relic.position)
+        } else {
+            Source::Relic(relic.position)
+        },
+        history: &relic.history,
+        last: relic.position,
+        applied: relic.position.index,
+        updates: relic.updates,
+    });
+    replicas.chain(relics).collect()
+}

@@ -1,0 +1,40 @@
+//! What `embedps recover` tells the node that is to start a group anew.
+
+use std::sync::Arc;
+
+use embedps_table::Table;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, ClusterMap, History, Position, ReplicaId, ShardId};
+
+/// Every retry repeats it. `replica` and the ID of `history` are drawn by the asker, and make that harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Order {
+    pub shard: ShardId,
+    pub replica: ReplicaId,
+    pub history: History,
+    /// What the operator has accepted. A node that has less refuses the order.
+    pub source: Source,
+    /// The newest that any node holds.
+    pub map: Arc<ClusterMap>,
+    /// For the catalog: tables to keep besides those of `map`, from maps that contradict it.
+    pub tables: Vec<Table>,
+    /// The nodes that the asker does not hear.
+    pub given_up: Vec<Address>,
+    /// Without this it is refused if the group still serves, or if a node that is given up runs and holds a part of it.
+    pub force: bool,
+}
+
+/// What a group is started anew from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// A replica with all its rows, whose log reaches this entry.
+    Replica(Position),
+    /// All of a checkpoint that was begun here.
+    Relic(Position),
+    /// As much of such a checkpoint as comes before its damage.
+    DamagedRelic(Position),
+    /// Nothing is left.
+    Nothing,
+}

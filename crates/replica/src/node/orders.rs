@@ -1,0 +1,156 @@
+//! An operator's order to start a group anew from what this node has of it.
+//!
+//! The new history takes the place of every other replica. So it begins only from what the operator has accepted, which the
+//! order names. That is checked at each repetition, since the replica may have moved away or been lost in between.
+
+use embedps_protocol::peer::Holding;
+use embedps_protocol::{
+    Address, Answer, ClusterMap, Decline, History, Membership, Order, Phase, Refusal, Relic, ReplicaId,
+    ShardId, Source,
+};
+
+use super::Node;
+use super::roll_call::{RollCall, Verdict};
+use crate::consensus::MAX_INDEX;
+use crate::group::{Flaw, Replica, Takeover, describe_checkpoint};
+
+const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
+const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
+
+impl Node {
+    /// Declines with `Behind` until the group has been started anew. `ours` is this node's map.
+    pub(super) fn recover(&mut self, ours: &ClusterMap, order: Order) -> Result<Answer, Decline> {
+        let (shard, history, index) = (order.shard, &order.history, order.history.first_index);
+        let refuse =
+            |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
+        if !is_sound(&order, ours) {
+            return refuse("there is no such cluster, shard or position");
+        }
+        self.adopt_map(order.map.clone());
+        let Some(listed) = self.cx.placement(shard).map(|it| it.members.clone()) else {
+            return refuse("there is no such shard");
+        };
+        let follows = |members: &Membership| history.replaces(members.history.id) && members.index < index;
+        self.bury(shard);
+        let replica = self.replicas.get(&shard);
+        match replica.map(|replica| (replica.intended_id(), replica.report(&self.cx))) {
+            Some((intended, report)) if intended == order.replica => {
+                // After a reboot, or the loss of a second voter, it may never be fresh. The asker looks after that.
+                let is_done = report.fresh
+                    || matches!(report.phase, Phase::Halted | Phase::Recovering)
+                    || (report.id == intended && report.members.voters.len() > 1);
+                return if is_done { Ok(Answer::Done) } else { Err(Decline::Behind) };
+            }
+            // A late copy of an order that has been carried out must not be carried out again.
+            _ if listed.history.includes(history.id) => return Ok(Answer::Done),
+            _ if !follows(&listed) => return refuse(OUTDATED_PLAN),
+            Some((intended, report))
+                if intended != report.id || !follows(&report.members) || report.last.index >= index =>
+            {
+                return refuse(OUTDATED_PLAN);
+            }
+            _ => {}
+        }
+        if let Err(why) = self.check_source(&order) {
+            self.cx.cover("recover refused for its source");
+            return refuse(&format!("{} {why}; run `embedps recover` again", self.cx.address));
+        }
+        let Order { replica: id, force, .. } = order;
+        match if force { Verdict::GoAhead } else { self.call_the_roll(shard, id, &order.given_up) } {
+            Verdict::Pending => return Err(Decline::Behind),
+            Verdict::Refuse(why) => {
+                self.cx.cover("recover refused by the group");
+                return refuse(&format!("{why}. {UNSEEN}"));
+            }
+            Verdict::GoAhead => {}
+        }
+        if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
+            self.with(shard, |replica, cx| replica.take_over(cx, Takeover::new(order)));
+        } else {
+            self.with(shard, Replica::make_way);
+            let is_empty = order.source == Source::Nothing;
+            let relic = self.checkpoints.get(&shard).filter(|head| !is_empty || head.replica == id);
+            self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, Takeover::new(order)));
+            self.touched.insert(shard);
+        }
+        Err(Decline::Behind)
+    }
+
+    /// Whether this node has what the order names. If not, says what it has.
+    fn check_source(&self, order: &Order) -> Result<(), &'static str> {
+        const CHANGED: &str = "no longer has what the plan starts from";
+        if let Some(replica) = self.replicas.get(&order.shard).filter(|replica| replica.is_whole()) {
+            let is_named = matches!(order.source, Source::Replica(last) if replica.has_entry(last));
+            return is_named.then_some(()).ok_or(CHANGED);
+        }
+        let Some(relic) = self.relic(order.shard) else {
+            return (order.source == Source::Nothing).then_some(()).ok_or(CHANGED);
+        };
+        // This very order has written it, in the place of its source, and the node has crashed then.
+        let is_own = relic.history.id == order.history.id && relic.position == order.history.first_position();
+        match order.source {
+            Source::DamagedRelic(position) if is_own || relic.position == position => Ok(()),
+            _ if relic.damaged => Err("has found its checkpoint damaged"),
+            _ if is_own => Ok(()),
+            Source::Relic(position) if relic.position == position => Ok(()),
+            _ => Err(CHANGED),
+        }
+    }
+
+    /// The shard's checkpoint, unless nothing can be started from it.
+    pub(super) fn relic(&self, shard: ShardId) -> Option<Relic> {
+        let head = self.checkpoints.get(&shard)?;
+        let flaw = self.cx.flaws.get(&shard).filter(|(index, _)| *index == head.position.index);
+        match flaw {
+            Some((_, Flaw::Useless)) => None,
+            _ => describe_checkpoint(shard, head, flaw.is_some()),
+        }
+    }
+
+    fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: &[Address]) -> Verdict {
+        // It will soon either serve or step down. A group that was rolled back can elect useless leaders for ever.
+        if self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
+            return Verdict::Pending;
+        }
+        if self.holding(shard) == Holding::Serving {
+            return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
+        }
+        // Another order waits its turn. If each began afresh, no roll call would ever end.
+        let earlier = self.roll_calls.get(&shard).filter(|call| call.is_recent(&self.cx));
+        if earlier.is_some_and(|call| !call.is_for(order)) {
+            return Verdict::Pending;
+        }
+        let earlier = self.roll_calls.remove(&shard).filter(|call| call.is_recent(&self.cx));
+        let mut call = earlier.unwrap_or_else(|| {
+            let own = self.replicas.get(&shard).map(|replica| replica.report(&self.cx).members);
+            let map = self.cx.map.clone();
+            let placement = map.as_ref().and_then(|map| map.placement(shard));
+            let members = own.iter().chain(placement.map(|it| &it.members)).flat_map(|it| it.members());
+            let nodes = members.map(|member| &member.node).chain(placement.iter().flat_map(|it| &it.target));
+            RollCall::new(&mut self.cx, (shard, order), nodes.cloned(), given_up.to_vec())
+        });
+        let verdict = call.poll(&mut self.cx);
+        if matches!(verdict, Verdict::Pending) {
+            self.roll_calls.insert(shard, call);
+        }
+        verdict
+    }
+
+    pub(super) fn holding(&self, shard: ShardId) -> Holding {
+        match self.replicas.get(&shard).map(|replica| replica.report(&self.cx)) {
+            Some(report) if report.fresh || report.phase == Phase::Leading => Holding::Serving,
+            Some(report) if report.whole => Holding::Remains,
+            _ if self.relic(shard).is_some() => Holding::Remains,
+            _ => Holding::Nothing,
+        }
+    }
+}
+
+fn is_sound(Order { replica, history, map, tables, .. }: &Order, ours: &ClusterMap) -> bool {
+    history.first_index < MAX_INDEX / 2
+        && replica.0 != 0
+        && history.id.0 != 0
+        && history.replaced.len() <= History::MAX_REPLACED
+        && (map.cluster, map.seed, map.shards.len()) == (ours.cluster, ours.seed, ours.shards.len())
+        && map.tables.tables.iter().chain(tables).all(|table| table.spec.validate().is_ok())
+}

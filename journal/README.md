@@ -164,3 +164,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
 - [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
 - [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
+- [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
+- [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)

@@ -1,6 +1,7 @@
 """A backup that has reported success can be restored, and a restore or an import that does has loaded it."""
 
 import contextlib
+import itertools
 import re
 import subprocess
 import sys
@@ -131,6 +132,62 @@ def test_a_run_that_wakes_late_with_another_number_of_parts_spoils_nothing_that_
     cluster.run(*read)
 
 
+def test_the_folder_of_a_snapshot_that_failed_can_be_used_again(
+    s3: S3,
+    remote: str,
+    start_cluster: StartCluster,
+) -> None:
+    """A snapshot is killed while it renames its files, so the folder holds no finished one.
+    The next call must either write its own there, or fail and leave no finished part."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        count(client.table("t", 4)).result(PATIENCE_S)
+        s3.hang_after(6)  # the listing, the draft, three for the claim, and the offer
+        command = [PROGRAM, "snapshot", remote, "--metadata", '"first"']
+        with subprocess.Popen(command, env=cluster.environment) as killed:
+            assert s3.hangs.wait(PATIENCE_S)
+            killed.kill()
+        s3.let_pass(sys.maxsize)
+        with pytest.raises(embedps.SnapshotError, match="no finished snapshot"):
+            client.restore(remote)
+        try:
+            client.snapshot(remote, "second").result(PATIENCE_S)
+        except embedps.SnapshotError as error:
+            with contextlib.suppress(embedps.SnapshotError):
+                pytest.fail(f"it failed ({error}), and left the finished snapshot {client.restore(remote)!r}")
+        else:
+            assert client.restore(remote) == "second"
+
+
+def test_a_snapshot_may_hang_at_any_request_and_its_folder_takes_a_later_one(
+    s3: S3, name: str, start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        table = client.table("t", 1)
+        for requests in itertools.count():
+            prefix = f"{name}-{requests}"
+            location, first = f"s3://bucket/{prefix}", ["--metadata", "1"]
+            table.assign(IDS, np.ones((len(IDS), 1), np.float32)).result(PATIENCE_S)
+            s3.hang_after(requests)
+            with subprocess.Popen([PROGRAM, "snapshot", location, *first], env=cluster.environment) as hung:
+                try:
+                    eventually(lambda: s3.hangs.is_set() or hung.poll() is not None, "the snapshot to hang")
+                    if "_manifest-0-of-1.json" in s3.digests(prefix):
+                        break
+                    count(table).result(PATIENCE_S)
+                    s3.let_pass(sys.maxsize)
+                    client.snapshot(location, 2).result(PATIENCE_S)
+                    finished = s3.digests(prefix)
+                finally:
+                    s3.wake.set()
+            assert s3.digests(prefix) == finished, f"it hung after {requests} requests"
+            assert len(finished) == 2, "a file, and the manifest"
+            assert client.restore(location) == 2 and (table.pull(IDS) == 2).all()
+            assert hung.returncode == 1
+    assert requests > 8
+
+
 def test_parts_of_two_steps_do_not_pass_for_one_snapshot(start_cluster: StartCluster, tmp_path: Path) -> None:
     """Rank 1 dies before it writes its part. A step later both try the same folder again, and rank 0 raises.
     A restore of it must fail or give one step's rows, unless parts without metadata are refused."""
@@ -225,6 +282,26 @@ def test_a_writer_on_which_the_shards_disagree_is_named_and_stopped_until_it_is_
         assert worker.resume(table) == 0
         count(table, batch=2).result(PATIENCE_S)
         assert np.unique(table.pull(IDS)).tolist() == [3, 4]
+
+
+def test_writers_that_had_room_in_a_cluster_have_room_in_one_like_it(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    old, new = (
+        start_cluster(1, shards=32, replicas=1, serve_arguments=["--memory-limit", "64MiB"]) for _ in "ab"
+    )
+    names: list[str] = []
+    with pytest.raises(embedps.Error, match="no room for more writers"):
+        while True:
+            embedps.connect(old.address, PATIENCE_S, writer=(name := f"{len(names):0200}")).close()
+            names.append(name)
+    for name in names:
+        with embedps.connect(old.address, PATIENCE_S, writer=name) as worker:
+            count(worker.table("t", 1), [7], batch=0)
+    old.run("snapshot", str(tmp_path))
+    with new.connect() as client:
+        client.restore(tmp_path)
+        assert client.writers() == {name: {"t": 1} for name in names}
 
 
 def test_resume_does_not_answer_0_for_a_table_that_was_dropped_and_restored(

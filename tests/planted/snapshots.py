@@ -66,7 +66,7 @@ BUGS = [
     Bug(
         "stranger-part-published",
         "A part is published though it does not belong with the others in its folder.",
-        [Edit(PUBLISH, "self.join(manifest).await?;", "")],
+        [Edit(PUBLISH, "ours.check(&holding)", "ours.check(&ours)")],
         RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
     ),
     Bug(

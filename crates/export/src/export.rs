@@ -29,7 +29,9 @@ pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
         (publisher.check_folder::<Described>().await?, format!("{}/{}", map.cluster, table.id.0));
 
     let mut ours = None;
-    if !is_chosen {
+    if is_chosen {
+        publisher.check_choice::<Described>().await?;
+    } else {
         let offering = async {
             let files = draft(job, &publisher, &table).await?;
             publisher

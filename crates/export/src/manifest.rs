@@ -109,6 +109,17 @@ impl Part {
         format!("{ROWS_PREFIX}{}-of-{}-", self.index, self.count)
     }
 
+    /// Stands for [`Self::rows_prefix`] in one run alone, and does not start with it.
+    pub(crate) fn own_rows_prefix(self) -> String {
+        format!("{ROWS_PREFIX}{}-of-{}.{:016x}-", self.index, self.count, embedps_net::random())
+    }
+
+    /// Whether the name starts with either.
+    pub(crate) fn has_rows_in(self, name: &str) -> bool {
+        let rest = name.strip_prefix(&format!("{ROWS_PREFIX}{}-of-{}", self.index, self.count));
+        rest.is_some_and(|rest| rest.starts_with(['-', '.']))
+    }
+
     /// Whether the name is one that this part or another of the same export writes.
     pub(crate) fn may_share_folder_with(self, name: &str) -> bool {
         let rest = [MANIFEST_PREFIX, CHOICE_PREFIX, DRAFT_PREFIX, ROWS_PREFIX]

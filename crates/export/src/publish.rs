@@ -9,6 +9,11 @@
 //! missing is the first one.
 //!
 //! Only a manifest that agrees with the folder's [claim](crate::claim) is offered.
+//!
+//! A snapshot is of its own step, so it cannot take an earlier run's choice for its own. It *overtakes* that: it publishes
+//! its rows under names that no other run has, and the first to create the manifest wins.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
@@ -37,12 +42,7 @@ impl Publisher<'_> {
         if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
             bail!("{location} holds {name}, which is not of this {noun}; name an empty folder");
         }
-        let is_chosen = present.contains_key(&part.choice_name());
-        // A choice of version 0.2.0 was made without a claim.
-        if is_chosen && let Ok(chosen) = Manifest::<T>::read_part(self.folder, &part.choice_name()).await {
-            self.join(&chosen).await?;
-        }
-        Ok(is_chosen)
+        Ok(present.contains_key(&part.choice_name()))
     }
 
     /// A draft is named for its contents, so no run can spoil another's.
@@ -54,6 +54,15 @@ impl Publisher<'_> {
     pub(crate) async fn offer(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
         self.join(manifest).await?;
         self.folder.create(&self.part.choice_name(), manifest.encode()?).await
+    }
+
+    /// Fails unless an earlier run's choice belongs in the folder. Version 0.2.0 made no claim.
+    pub(crate) async fn check_choice<T: Subject>(&self) -> Result<()> {
+        match Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await {
+            Ok(chosen) => self.join(&chosen).await,
+            Err(_) if self.is_finished().await? => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Fails unless the manifest belongs with all others that are or ever will be in the folder.
@@ -75,10 +84,35 @@ impl Publisher<'_> {
 
     /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
     pub(crate) async fn finish<T: Subject>(&self) -> Result<Manifest<T>> {
+        let chosen = Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await;
+        self.finish_by(async { self.publish(&chosen?).await }).await
+    }
+
+    /// Publishes this manifest instead of the chosen one, unless the part is finished. Returns the finished part's. Its
+    /// files must have been drafted, and have a [prefix of their own](Part::own_rows_prefix).
+    pub(crate) async fn overtake<T: Subject>(&self, manifest: &Manifest<T>) -> Result<Manifest<T>> {
+        self.join(manifest).await?;
+        // It deletes no rows yet, since the chosen run may wake and win.
+        let publishing = async {
+            self.rename_drafts(manifest).await?;
+            self.folder.create(&self.part.manifest_name(), manifest.encode()?).await
+        };
+        self.finish_by(publishing).await
+    }
+
+    /// Deletes the rows of runs that lost to the finished part's. What stays takes room, and does no harm to a restore.
+    pub(crate) async fn sweep(&self, finished: &Manifest<impl Subject>) {
+        let listed: BTreeSet<_> = finished.files.iter().map(|file| &*file.name).collect();
+        let _ = self.folder.delete_all(|name| self.part.has_rows_in(name) && !listed.contains(name)).await;
+    }
+
+    async fn finish_by<T: Subject>(
+        &self,
+        publishing: impl Future<Output = Result<()>>,
+    ) -> Result<Manifest<T>> {
         let Self { folder, part } = self;
-        let chosen = Manifest::<T>::read_part(folder, &part.choice_name()).await;
         if !self.is_finished().await?
-            && let Err(error) = async { self.publish(&chosen?).await }.await
+            && let Err(error) = publishing.await
             // A run that finishes first takes the files from under the others.
             && !self.is_finished().await?
         {
@@ -103,14 +137,18 @@ impl Publisher<'_> {
 
     async fn publish(&self, chosen: &Manifest<impl Subject>) -> Result<()> {
         let Self { folder, part } = self;
-        let renames = stream::iter(&chosen.files)
-            .map(async |file| folder.rename(&self.draft_name(file), &file.name).await);
-        renames.buffer_unordered(PARALLEL_FILES).try_collect::<()>().await?;
+        self.rename_drafts(chosen).await?;
         let rows = part.rows_prefix();
         folder
             .delete_all(|name| name.starts_with(&rows) && chosen.files.iter().all(|it| it.name != name))
             .await?;
         folder.create(&part.manifest_name(), chosen.encode()?).await
+    }
+
+    async fn rename_drafts(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
+        let renames = stream::iter(&manifest.files)
+            .map(async |file| self.folder.rename(&self.draft_name(file), &file.name).await);
+        renames.buffer_unordered(PARALLEL_FILES).try_collect().await
     }
 
     /// Two files of a snapshot may have the same contents.
@@ -164,6 +202,31 @@ mod tests {
             (Manifest::<Described>::read_all(&folder, &present).await.unwrap().len(), present.len()),
             (2, 4)
         );
+    }
+
+    #[tokio::test]
+    async fn whichever_wins_of_a_chosen_run_and_one_that_overtakes_it_has_all_its_rows() {
+        for chosen_wins in [true, false] {
+            let path = tempfile::tempdir().unwrap();
+            let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+            let publisher = Publisher { folder: &folder, part: Part::WHOLE };
+            let chosen = run(&publisher, "first").await;
+            publisher.rename_drafts(&chosen).await.unwrap();
+            let mut later = chosen.clone();
+            later.files[0].name = Part::WHOLE.own_rows_prefix() + "0";
+            publisher.draft(&later.files[0], "first".into()).await.unwrap();
+            if chosen_wins {
+                publisher.rename_drafts(&later).await.unwrap();
+                publisher.publish(&chosen).await.unwrap();
+            }
+            let finished = publisher.overtake(&later).await.unwrap();
+            // It has looked for the manifest too early, and goes on.
+            publisher.publish(&chosen).await.unwrap();
+            publisher.sweep(&finished).await;
+            assert!(finished == if chosen_wins { chosen } else { later });
+            let present = folder.list().await.unwrap();
+            assert!(Manifest::read_all(&folder, &present).await.unwrap() == [finished] && present.len() == 2);
+        }
     }
 
     #[tokio::test]

@@ -66,20 +66,24 @@ pub async fn snapshot(
     let (folder, Job { location, part, .. }) = (Folder::open(job.location)?, job);
     let publisher = Publisher { folder: &folder, part: job.part };
     let tables = choose_tables(job, names).await?;
-    if publisher.check_folder::<Snapshot>().await? {
-        publisher.finish::<Snapshot>().await?;
-        bail!("{location} already holds part {part} of a snapshot, by an earlier run; name an empty folder");
-    }
+    let overtakes = publisher.check_folder::<Snapshot>().await?;
     ensure!(part.count == 1 || !notes.is_empty(), NoStep);
 
-    let (files, writers) = cut_and_draft(job, &publisher, &tables, on_cut).await?;
+    let prefix = if overtakes { part.own_rows_prefix() } else { part.rows_prefix() };
+    let (files, writers) = cut_and_draft(job, &publisher, &prefix, &tables, on_cut).await?;
     let ids: Vec<_> = tables.iter().map(|table| table.id.0.to_string()).collect();
     let source = format!("{}/{}", job.client.map().cluster, ids.join(","));
     let about = Snapshot { notes, tables: tables.iter().map(Described::new).collect(), writers };
     let ours = Manifest::new(source, about, job.part, files);
-    publisher.offer(&ours).await?;
+    let finished = if overtakes {
+        publisher.overtake(&ours).await?
+    } else {
+        publisher.offer(&ours).await?;
+        publisher.finish().await?
+    };
+    publisher.sweep(&finished).await;
     ensure!(
-        publisher.finish().await? == ours,
+        finished == ours,
         "{location} already holds part {part} of a snapshot, which another run has written"
     );
     let (rows, tables) = (ours.files.iter().map(|file| file.rows).sum::<u64>(), tables.len());
@@ -102,6 +106,7 @@ async fn choose_tables(job: &Job<'_>, names: Option<&[String]>) -> Result<Vec<Ta
 async fn cut_and_draft(
     job: &Job<'_>,
     publisher: &Publisher<'_>,
+    prefix: &str,
     tables: &[Table],
     on_cut: impl FnOnce(),
 ) -> Result<(Vec<Listed>, ShardPositions)> {
@@ -123,7 +128,7 @@ async fn cut_and_draft(
             positions.borrow_mut().add(scan.shard(), &writers, tables);
             let mut files = Vec::new();
             for (nth, table) in tables.iter().enumerate() {
-                let prefix = format!("{}{nth}-{}-", job.part.rows_prefix(), file_name(&table.name));
+                let prefix = format!("{prefix}{nth}-{}-", file_name(&table.name));
                 let written =
                     write_rows(publisher, &mut scan, table, &prefix, &bar, |to| read_to.set(to)).await?;
                 files.extend(written.into_iter().map(|it| Listed { table: Some(table.name.clone()), ..it }));

@@ -356,7 +356,7 @@ def test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows(
     assert importing.returncode != 0 or not missing, f"{missing} rows are missing, and it said {said!r}"
 
 
-@pytest.mark.parametrize("fault", ["control", "the catalog is lost"])
+@pytest.mark.parametrize("fault", ["control", "the catalog is lost", "it is lost later"])
 def test_a_restore_that_reports_success_has_put_its_tables_in_place(
     start_cluster: StartCluster, proxies: Proxies, tmp_path: Path, fault: str
 ) -> None:
@@ -372,7 +372,7 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
         count(client.table("t"))
 
     def after_the_last_step() -> None:
-        for node in others if fault != "control" else []:
+        for node in others if fault == "the catalog is lost" else []:
             node.wipe()
         is_confirmed.set()
 
@@ -387,6 +387,10 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
     pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
     with subprocess.Popen([PROGRAM, "restore", str(tmp_path)], env=cluster.environment, **pipes) as restore:
         assert is_confirmed.wait(20)
+        if fault == "it is lost later":
+            time.sleep(2)  # for the restore to see its tables in place, and wait for the shard
+            for node in others:
+                node.wipe()
         for node in cluster.nodes:
             if not node.is_running():
                 node.start()

@@ -6,8 +6,8 @@
 //! secret valid that has been taken out of its file, as long as another one is left.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use embedps_protocol::{Address, ClaimKeys, Role};
 use tokio::sync::watch;
@@ -24,6 +24,8 @@ pub struct Credentials(Arc<Shared>);
 struct Shared {
     sources: Sources,
     is_node: bool,
+    /// Under which a node is dialled.
+    name: OnceLock<Address>,
     held: watch::Sender<Arc<Held>>,
     has_rejected_files: AtomicBool,
 }
@@ -93,23 +95,22 @@ impl Credentials {
         let certificates = sources.read_certificates(is_node)?;
         let secrets = sources.parse_secrets(&sources.read_secrets()?)?;
         let held = watch::Sender::new(Arc::new(Held::new(secrets, certificates)?));
-        Ok(Self(Arc::new(Shared { sources, is_node, held, has_rejected_files: false.into() })))
+        Ok(Self(Arc::new(Shared {
+            sources,
+            is_node,
+            name: OnceLock::new(),
+            held,
+            has_rejected_files: false.into(),
+        })))
     }
 
     /// Reads the files again, which blocks. The secrets and the certificates are replaced independently.
+    ///
+    /// A node that has [its name](Self::serve_as) takes no certificate that its callers would turn down.
     pub fn reload(&self) -> Reloaded {
-        self.reload_for(None)
-    }
-
-    /// As [`Self::reload`], for the node of this name. It takes no certificate that its callers would turn down.
-    pub fn reload_as(&self, name: &Address) -> Reloaded {
-        self.reload_for(Some(name))
-    }
-
-    fn reload_for(&self, name: Option<&Address>) -> Reloaded {
         let old = self.held();
         let mut new = Held::clone(&old);
-        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new, name)];
+        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new)];
         self.0.has_rejected_files.store(results.iter().any(Result::is_err), Relaxed);
         let has_changed = new.secrets != old.secrets || new.certificates != old.certificates;
         if has_changed {
@@ -134,10 +135,10 @@ impl Credentials {
         Ok(())
     }
 
-    fn reload_certificates(&self, held: &mut Held, name: Option<&Address>) -> Result<(), SettingError> {
+    fn reload_certificates(&self, held: &mut Held) -> Result<(), SettingError> {
         let certificates = self.0.sources.read_certificates(self.0.is_node)?;
         if certificates != held.certificates {
-            if let Some(((authorities, chain), name)) = certificates.of_node().zip(name) {
+            if let Some(((authorities, chain), name)) = certificates.of_node().zip(self.0.name.get()) {
                 tls::check(authorities, chain, name)?;
             }
             *held = Held::new(held.secrets.clone(), certificates)?;
@@ -145,9 +146,9 @@ impl Credentials {
         Ok(())
     }
 
-    /// Fails if callers would turn down the certificate in use, when they dial this name.
-    pub fn check_certificate(&self, name: &Address) -> Result<(), SettingError> {
-        let held = self.held();
+    /// Gives the node's name, which every later certificate must have. Fails if callers would turn down the one in use.
+    pub fn serve_as(&self, name: &Address) -> Result<(), SettingError> {
+        let (name, held) = (self.0.name.get_or_init(|| name.clone()), self.held());
         held.certificates
             .of_node()
             .map_or(Ok(()), |(authorities, chain)| tls::check(authorities, chain, name))

@@ -112,6 +112,13 @@ impl Sources {
     /// At least one, and all of one role.
     pub(crate) fn parse_secrets(&self, text: &[u8]) -> Result<Vec<Secret>, SettingError> {
         let lines: Vec<_> = lines(text).collect();
+        // A crash can leave zeros in a file, or the ones of erased flash, and anybody can guess those. HMAC pads its key with
+        // zeros too, so a line of them is the empty secret, and one that ends in them is as weak as its start.
+        if lines.iter().any(|line| line.contains(&0) || line.contains(&0xff)) {
+            return Err(
+                self.bad_secrets("it holds bytes that are no text, so it may be damaged; write it anew")
+            );
+        }
         // Comments alone must not leave a cluster open.
         let is_list = self.token_file.is_some() || lines.len() > 1;
         let is_list = is_list || (lines.is_empty() && !text.trim_ascii().is_empty());
@@ -149,6 +156,19 @@ pub(crate) fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_blank_bytes_are_taken_for_a_secret() {
+        for (start, blank, end) in
+            [("", 0, ""), ("ab", 0, ""), ("", 0, "ab"), ("0123456789abcdef\n", 0, ""), ("", 0xff, "")]
+        {
+            let text = [start.as_bytes(), &[blank; 64], end.as_bytes()].concat();
+            for token_file in [None, Some("secrets".into())] {
+                let sources = Sources { token_file, ..Sources::default() };
+                assert!(sources.parse_secrets(&text).is_err(), "anybody could guess {text:?}");
+            }
+        }
+    }
 
     #[test]
     fn no_comment_is_taken_for_a_secret() {

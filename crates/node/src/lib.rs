@@ -159,7 +159,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         None => None,
     };
     let address = options.advertise.unwrap_or_else(|| port.name());
-    if let Err(fault) = options.credentials.check_certificate(&address) {
+    if let Err(fault) = options.credentials.serve_as(&address) {
         tracing::warn!("callers will turn this node down: {fault}");
     }
 

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Connection, Credentials, Error, Purpose};
+use embedps_protocol::Role;
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Address, Role};
 use embedps_replica::ConnectionId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -48,11 +48,9 @@ pub(crate) fn spawn(
     express: Express,
 ) -> io::Result<()> {
     if credentials.has_files() {
-        let (credentials, name) = (credentials.clone(), own.get().name);
+        let credentials = credentials.clone();
         // A thread of its own, because the files may be on a filesystem that hangs.
-        std::thread::Builder::new()
-            .name("credentials".into())
-            .spawn(move || keep_reloading(&credentials, &name))?;
+        std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(&credentials))?;
     }
     let door = Arc::new(Door {
         own,
@@ -121,11 +119,11 @@ fn ended(from: SocketAddr, error: &Error) {
     }
 }
 
-fn keep_reloading(credentials: &Credentials, name: &Address) {
+fn keep_reloading(credentials: &Credentials) {
     let mut last_errors = Vec::new();
     loop {
         std::thread::sleep(RELOAD_PERIOD);
-        let reloaded = credentials.reload_as(name);
+        let reloaded = credentials.reload();
         if reloaded.has_changed {
             tracing::info!(secrets = credentials.count(), "the credentials have been replaced");
         }

@@ -39,7 +39,7 @@ pub use role::Role;
 pub use room::{Shortfall, row_limit_bytes};
 pub use snapshot::{CutFate, CutStep, RestoreStep};
 pub use time::Time;
-pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};
+pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.
 pub const WIRE_VERSION: u32 = 8;

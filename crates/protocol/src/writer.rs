@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::codec::list_bytes;
 
@@ -60,7 +61,7 @@ impl Batch {
 pub struct WriterState {
     /// See [`check_writer_name`].
     pub name: Arc<str>,
-    /// The key of the process that last took the name, in the answer to a request about this name alone.
+    /// The [`fingerprint`] of the process that last took the name, in the answer to a request about this name alone.
     pub holder: Option<u64>,
     /// In order of ID. In any other table the position is 0.
     pub positions: Vec<(TableId, u64)>,
@@ -121,6 +122,12 @@ pub struct WriterPage {
     pub writers: Vec<WriterState>,
     /// The list goes on.
     pub more: bool,
+}
+
+/// What anybody may know of a holder's key. A process can tell its own by it, and no other can push with it.
+pub fn fingerprint(holder: u64) -> u64 {
+    let digest = Sha256::new_with_prefix(b"writer").chain_update(holder.to_le_bytes()).finalize();
+    u64::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes"))
 }
 
 /// Says what is wrong with a writer's name.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use embedps_protocol::{Answer, Batch, Decline, Op, ShardId, Time, WriterOp, WriterPage};
+use embedps_protocol::{Answer, Batch, Decline, Op, ShardId, Time, WriterOp, WriterPage, fingerprint};
 use embedps_table::TableId;
 
 use super::asking::Asking;
@@ -196,7 +196,7 @@ impl WriterCalls {
     fn end_round(&mut self, cx: &mut Context, writer: &mut Option<Writer>, id: CallId) {
         let call = self.calls.get_mut(&id).expect("the caller has found it");
         let (round, name) = (std::mem::take(&mut call.round), call.name.clone());
-        let is_held_by = |holder| round.holders.iter().all(|theirs| *theirs == holder);
+        let is_held_by = |holder: Option<u64>| round.holders == [holder.map(fingerprint)].into();
         match &call.what {
             WriterCall::Take(_) | WriterCall::Forget(_) if !call.is_changing => {
                 let holder = matches!(call.what, WriterCall::Take(_)).then(|| cx.draw_key());

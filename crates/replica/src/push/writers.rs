@@ -1,7 +1,7 @@
 //! Exactly once across a worker's restart: a shard skips a writer's batches below its position.
 //!
 //! A position never passes a batch that the shard lacks, because each batch names the position that it follows. Only the
-//! process that last took a name may push under it.
+//! process that last took a name may push under it, and no answer gives its key away.
 //!
 //! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
 //! So when their room is full, new names are refused.
@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use embedps_protocol::{Batch, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name};
+use embedps_protocol::{
+    Batch, Refusal, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint,
+};
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
@@ -128,7 +130,8 @@ impl Writers {
                 return Ok(page);
             }
         };
-        let state = |writer: &Writer| WriterState { holder: writer.holder, ..writer.state(name) };
+        let state =
+            |writer: &Writer| WriterState { holder: writer.holder.map(fingerprint), ..writer.state(name) };
         page.writers.extend(self.by_name.get(name).map(state));
         Ok(page)
     }
@@ -218,7 +221,7 @@ mod tests {
 
     fn take(writers: &mut Writers, index: u64, holder: u64, seen: u64) -> bool {
         let page = writers.apply(index, &WriterOp::Take { name: "w".into(), holder, seen }, ROOM_BYTES);
-        page.unwrap().writers.iter().any(|writer| writer.holder == Some(holder))
+        page.unwrap().writers.iter().any(|writer| writer.holder == Some(fingerprint(holder)))
     }
 
     fn push(
@@ -278,7 +281,20 @@ mod tests {
         assert_eq!(writers.memory_bytes(), 0);
         assert!(!take(writers, 7, 8, 3) && take(writers, 9, 9, 8));
         let kept = writers.apply(10, &forget, ROOM_BYTES).unwrap().writers;
-        assert_eq!(kept.first().and_then(|it| it.holder), Some(9), "a later holder is forgotten");
+        assert_eq!(
+            kept.first().and_then(|it| it.holder),
+            Some(fingerprint(9)),
+            "a later holder is forgotten"
+        );
+    }
+
+    #[test]
+    fn nobody_can_push_with_what_a_look_tells() {
+        let writers = &mut Writers::default();
+        take(writers, 2, 7, 1);
+        let page = writers.apply(3, &WriterOp::Look { name: "w".into() }, ROOM_BYTES).unwrap();
+        let told = page.writers[0].holder.unwrap();
+        assert_eq!(push(writers, told, 10, &[(USERS, 0)]), Err(Refusal::Fenced), "the key is told");
     }
 
     #[test]

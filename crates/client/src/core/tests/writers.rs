@@ -1,11 +1,12 @@
 //! Taking a writer's name, and where a batch goes.
 
-use embedps_protocol::{WriterOp, WriterPage, WriterState};
+use embedps_protocol::{WriterOp, WriterPage, WriterState, fingerprint};
 
 use super::*;
 
 fn held_by(holder: Option<u64>) -> Result<Answer, Decline> {
-    let writers = vec![WriterState { name: "w".into(), holder, positions: Vec::new() }];
+    let writers =
+        vec![WriterState { name: "w".into(), holder: holder.map(fingerprint), positions: Vec::new() }];
     Ok(Answer::Writers(WriterPage { index: 5, writers, more: false }))
 }
 

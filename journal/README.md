@@ -166,3 +166,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
 - [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
 - [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)
+- [180: A flush hid another thread's failed push](180-a-flush-hid-another-threads-failure.md)
+- [181: Ctrl-C at the end of `close` swallowed its report](181-ctrl-c-in-close.md)
+- [182: A `multiprocessing` worker lost its last pushes](182-a-workers-last-pushes.md)
+- [183: A push that timed out in the background was dropped](183-a-push-in-the-background-was-dropped.md)
+- [184: A push just after its `client.batch` block had no number](184-a-push-just-after-its-block.md)
+- [185: Threads shared one batch number](185-threads-shared-one-batch-number.md)
+- [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
+- [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
+- [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)

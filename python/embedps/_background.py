@@ -1,10 +1,10 @@
 """Work that a client does on threads of its own, so that a training thread need not.
 
-At most one push is in the background, so pushes keep their order. If it fails it has sent nothing, and the
-next call that waits for it raises the error, once. The threads end soon after their last job, and the
-interpreter waits for them before it exits.
+At most one push is in the background, so pushes keep their order. The threads end soon after their last job,
+and the interpreter waits for them before it exits.
 """
 
+import math
 import threading
 import time
 from collections import deque
@@ -14,6 +14,8 @@ from functools import partial
 from typing import TypeVar
 
 from embedps import _native
+from embedps._ending import OwnThread
+from embedps._errors import ShardUnavailable
 
 T = TypeVar("T")
 
@@ -38,7 +40,7 @@ class _Threads:
         future: Future[T] = Future()
         with self._changed:
             if self._idle <= len(self._jobs):
-                threading.Thread(target=self._serve, name="embedps-background", daemon=False).start()
+                OwnThread(target=self._serve, name="embedps-background", daemon=False).start()
             self._jobs.append(partial(_run, job, future))
             self._changed.notify()
         return future
@@ -66,6 +68,14 @@ def _run(job: Callable[[], T], future: Future[T]) -> None:
         future.set_exception(error)
 
 
+def _ends_within(future: Future[None], timeout: float) -> bool:
+    return bool(wait([future], min(timeout, threading.TIMEOUT_MAX)).done)
+
+
+def still_unsent(timeout: float) -> ShardUnavailable:
+    return ShardUnavailable(f"an earlier push was still waiting to be sent after {timeout} s")
+
+
 class Background:
     """One client's, in one process."""
 
@@ -80,38 +90,35 @@ class Background:
         push = self._push
         return push is not None and not push.done()
 
-    def push(self, job: Callable[[], None]) -> None:
-        """Starts it once the last has ended, which that one's timeout bounds. If that failed, this raises."""
+    def push(self, job: Callable[[], None], wait_for_turn: Callable[[], object]) -> None:
+        """Starts it once the last has ended. The job must see to it that a failure is reported."""
         while True:
-            self.wait_for_push(threading.TIMEOUT_MAX)
+            last = self._push
+            wait_for_turn()
             with self._lock:
-                if self._push is None:
+                if self._push is last:
                     self._push = self._threads.start(job)
                     return
 
     def wait_for_push(self, timeout: float) -> float | None:
         """Returns the seconds left, or nothing if they did not suffice."""
         push = self._push
-        if push is None or getattr(_this_thread, "is_background", False):
+        if push is None or push.done() or getattr(_this_thread, "is_background", False):
             return timeout
         began = time.monotonic()
-        ended = bool(wait([push], min(timeout, threading.TIMEOUT_MAX)).done)
+        ended = _ends_within(push, timeout)
         waited_s = time.monotonic() - began
         with self._lock:
             self.push_wait_s += waited_s
-            is_first = ended and self._push is push
-            if is_first:
-                self._push = None
-        if is_first:
-            push.result()
         return max(0.0, timeout - waited_s) if ended else None
 
-    def pull(self, job: Callable[[], T]) -> Future[T]:
+    def pull(self, job: Callable[[], T], timeout: float = math.inf) -> Future[T]:
         """Starts it after the push so far, so that `max_unacknowledged` still bounds what the rows lack."""
-        earlier = [] if (push := self._push) is None else [push]
+        earlier = self._push
 
         def in_order() -> T:
-            wait(earlier)
+            if earlier is not None and not _ends_within(earlier, timeout):
+                raise still_unsent(timeout)
             return job()
 
         return self._threads.start(in_order)

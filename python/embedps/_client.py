@@ -187,7 +187,8 @@ class Client:
         It is one more than the last batch that all shards have, or 0 if there is none. Push from there, with
         the same numbers for the same data as before; a shard skips what it has. Call it at the start, and
         after a batch has failed. It first waits for the pushes so far. The tables' numbers may then begin
-        again, and `flush` no longer reports their failed batches. After a restore it opens the tables anew.
+        again, and their failed batches are no longer reported, except to other threads that pushed them.
+        After a restore it opens the tables anew.
 
         Raises:
             Fenced: The client no longer holds its writer's name.
@@ -219,21 +220,21 @@ class Client:
                     raise TableNotFound(f"table {table.name!r} has been dropped; open it again by its name")
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
                 return self.resume(*tables, timeout=left_s)
-        self._connection.resumes += 1
+        self._connection.batches.note_resume(table.name for table in tables)
         return batch
 
     @contextmanager
     def batch(self, number: int) -> Iterator[None]:
-        """Gives this number to what `embedps.torch` pushes through this client during the block.
+        """Gives this number to what `embedps.torch` pushes through this client for this thread, in the block.
 
         That is the push of `backward()`, of an attached optimizer's `step()`, or at the end of `accumulate`.
         A table can take one push in the block. Calls of `push` are not affected.
+
+        From the first block on, such a push outside a block raises `ValueError` and sends nothing. So does
+        one to a table that was given to `resume`.
         """
-        outer, self._connection.batch = self._connection.batch, as_batch(number)
-        try:
+        with self._connection.batches.block(as_batch(number)):
             yield
-        finally:
-            self._connection.batch = outer
 
     def writers(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, dict[str, int | None]]:
         """Returns all writers by name. Each has, by the name of a table, what `resume` would return.
@@ -254,11 +255,10 @@ class Client:
         """Waits until every push so far is saved.
 
         Raises:
-            PushError: Pushes have failed since the last flush.
+            PushError: Pushes have failed since the last flush, or this thread's have since its own last.
             ShardUnavailable: Some are still unanswered after `timeout` seconds. The client keeps trying.
         """
-        native, left_s = self._connection.in_order(as_seconds(timeout))
-        native.flush(left_s)
+        self._connection.flush(as_seconds(timeout))
 
     def close(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Flushes and disconnects. It is closed even if this raises, and closing it again does nothing.

@@ -8,48 +8,128 @@ import math
 import os
 import sys
 import weakref
-from contextlib import suppress
-
-# Unlike `atexit`, these also run when a `multiprocessing` worker ends, and never in another process.
-from multiprocessing.util import Finalize
+from collections.abc import Callable, MutableMapping
+from dataclasses import dataclass, field
+from functools import partial
+from threading import Thread, current_thread
 from typing import Any
 
-from embedps import _native
+from embedps import _callers, _ending, _native
 from embedps._arguments import DEFAULT_TIMEOUT_S
-from embedps._background import Background
-from embedps._errors import Error, ShardUnavailable
+from embedps._background import Background, still_unsent
+from embedps._batches import Batches
+from embedps._errors import Error
+
+
+@dataclass
+class Late:
+    """An error of a push in the background, which its caller would have got if it had waited."""
+
+    error: BaseException
+    # As `give_up` returned it, if the push was not sent. A flush reports that too...
+    call: int | None = None
+    # ...unless the error has been raised, and this is set.
+    is_told_once: bool = False
+
+
+@dataclass
+class _Own:
+    """What a connection has in one process."""
+
+    native: _native.Client
+    background: Background = field(default_factory=Background)
+    # A thread has at most one, since its next push raises it.
+    late: MutableMapping[Thread, Late] = field(default_factory=weakref.WeakKeyDictionary)
+
+    def raise_late(self, is_flush: bool = False) -> None:
+        for thread in _callers.threads():
+            if (late := self.late.pop(thread, None)) is not None:
+                if late.call is not None and (is_flush or late.is_told_once):
+                    with _callers.on_behalf_of([thread]):
+                        self.native.dismiss(late.call)
+                raise late.error
+
+    def close(self, timeout: float) -> None:
+        left_s = self.background.wait_for_push(timeout)
+        try:
+            self.raise_late(is_flush=True)
+        except Exception:
+            self.native.close(left_s or 0.0)
+            raise
+        try:
+            self.native.close(left_s or 0.0)
+        except Error:
+            # The client's own report says more, so a push that it never got is only mentioned.
+            try:
+                self._report_last_push()
+            except Error as error:
+                warn(error)
+            raise
+        self._report_last_push()
+
+    def _report_last_push(self) -> None:
+        """One that was still on its way to the client fails once that is closed."""
+        self.background.wait_for_push(math.inf)
+        self.late.pop(current_thread(), None)
+        self.native.flush(0.0)
+
+    def close_or_warn(self, timeout: float) -> None:
+        try:
+            self.close(timeout)
+        except Exception as error:
+            warn(error)
+        except KeyboardInterrupt:
+            self.close_or_warn(0.0)
+            raise
 
 
 class Connection:
     def __init__(self, addresses: list[str], timeout: float, max_unacknowledged: int) -> None:
         self._timeout = timeout
         self._closed = False
-        # For `embedps.torch`: the number that its pushes get, and how often the client has resumed.
-        self.batch: int | None = None
-        self.resumes = 0
+        self.batches = Batches()
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
-        self._by_process: dict[int, tuple[_native.Client, Background]] = {}
+        self._by_process: dict[int, _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
         self.tables: set[weakref.ref[Any]] = set()
         self._adopt(self._first)
 
     @property
     def native(self) -> _native.Client:
-        return self._own()[0]
+        return self._own().native
 
     @property
     def background(self) -> Background:
-        return self._own()[1]
+        return self._own().background
 
-    def in_order(self, timeout: float) -> tuple[_native.Client, float]:
+    def in_order(self, timeout: float, is_flush: bool = False) -> tuple[_native.Client, float]:
         """For a call that must not overtake a push in the background. Also returns the seconds left."""
-        native, background = self._own()
-        left_s = background.wait_for_push(timeout)
+        own = self._own()
+        left_s = own.background.wait_for_push(timeout)
         if left_s is None:
             # If it is shards that hold the push up, this names them.
-            native.flush(0.0)
-            raise ShardUnavailable(f"an earlier push was still waiting to be sent after {timeout} s")
-        return native, left_s
+            own.native.settle(0.0)
+            raise still_unsent(timeout)
+        own.raise_late(is_flush)
+        return own.native, left_s
+
+    def push_in_background(self, send: Callable[[], Late | None], timeout: float) -> None:
+        """If this raises, the push is not accepted. Otherwise it stays its caller's."""
+        own, makers = self._own(), _callers.threads()
+
+        def job() -> None:
+            with _callers.on_behalf_of(makers):
+                if (late := send()) is not None:
+                    own.late.update(dict.fromkeys(makers, late))
+
+        own.background.push(job, lambda: self.in_order(timeout))
+
+    def raise_late(self) -> None:
+        self._own().raise_late()
+
+    def flush(self, timeout: float) -> None:
+        native, left_s = self.in_order(timeout, is_flush=True)
+        native.flush(left_s)
 
     def close(self, timeout: float) -> None:
         self._closed = True
@@ -57,12 +137,12 @@ class Connection:
         if own is None:
             return
         try:
-            _close(*own, timeout)
+            own.close(timeout)
         except KeyboardInterrupt:
-            _close_or_warn(*own, 0.0)
+            own.close_or_warn(0.0)
             raise
 
-    def _own(self) -> tuple[_native.Client, Background]:
+    def _own(self) -> _Own:
         own = self._by_process.get(os.getpid())
         if own is not None:
             return own
@@ -70,9 +150,9 @@ class Connection:
             raise Error("the client is closed")
         return self._adopt(self._first.reconnect(self._timeout))
 
-    def _adopt(self, native: _native.Client) -> tuple[_native.Client, Background]:
-        own = native, Background()
-        Finalize(self, _close_or_warn, (*own, DEFAULT_TIMEOUT_S), exitpriority=0)
+    def _adopt(self, native: _native.Client) -> _Own:
+        own = _Own(native)
+        _ending.close_with(self, partial(own.close_or_warn, DEFAULT_TIMEOUT_S))
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
         return self._by_process.setdefault(os.getpid(), own)
 
@@ -80,32 +160,3 @@ class Connection:
 def warn(error: Exception) -> None:
     """For a failure that cannot be raised. It is printed, because a warning could be filtered out."""
     print(f"embedps: WARNING: pushes may be lost: {error}", file=sys.stderr, flush=True)
-
-
-def _close(native: _native.Client, background: Background, timeout: float) -> None:
-    try:
-        left_s = background.wait_for_push(timeout)
-    except Exception:
-        native.close(timeout)
-        raise
-    try:
-        native.close(left_s or 0.0)
-    except Error:
-        # The client's own report says more, so a push that it never got is only mentioned.
-        if left_s is None:
-            warn(Error("the last push was never sent"))
-            with suppress(Exception):
-                background.wait_for_push(math.inf)
-        raise
-    # A push that was still on its way to the client fails now.
-    background.wait_for_push(math.inf)
-
-
-def _close_or_warn(native: _native.Client, background: Background, timeout: float) -> None:
-    try:
-        _close(native, background, timeout)
-    except (Error, ValueError) as error:
-        warn(error)
-    except KeyboardInterrupt:
-        _close_or_warn(native, background, 0.0)
-        raise

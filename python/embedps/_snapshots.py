@@ -36,9 +36,8 @@ def snapshot(
     names = None if tables is None else [it.name if isinstance(it, Table) else it for it in tables]
     text = json.dumps({} if metadata is None else metadata, allow_nan=False)
     location, (index, count) = os.fspath(path), map(operator.index, part)
-    native, left_s = connection.in_order(timeout)
-    native.flush(left_s)
-    transfer = native.snapshot(
+    connection.flush(timeout)
+    transfer = connection.native.snapshot(
         location, f"{index}/{count}", names, (text, dense), min(timeout, MAX_PATIENCE_S)
     )
     try:

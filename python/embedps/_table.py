@@ -226,7 +226,7 @@ class Table:
             rows = weight[at : at + step]
             rows = rows.detach().float().cpu() if hasattr(rows, "detach") else rows
             self.assign(ids[at : at + step], np.asarray(rows).astype(np.float32, copy=False), timeout=timeout)
-        self._connection.native.flush(as_seconds(timeout))
+        self._connection.flush(as_seconds(timeout))
 
     def changes(
         self, cursor: bytes | None = None, *, wire: Wire = "float32", timeout: float = DEFAULT_TIMEOUT_S

@@ -8,6 +8,7 @@ SESSIONS = "crates/replica/src/push/sessions.rs"
 RELAY = "crates/replica/src/node/relay.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
+FAILURES = "crates/client/src/socket/failures.rs"
 
 BUGS = [
     Bug(
@@ -73,6 +74,32 @@ BUGS = [
         "A forked child goes on with its parent's client.",
         [Edit("python/embedps/_connection.py", "self._first.reconnect(self._timeout)", "self._first")],
         PythonTest("tests/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),
+    ),
+    Bug(
+        "flush-hides-failure",
+        "Only the first flush reports a failed push, though another thread has made it.",
+        [Edit(FAILURES, "untold: makers", "untold: { drop(makers); Callers::default() }")],
+        RustTest(
+            FAILURES,
+            "a_failure_is_told_once_to_its_maker_to_the_first_flush_and_to_those_that_waited",
+            "hides a failure",
+        ),
+    ),
+    Bug(
+        "push-changes-maker",
+        "A push in the background counts as that of the thread which sends it.",
+        [Edit("python/embedps/_connection.py", "on_behalf_of(makers)", "on_behalf_of([])")],
+        PythonTest(
+            "tests/test_torch_flushes.py",
+            "test_a_refused_push_is_of_the_thread_that_called_backward",
+            "DID NOT RAISE",
+        ),
+    ),
+    Bug(
+        "worker-forgets-client",
+        "A worker does not flush a client that was made before it began.",
+        [Edit("python/embedps/_ending.py", "util.register_after_fork(OwnThread, _arm)", "")],
+        PythonTest("tests/test_flushes.py", "test_a_worker_says_what_it_could_not_save", "refused on shards"),
     ),
     Bug(
         "follower-confirms-unsynced",

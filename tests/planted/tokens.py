@@ -4,6 +4,7 @@ from planted.bug import Bug, Edit, PythonTest, RustTest
 
 ROLE = "crates/protocol/src/role.rs"
 HANDSHAKE = "crates/net/src/handshake.rs"
+SOURCES = "crates/net/src/sources.rs"
 CALLERS = '&[b"caller", &theirs, &ours, &claim, binding]'
 ROLES = "a_reader_writes_to_no_log_and_a_trainer_takes_no_rows_or_batches_away"
 
@@ -50,5 +51,19 @@ BUGS = [
         "A train token may raise any writer's positions, so that its batches are skipped.",
         [needs("Writers { .. }", "Train")],
         RustTest(ROLE, ROLES, "wrong role for Writers"),
+    ),
+    Bug(
+        "zeros-are-a-secret",
+        "A file of zeros passes for a secret, which to HMAC is the empty one.",
+        [Edit(SOURCES, "line.contains(&0) || ", "")],
+        RustTest(SOURCES, "no_blank_bytes_are_taken_for_a_secret", "anybody could guess"),
+    ),
+    Bug(
+        "certificate-unchecked",
+        "A node does not keep its name, and so takes any certificate.",
+        [Edit("crates/net/src/credentials.rs", "self.0.name.get_or_init(|| name.clone())", "name")],
+        PythonTest(
+            "tests/test_operating.py", "test_a_bad_renewal_changes_nothing_and_is_reported", "has expired"
+        ),
     ),
 ]

@@ -8,6 +8,8 @@ WRITER = "crates/client/src/core/writer.rs"
 RISING = "numbers_rise_from_anywhere_and_pass_no_batch_that_only_some_shards_have"
 STORIES = "crates/client/src/core/tests/writers.rs"
 TAKEN_AGAIN = "a_name_that_a_rival_has_on_one_shard_is_taken_again_with_a_new_key"
+PUSHING = "python/embedps/torch/_pushing.py"
+FLUSHES = "tests/test_torch_flushes.py"
 MODE = "--writers"
 
 BUGS = [
@@ -51,12 +53,36 @@ BUGS = [
     Bug(
         "batch-read-late",
         "The thread that sends a backward pass's gradients asks which batch it is.",
-        [Edit("python/embedps/torch/_pushing.py", "batch=batch)", "batch=connection.batch)")],
+        [Edit(PUSHING, "batch=batch)", "batch=connection.batches.number(_callers.threads(), []))")],
         PythonTest(
             "tests/test_torch_writers.py",
             "test_batches_count_once_from_backward",
-            "must rise|lost their numbers|does not count once",
+            "must rise|without a number|lost their numbers|does not count once",
         ),
+    ),
+    Bug(
+        "batch-without-number",
+        "A push of PyTorch's just after the block of its batch goes without a number.",
+        [Edit("python/embedps/_batches.py", "if number is None and is_due", "@ and False")],
+        PythonTest(FLUSHES, "test_a_batch_whose_backward_is_in_the_block_counts_once", r"\(-6.0, 0\)"),
+    ),
+    Bug(
+        "unsent-batch-passed",
+        "A client forgets the number of a batch that it could not send from the background.",
+        [Edit(PUSHING, "give_up(keys, batch,", "give_up(keys, None,")],
+        PythonTest(FLUSHES, "test_no_batch_overtakes_one_that_could_not_be_sent", "has been overtaken"),
+    ),
+    Bug(
+        "look-tells-key",
+        "A shard tells anybody the key with which a process holds its name.",
+        [
+            Edit(
+                "crates/protocol/src/writer.rs",
+                "-> u64 {\n    let digest",
+                "-> u64 {\n    if true { return holder; }\n    let digest",
+            )
+        ],
+        RustTest(WRITERS, "nobody_can_push_with_what_a_look_tells", "the key is told"),
     ),
     Bug(
         "late-forget-wins",

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use embedps_client::{Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
+use embedps_client::{CallId, Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
 use embedps_follow::Reader;
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::callers::on_their_behalf;
 use crate::changes::Changes;
 use crate::errors::{self, exception};
 use crate::handles::{Ack, Pull};
@@ -107,7 +108,7 @@ impl Client {
             }
             Some(rows) => Edit::WholeRows(rows.as_slice()?),
         };
-        let (client, ids) = (self.client.get()?, ids.as_slice()?);
+        let (client, ids) = (on_their_behalf(py, self.client.get()?)?, ids.as_slice()?);
         let editing = async {
             client
                 .push_batch(PushPlan::edit(&client.map(), &table.0, ids, edit)?, batch, seconds(timeout))
@@ -179,7 +180,8 @@ impl Client {
         let gradients = batches.iter().map(|(table, ids, values)| {
             Ok(Gradients { table: &table.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
         });
-        let (client, gradients) = (self.client.get()?, gradients.collect::<PyResult<Vec<_>>>()?);
+        let client = on_their_behalf(py, self.client.get()?)?;
+        let gradients = gradients.collect::<PyResult<Vec<_>>>()?;
         losses::warn(py, &client.losses())?;
         let wait = &self.push_wait;
         let pushed = if partial {
@@ -195,13 +197,32 @@ impl Client {
             .map_err(exception)
     }
 
+    /// Returns a number for `dismiss`.
+    fn give_up(
+        &self,
+        py: Python,
+        batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>)>,
+        batch: Option<u64>,
+        why: &str,
+    ) -> PyResult<u64> {
+        let keys =
+            batches.iter().map(|(table, ids)| Ok(Keys { table: &table.get().0, ids: ids.as_slice()? }));
+        let (client, keys) = (on_their_behalf(py, self.client.get()?)?, keys.collect::<PyResult<Vec<_>>>()?);
+        Ok(py.detach(|| client.give_up(&keys, batch, why)).0)
+    }
+
+    fn dismiss(&self, py: Python, call: u64) -> PyResult<()> {
+        on_their_behalf(py, self.client.get()?).map(|client| client.dismiss(CallId(call)))
+    }
+
     fn take_name(&self, py: Python, name: &str, timeout: f64) -> PyResult<()> {
         block_on(py, self.client.get()?.take_name(name, seconds(timeout)))?.map_err(exception)
     }
 
     fn resume(&self, py: Python, tables: Vec<Bound<Table>>, timeout: f64) -> PyResult<u64> {
         let tables: Vec<_> = tables.iter().map(|table| table.get().0.clone()).collect();
-        block_on(py, self.client.get()?.resume(&tables, seconds(timeout)))?.map_err(exception)
+        let client = on_their_behalf(py, self.client.get()?)?;
+        block_on(py, client.resume(&tables, seconds(timeout)))?.map_err(exception)
     }
 
     /// By the names of writers and tables. `None` is an unknown position.
@@ -248,7 +269,7 @@ impl Client {
     }
 
     fn flush(&self, py: Python, timeout: f64) -> PyResult<()> {
-        let client = self.client.get()?;
+        let client = on_their_behalf(py, self.client.get()?)?;
         self.push_wait.time(|| block_on(py, client.flush(seconds(timeout))))?.map_err(exception)?;
         losses::warn(py, &client.losses())
     }
@@ -259,7 +280,7 @@ impl Client {
     }
 
     fn close(&self, py: Python, timeout: f64) -> PyResult<()> {
-        let client = self.client.get()?;
+        let client = on_their_behalf(py, self.client.get()?)?;
         block_on(py, client.close(seconds(timeout)))?.map_err(exception)?;
         losses::warn(py, &client.losses())
     }

@@ -4,6 +4,7 @@
 //! GIL while it waits, or works for long.
 
 mod allocator;
+mod callers;
 mod changes;
 mod client;
 mod command;
@@ -19,6 +20,8 @@ mod waits;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    use crate::callers::Caller;
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]

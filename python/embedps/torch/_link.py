@@ -9,13 +9,17 @@ import warnings
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable, MutableMapping, Sequence
+from threading import Thread, current_thread
 from typing import Any, ClassVar, NoReturn
 
 import torch
 from torch import Tensor
 
 from embedps._arguments import as_seconds
+from embedps._callers import on_behalf_of
+from embedps._errors import ShardUnavailable
 from embedps._table import Table
+from embedps.torch import _makers
 from embedps.torch._devices import Download, adopt, has_streams, stream_of
 from embedps.torch._habits import Habits, refuse_grad_scaler
 from embedps.torch._held import Held
@@ -70,7 +74,12 @@ class Link:
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         ids = Download([lookup.ids for lookup in lookups]).wait()
         if self.prefetched is not None:
-            early = self.prefetched.find(lookups, ids)
+            try:
+                early = self.prefetched.find(lookups, ids)
+            except ShardUnavailable:
+                # So that a lookup that is tried again pulls anew.
+                self.prefetched = None
+                raise
             missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
             if not missed:
                 return [each for each in early if each is not None]
@@ -116,13 +125,14 @@ class _Rows(torch.autograd.Function):
     ) -> tuple[Tensor, ...]:
         context.set_materialize_grads(False)
         context.stand_in, context.link, context.scale = stand_in, link, link.scale()
-        context.was_prefetched = link.prefetched is not None
+        context.was_prefetched, context.thread = link.prefetched is not None, current_thread()
         context.keys = [(lookup.table, each.ids) for lookup, each in zip(lookups, found, strict=True)]
         return tuple(each.rows.detach() for each in found)
 
     @staticmethod
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
         link, backward_pass = context.link, _BackwardPass.current()
+        backward_pass.looked_up.add(context.thread)
         if link.held is not None:
             link.held.before_pass(context.stand_in.grad)
         for (table, ids), grad in zip(context.keys, grads, strict=True):
@@ -142,6 +152,7 @@ class _BackwardPass:
     def __init__(self) -> None:
         self._computed: dict[Link, list[tuple[Gradient, torch.cuda.Stream | None]]] = defaultdict(list)
         self._reached: dict[Link, Tensor] = {}
+        self.looked_up: set[Thread] = set()
 
     @classmethod
     def current(cls) -> "_BackwardPass":
@@ -184,4 +195,6 @@ class _BackwardPass:
             refuse_grad_scaler()
         for link, stand_in in due.items():
             link.habits.on_push(stand_in.grad)
-        push(gradient for link in due for gradient in self._take(link))
+        if due:
+            with on_behalf_of(_makers.of_backward_pass(self.looked_up)):
+                push(gradient for link in due for gradient in self._take(link))

@@ -115,7 +115,7 @@ class Prefetched:
                 answers[answer[0].table].append(answer)
             return answers
 
-        self._pull = self._background.pull(job)
+        self._pull = self._background.pull(job, timeout)
 
     def find(self, lookups: Sequence[Lookup], ids: Sequence[SignedIds]) -> list[Found | None]:
         """Gives nothing for a lookup unless all its IDs were prefetched."""

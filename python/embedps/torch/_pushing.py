@@ -3,8 +3,9 @@
 import os
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,12 +13,19 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-from embedps import _native
+from embedps import _callers, _ending, _native
+from embedps._arguments import as_ids
 from embedps._client import Client
-from embedps._connection import Connection
+from embedps._connection import Connection, Late
+from embedps._errors import HugeGradient, ShardUnavailable
 from embedps._table import Table
 from embedps.torch._devices import Download, has_streams, to_device
 from embedps.torch._pulling import SignedIds
+
+# A push in the background is tried again and again, and copied each time.
+LEAST_TRY_S = 1.0
+
+_Batches = dict[Table, tuple[NDArray[Any], NDArray[Any]]]
 
 
 @dataclass
@@ -65,12 +73,19 @@ def push(gradients: Iterable[Gradient], rates: Mapping[Table, float] | None = No
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
     for gradient in gradients:
         by_client[gradient.table._connection].append(gradient)
+    # By the time that another thread sends, the training thread may be in its next batch.
+    numbers = {
+        connection: connection.batches.number(_callers.threads(), [each.table.name for each in group])
+        for connection, group in by_client.items()
+    }
     for connection, group in by_client.items():
         own_rates = {table: lr for table, lr in (rates or {}).items() if table._connection is connection}
-        _push(connection, group, own_rates)
+        _push(connection, group, own_rates, numbers[connection])
 
 
-def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[Table, float]) -> None:
+def _push(
+    connection: Connection, gradients: Sequence[Gradient], rates: Mapping[Table, float], batch: int | None
+) -> None:
     # Whichever is not the training thread multiplies: the GPU, or else the thread that sends.
     factors = []
     for gradient in gradients:
@@ -85,12 +100,9 @@ def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[
             gradient.values.mul_(factor)
     download = Download([gradient.values for gradient in gradients])
     timeout = max(gradient.timeout for gradient in gradients)
+    resumes = None if batch is None else connection.batches.resumes
 
-    # By the time that another thread sends, the training thread may be in its next batch.
-    batch = connection.batch
-    resumes = None if batch is None else connection.resumes
-
-    def send() -> None:
+    def gather() -> _Batches:
         # By name, since a table that was opened twice is still one table.
         parts: dict[str, list[tuple[Gradient, NDArray[Any]]]] = defaultdict(list)
         for gradient, values, factor in zip(gradients, download.wait(), factors, strict=True):
@@ -98,19 +110,53 @@ def _push(connection: Connection, gradients: Sequence[Gradient], rates: Mapping[
                 with np.errstate(all="ignore"):
                     values *= factor
             parts[gradient.table.name].append((gradient, values))
-        batches = {
+        return {
             same[0][0].table: (_join([part.ids for part, _ in same]), _join([values for _, values in same]))
             for same in parts.values()
         }
+
+    def send(batches: _Batches, timeout: float) -> None:
         for table, lr in rates.items():
             table.set_lr(lr, timeout)
         ack = Client(connection).push_many(batches, timeout, batch=batch)
         _unchecked.setdefault(connection, {})[ack._native] = os.getpid(), resumes
 
+    def send_late() -> Late | None:
+        try:
+            _insist(partial(send, gather(), max(timeout, LEAST_TRY_S)))
+        except HugeGradient as warning:
+            # A filter has made it an error, and the push was sent.
+            return Late(_bare(warning))
+        except BaseException as error:
+            keys = [(gradient.table._native, as_ids(gradient.ids)) for gradient in gradients]
+            call = connection.native.give_up(keys, batch, str(error))
+            if isinstance(error, ShardUnavailable):
+                # That would say "try again". A flush tells what has happened.
+                return None
+            # Bad input is raised once, as by a call. But a batch is owed, and holds up the next.
+            return Late(_bare(error), call, is_told_once=isinstance(error, ValueError) and batch is None)
+        return None
+
     if any(gradient.in_background for gradient in gradients):
-        connection.background.push(send)
+        connection.push_in_background(send_late, timeout)
     else:
-        send()
+        send(gather(), timeout)
+
+
+def _insist(send: Callable[[], None]) -> None:
+    """Its caller has gone on and cannot try again, so only the client's end or the process's stops it."""
+    while True:
+        try:
+            return send()
+        except ShardUnavailable:
+            if _ending.has_begun():
+                raise
+
+
+def _bare(error: BaseException) -> BaseException:
+    """Its frames would hold on to the connection, which would then not be closed by a collection."""
+    error.__context__ = error.__cause__ = None
+    return error.with_traceback(None)
 
 
 def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
@@ -119,10 +165,10 @@ def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
 
 def raise_failed_push(connection: Connection) -> None:
     """A training loop may never flush, so its next lookup is what tells it of a push that has failed."""
-    connection.background.wait_for_push(0.0)
+    connection.raise_late()
     acks = _unchecked.get(connection, {})
     for ack, (process, resumes) in acks.copy().items():
-        if process != os.getpid() or resumes not in (None, connection.resumes):
+        if process != os.getpid() or resumes not in (None, connection.batches.resumes):
             acks.pop(ack, None)
         # Of two threads that see it end, one raises.
         elif ack.wait(0.0) and acks.pop(ack, None) is not None:

@@ -29,7 +29,7 @@ mod writer_calls;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, Request, Response, ShardId, Time};
+use embedps_protocol::{Address, Answer, Batch, ClusterMap, Decline, Request, Response, ShardId, Time};
 use embedps_table::Table;
 
 use self::context::{Context, Task, Topic};
@@ -165,6 +165,12 @@ impl Core {
         let call = self.begin(now);
         self.check(&plan.tables)?;
         Ok((call, self.pushes.admit(&mut self.cx, call, plan, skip)?))
+    }
+
+    /// Stands for a push that could not be made. If that was a batch, no later one overtakes it.
+    pub(crate) fn give_up(&mut self, now: Time, batch: Option<&Batch>) -> CallId {
+        self.pushes.writer.iter_mut().zip(batch).for_each(|(writer, batch)| writer.pushed(batch));
+        self.begin(now)
     }
 
     /// Starts a call to the catalog, which ends in [`Output::Tables`].

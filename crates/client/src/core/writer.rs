@@ -92,10 +92,11 @@ impl Writer {
         Ok(batch)
     }
 
-    /// The batch is in the windows.
+    /// The batch is in the windows, or has been given up. Either way the next one follows it.
     pub(super) fn pushed(&mut self, batch: &Batch) {
         for (table, _) in &batch.tables {
-            self.tables.entry(*table).or_default().next = batch.number + 1;
+            let Progress { next, .. } = self.tables.entry(*table).or_default();
+            *next = (*next).max(batch.number.min(Batch::MAX_NUMBER) + 1);
         }
     }
 }

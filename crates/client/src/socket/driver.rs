@@ -15,11 +15,10 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::failures::{Callers, Failures};
 use super::{Ack, Config, Losses, link};
-use crate::{CallId, Core, Error, Outcome, Output, Positions, PullPlan, Pulled, PushReport, Skip, TableCall};
+use crate::{CallId, Core, Error, Outage, Output, Positions, PullPlan, Pulled, Skip, TableCall};
 
-/// The failed pushes kept for the next flush. Later ones are merged into the last.
-const MAX_FAILURES: usize = 1024;
 /// A waiter looks again this often, because time alone can make a shard unavailable.
 const RECHECK: Duration = Duration::from_millis(50);
 /// More connections than this are woken by a task of the runtime.
@@ -42,8 +41,9 @@ pub(super) struct State {
     pub core: Core,
     pub waiters: BTreeMap<CallId, Waiter>,
     pub last_push: CallId,
-    /// Pushes that no flush has reported yet.
-    pub failures: Vec<PushReport>,
+    pub failures: Failures,
+    /// What the pushes that were given up had waited for, until that is reported.
+    abandoned: Vec<Outage>,
     seeds: BTreeSet<Address>,
     links: BTreeMap<Address, Link>,
     tasks: Vec<AbortHandle>,
@@ -52,7 +52,7 @@ pub(super) struct State {
 
 pub(super) enum Waiter {
     Pull(oneshot::Sender<Result<Pulled, Error>>),
-    Push(Ack),
+    Push(Ack, Callers),
     Tables(oneshot::Sender<Result<Vec<Table>, Error>>),
     Writers(oneshot::Sender<Result<Positions, Error>>),
 }
@@ -79,24 +79,12 @@ impl State {
         self.links.get(node)?.failure.as_ref()
     }
 
-    fn keep_failure(&mut self, report: &PushReport) {
-        if self.failures.len() < MAX_FAILURES {
-            return self.failures.push(report.clone());
-        }
-        let PushReport { shards: last, batch, .. } = &mut self.failures[MAX_FAILURES - 1];
-        // A resume answers for a failed batch, and must not hide other failures with it.
-        match (batch.as_mut(), &report.batch) {
-            (Some(batch), Some(other)) => {
-                batch.tables.extend(&other.tables);
-                batch.tables.sort_unstable();
-                batch.tables.dedup_by_key(|(table, _)| *table);
-            }
-            _ => *batch = None,
-        }
-        for part in report.shards.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Saved { .. })) {
-            if !last.contains(part) {
-                last.push(part.clone());
-            }
+    /// Ends their flush. Nothing may be awaited after this, or Ctrl-C could drop what it returns.
+    pub(super) fn report(&mut self, callers: &Callers) -> Result<(), Error> {
+        match self.failures.end_flush(callers) {
+            reports if reports.is_empty() => Ok(()),
+            reports if self.abandoned.is_empty() => Err(Error::Push(reports)),
+            reports => Err(Error::Abandoned { outages: std::mem::take(&mut self.abandoned), reports }),
         }
     }
 }
@@ -149,7 +137,8 @@ impl Driver {
                 .with_session_keys(embedps_net::random),
             waiters: BTreeMap::new(),
             last_push: CallId(0),
-            failures: Vec::new(),
+            failures: Failures::default(),
+            abandoned: Vec::new(),
             links: BTreeMap::new(),
             tasks: Vec::new(),
             timer: None,
@@ -219,18 +208,13 @@ impl Driver {
         CancelOnDrop(self.clone(), call)
     }
 
-    /// Closes the core, and reports every push that is not saved and has not been reported.
-    pub(super) fn abandon(self: &Arc<Self>) -> Result<(), Error> {
-        let outages = self.act(|state, now| {
+    /// Closes the core, which gives up the pushes that are unanswered.
+    pub(super) fn abandon(self: &Arc<Self>) {
+        self.act(|state, now| {
             let outages = state.core.unanswered(state.last_push);
+            state.abandoned.extend(outages);
             state.core.close(now);
-            outages
         });
-        match std::mem::take(&mut self.lock().failures) {
-            reports if !outages.is_empty() => Err(Error::Abandoned { outages, reports }),
-            reports if !reports.is_empty() => Err(Error::Push(reports)),
-            _ => Ok(()),
-        }
     }
 
     pub(super) fn stop(&self) {
@@ -286,15 +270,15 @@ impl Driver {
             }
             Output::Lost(shard) => self.losses.add(shard),
             Output::Saved { call, shard } => {
-                if let Some(Waiter::Push(ack)) = state.waiters.get(&call) {
+                if let Some(Waiter::Push(ack, _)) = state.waiters.get(&call) {
                     ack.note_saved(shard);
                 }
             }
             Output::Pushed(call, report) => {
-                if !report.is_saved() {
-                    state.keep_failure(&report);
-                }
-                if let Some(Waiter::Push(ack)) = state.waiters.remove(&call) {
+                if let Some(Waiter::Push(ack, makers)) = state.waiters.remove(&call) {
+                    if !report.is_saved() {
+                        state.failures.keep(call, report.clone(), makers);
+                    }
                     ack.finish(report);
                 }
                 self.changed.notify_waiters();

@@ -4,23 +4,28 @@
 //! before it returns has sent nothing.
 
 mod driver;
+mod failures;
 mod handles;
 mod link;
 mod seeds;
 mod writers;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
-use embedps_protocol::{Address, ClusterMap, Decline};
+use embedps_protocol::{Address, Batch, ClusterMap, Decline, Refusal, ShardId};
 use embedps_table::{Table, TableSpec};
 use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
+pub use self::failures::Caller;
+use self::failures::Callers;
 pub use self::handles::{Ack, Losses, Prefetch};
 use crate::{
-    Edit, Error, Gradients, Keys, Limits, Outage, Pace, PullPlan, PushPlan, Rows, Skip, Stats, TableCall,
+    CallId, Edit, Error, Gradients, Keys, Limits, Outage, Outcome, Pace, PullPlan, PushPlan, PushReport,
+    Rows, Skip, Stats, TableCall,
 };
 
 /// How long all seeds may say that they belong to no cluster: `embedps init` may be just reaching them.
@@ -51,14 +56,18 @@ impl Config {
 /// Call [`Client::close`] before dropping the last clone, or unanswered pushes end in doubt. A forked process
 /// must neither use nor drop it.
 #[derive(Clone)]
-pub struct Client(Arc<Owner>);
+pub struct Client {
+    owner: Arc<Owner>,
+    callers: Arc<[Caller]>,
+}
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
 struct Owner(Arc<Driver>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        if let Err(error) = self.0.abandon() {
+        self.0.abandon();
+        if let Err(error) = self.0.lock().report(&Callers::default()) {
             tracing::warn!("a client was dropped without being closed: {error}");
         }
         self.0.stop();
@@ -79,7 +88,8 @@ impl Client {
         config.addresses.rotate_left(embedps_net::random() as usize % seeds.len());
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
-        let (client, started) = (Self(Arc::new(Owner(Driver::start(config, credentials)))), Instant::now());
+        let owner = Arc::new(Owner(Driver::start(config, credentials)));
+        let (client, started) = (Self { owner, callers: Arc::default() }, Instant::now());
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
@@ -205,27 +215,68 @@ impl Client {
         self.push(PushPlan::new(&self.map(), gradients)?, Skip::Unavailable, Skip::Full, timeout).await
     }
 
-    /// Waits for every push so far. Each push that has failed is reported by one `flush` or `close`.
+    /// Waits for every push so far, and reports those that have failed.
+    ///
+    /// A failure is reported by the first `flush` or `close` to end, and by those that were waiting then. If the push
+    /// was made [on behalf of](Client::on_behalf_of) a caller, that one's next reports it in any case.
     pub async fn flush(&self, timeout: Duration) -> Result<(), Error> {
+        let callers = self.begin_flush();
         self.settle(timeout).await?;
-        let failures = std::mem::take(&mut self.driver().lock().failures);
-        if failures.is_empty() { Ok(()) } else { Err(Error::Push(failures)) }
+        self.driver().lock().report(&Callers::new(&callers))
     }
 
     /// Flushes, and ends the sessions and connections. The client is closed even if that fails.
     pub async fn close(&self, timeout: Duration) -> Result<(), Error> {
-        // `abandon` reports whatever is still unanswered.
+        let callers = self.begin_flush();
+        // Whatever is still unanswered fails now.
         let _ = self.settle(timeout).await;
-        let result = self.driver().abandon();
+        self.driver().abandon();
         self.driver()
             .wait_until(GOODBYE, |state, _, is_late| (is_late || state.core.is_closed()).then_some(()))
             .await;
         self.driver().stop();
-        result
+        self.driver().lock().report(&Callers::new(&callers))
+    }
+
+    /// The same client, for some of those that share it. See [`Client::flush`].
+    pub fn on_behalf_of(&self, callers: impl IntoIterator<Item = Caller>) -> Self {
+        Self { owner: self.owner.clone(), callers: callers.into_iter().collect() }
+    }
+
+    /// For a push that was promised to somebody, and then could not be made. It counts as refused by the shards of its
+    /// IDs: `flush` reports it, and no later batch overtakes it.
+    pub fn give_up(&self, keys: &[Keys], number: Option<u64>, why: &str) -> CallId {
+        let map = self.map();
+        let shards: BTreeSet<_> = match number {
+            Some(_) => (0..map.shards.len() as u32).map(ShardId).collect(),
+            None => keys.iter().flat_map(|keys| keys.ids).map(|id| map.shard_of(*id)).collect(),
+        };
+        let refused = Outcome::Refused(Refusal::Invalid(format!("it was never sent: {why}")));
+        let shards = shards.into_iter().map(|shard| (shard, refused.clone())).collect();
+        let batch =
+            number.map(|number| Batch { number, tables: keys.iter().map(|it| (it.table.id, 0)).collect() });
+        self.driver().act(|state, now| {
+            let call = state.core.give_up(now, batch.as_ref());
+            let report = PushReport { shards, halted: Vec::new(), batch };
+            state.failures.keep(call, report, Callers::new(&self.callers));
+            call
+        })
+    }
+
+    /// The caller has been told of that push's failure, so its `flush` need not.
+    pub fn dismiss(&self, call: CallId) {
+        self.driver().lock().failures.dismiss(&Callers::new(&self.callers), call);
+    }
+
+    /// A flush on nobody's behalf is a caller of its own.
+    fn begin_flush(&self) -> Arc<[Caller]> {
+        let callers = if self.callers.is_empty() { [Caller::default()].into() } else { self.callers.clone() };
+        self.driver().lock().failures.begin_flush(&Callers::new(&callers));
+        callers
     }
 
     fn driver(&self) -> &Arc<Driver> {
-        &self.0.0
+        &self.owner.0
     }
 
     async fn ask_catalog(&self, what: TableCall, timeout: Duration) -> Result<Vec<Table>, Error> {
@@ -246,7 +297,7 @@ impl Client {
         ) {
             Ok((call, skipped)) => {
                 let ack = Ack::new(plan.largest);
-                state.waiters.insert(call, Waiter::Push(ack.clone()));
+                state.waiters.insert(call, Waiter::Push(ack.clone(), Callers::new(&self.callers)));
                 state.last_push = call;
                 Some(Ok((ack, skipped)))
             }
@@ -260,7 +311,7 @@ impl Client {
     pub async fn settle(&self, timeout: Duration) -> Result<(), Error> {
         let last = self.driver().lock().last_push;
         let check = |state: &mut State, _, is_late: bool| {
-            let is_owed = state.waiters.range(..=last).any(|(_, waiter)| matches!(waiter, Waiter::Push(_)));
+            let is_owed = state.waiters.range(..=last).any(|(_, waiter)| matches!(waiter, Waiter::Push(..)));
             if is_owed {
                 is_late.then(|| Err(Error::Unavailable(state.core.unanswered(last))))
             } else {

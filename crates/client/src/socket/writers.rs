@@ -8,6 +8,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::driver::Waiter;
+use super::failures::Callers;
 use super::{Ack, Client};
 use crate::{Error, Positions, PushPlan, Skip, WriterCall};
 
@@ -33,7 +34,7 @@ impl Client {
     }
 
     /// Waits for the pushes so far, and returns a batch below which every shard has all of this writer's, in all these
-    /// tables. Their numbers may then begin again, and `flush` no longer reports their failed batches.
+    /// tables. Their numbers may then begin again, and only others that made them are still told of their failed batches.
     pub async fn resume(&self, tables: &[Table], timeout: Duration) -> Result<u64, Error> {
         let (started, ids) = (Instant::now(), tables.iter().map(|table| table.id).collect::<Vec<_>>());
         self.settle(timeout).await?;
@@ -46,7 +47,7 @@ impl Client {
             }
         }
         let is_resumed = |batch: &Batch| batch.tables.iter().all(|(table, _)| ids.contains(table));
-        self.driver().lock().failures.retain(|failure| !failure.batch.as_ref().is_some_and(is_resumed));
+        self.driver().lock().failures.dismiss_batches(&Callers::new(&self.callers), is_resumed);
         let position = |table| positions.values().next().and_then(|own| own.get(table).copied()).unwrap_or(0);
         Ok(ids.iter().map(position).min().unwrap_or(0))
     }

@@ -1,0 +1,88 @@
+"""Closes what nobody has closed: when it is collected, or else after the last thread that could use it.
+
+`atexit` does not run in a `multiprocessing` worker, so this rests on that module's finalizers, which run in
+any process. But a worker forgets those that it has when it begins, and runs them before it waits for its
+threads.
+"""
+
+import os
+import threading
+import weakref
+from collections.abc import Callable
+from contextlib import ExitStack
+from multiprocessing import util
+
+
+class OwnThread(threading.Thread):
+    """One of the package's. The interpreter waits for it, but it keeps no client open."""
+
+
+# With each, the process that may call it, and the reference that calls it at a collection.
+_open: dict[Callable[[], None], tuple[int, weakref.ref[object]]] = {}
+_finalizer: util.Finalize | None = None
+
+
+def close_with(owner: object, close: Callable[[], None]) -> None:
+    """Calls `close` once, and in this process alone. It must not hold on to `owner`."""
+    _open[close] = os.getpid(), weakref.ref(owner, lambda _: _close(close))
+    _arm()
+    # The finalizers may be over. In the main process the threads then are too.
+    if util.is_exiting() and _users():
+        _close_all_later()
+
+
+def has_begun() -> bool:
+    """Whether the process waits only for the package before it ends."""
+    return not _users()
+
+
+def _users() -> list[threading.Thread]:
+    """The threads that keep the process alive, apart from the package's."""
+    others = (it for it in threading.enumerate() if not (it.daemon or isinstance(it, OwnThread)))
+    # The main thread stays listed. One that was made before a fork never counts as alive after it.
+    return [it for it in others if (it.is_alive() if it is threading.main_thread() else it.ident is not None)]
+
+
+def _arm(_: object = None) -> None:
+    """The last one may have been forgotten, or be of the parent and so do nothing."""
+    global _finalizer
+    last, _finalizer = _finalizer, util.Finalize(None, _at_exit, exitpriority=0)
+    if last is not None:
+        last.cancel()
+
+
+def _at_exit() -> None:
+    if not any(process == os.getpid() for process, _ in _open.copy().values()):
+        return
+    if set(_users()) <= {threading.current_thread()}:
+        _close_all()
+    else:
+        # To wait here would be for ever, since a pool's threads are told to end only after the finalizers.
+        _close_all_later()
+
+
+def _close_all_later() -> None:
+    def wait_and_close() -> None:
+        while users := _users():
+            users[0].join()
+        _close_all()
+
+    try:
+        OwnThread(target=wait_and_close, name="embedps-closing", daemon=False).start()
+    except RuntimeError:
+        _close_all()
+
+
+def _close_all() -> None:
+    # Ctrl-C in one does not leave the others' failures untold.
+    with ExitStack() as closing:
+        for close in _open.copy():
+            closing.callback(_close, close)
+
+
+def _close(close: Callable[[], None]) -> None:
+    if (entry := _open.pop(close, None)) and entry[0] == os.getpid():
+        close()
+
+
+util.register_after_fork(OwnThread, _arm)

@@ -96,6 +96,18 @@ def name() -> str:
     return f"table-{uuid.uuid4().hex[:8]}"
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """A test marked `open_bug` must fail, `but` for the cases that lack the fault, which must pass.
+
+    With `always=False` the bug depends on a race or on the machine's speed, and the test may also pass.
+    """
+    for item in items:
+        if bug := item.get_closest_marker("open_bug"):
+            case = item.name.partition("[")[2].removesuffix("]")
+            if case not in bug.kwargs.get("but", ()):
+                item.add_marker(pytest.mark.xfail(reason=bug.args[0], strict=bug.kwargs.get("always", True)))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
     """Runs a test marked `isolated` in a process with a network and mounts of its own.

@@ -3,6 +3,7 @@
 test_install.py runs the pages' examples.
 """
 
+import ast
 import re
 import shutil
 import subprocess
@@ -77,3 +78,16 @@ def test_the_files_and_functions_that_the_architecture_names_exist() -> None:
             assert file.exists(), path
             for name in re.findall(r"`(\w+)`", functions):
                 assert f"fn {name}(" in file.read_text(), f"{path} has no {name}"
+
+
+def test_the_known_issues_are_exactly_the_bugs_that_tests_expect() -> None:
+    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    expected = {
+        ast.literal_eval(call.args[0])
+        for file in ROOT.glob("tests/test_*.py")
+        for call in ast.walk(ast.parse(file.read_text()))
+        if isinstance(call, ast.Call) and ast.unparse(call.func) == "pytest.mark.open_bug"
+    }
+    for file in ROOT.glob("crates/*/tests/**/*.rs"):
+        expected.update(re.findall(r"/// Open bug: (.*)\.", file.read_text()))
+    assert set(re.findall(r"^- \*\*(.*?)\.\*\*", section, re.MULTILINE)) == expected

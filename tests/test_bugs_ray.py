@@ -1,0 +1,142 @@
+"""Faults of `embedps.ray`. Cases named "control" lack the fault."""
+
+import os
+import signal
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, eventually, reserve_port
+
+ray = pytest.importorskip("ray")
+
+from embedps.ray import start  # noqa: E402
+from test_ray import IDS, machine_of, pid_of  # noqa: E402
+from test_ray import machines as machines  # noqa: E402
+
+SHAPE = ["--shards", "4", "--grace", "5s"]
+
+
+@pytest.fixture
+def port() -> Iterator[int]:
+    with reserve_port() as reservation:
+        yield reservation.getsockname()[1]
+
+
+def add_machine(machines: Any, host: str) -> None:
+    machines.add_node(num_cpus=2, node_ip_address=host, object_store_memory=80 << 20)
+
+
+def parent_of(pid: int | None) -> int:
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+
+
+def fill(address: str) -> None:
+    with embedps.connect(address, PATIENCE_S) as client:
+        client.table("t", dim=1).push(IDS, np.full((len(IDS), 1), -1, np.float32)).result(PATIENCE_S)
+
+
+def rows(address: str, timeout: float = PATIENCE_S) -> list[float]:
+    """It opens the table as a training job does, with its definition."""
+    with embedps.connect(address, timeout) as client:
+        return list(np.unique(client.table("t", dim=1, timeout=timeout).pull(IDS, timeout=timeout)))
+
+
+@pytest.mark.open_bug(
+    "On Ray, new IP addresses or another port give a new, empty cluster beside the data", but=["control"]
+)
+@pytest.mark.parametrize("change", ["control", "new IP addresses", "another port"])
+def test_no_empty_cluster_is_formed_beside_the_data(
+    machines: Any, tmp_path: Path, port: int, change: str
+) -> None:
+    """The machines come back with their disks and other IP addresses, or `start` is given another port.
+    It must bring the tables back or raise: a new cluster is only for machines that hold no data."""
+    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+        fill(cluster.address)
+    if change == "new IP addresses":
+        for nth, machine in enumerate(list(machines.worker_nodes)):
+            machines.remove_node(machine)
+            add_machine(machines, f"127.0.0.{13 + nth}")
+    with reserve_port() as other:
+        port = other.getsockname()[1] if change == "another port" else port
+        try:
+            cluster = start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE)
+        except embedps.Error:
+            assert change != "control"
+            return
+        with cluster:
+            assert rows(cluster.address) == [1]
+
+
+@pytest.mark.open_bug(
+    "On Ray, machines that return with their data get no node once spares have their places", but=["control"]
+)
+@pytest.mark.parametrize("spares", [0, 2], ids=["control", "spares"])
+def test_machines_that_return_with_their_data_get_nodes(
+    machines: Any, tmp_path: Path, port: int, spares: int
+) -> None:
+    """Ray loses two of the three machines at once, and they come back with their disks.
+    The shards must serve again, though spares were given empty nodes meanwhile."""
+    machines.remove_node(machine_of(machines, "127.0.0.6:"))
+    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+        fill(cluster.address)
+        for nth in range(spares):
+            add_machine(machines, f"127.0.0.{7 + nth}")
+        lost = cluster.address.split(",")[1:]
+        for address in lost:
+            machines.remove_node(machine_of(machines, address))
+        eventually(
+            lambda: len(now := cluster.address.split(",")) == 1 + spares and set(now).isdisjoint(lost),
+            "the launcher to notice",
+        )
+        for address in lost:
+            add_machine(machines, address.partition(":")[0])
+        assert rows(cluster.address, timeout=30) == [1]
+
+
+@pytest.mark.open_bug(
+    "On Ray, a node whose actor dies stays down while tasks wait for CPUs", but=["control"], always=False
+)
+@pytest.mark.parametrize("tasks", [0, 100], ids=["control", "tasks wait for CPUs"])
+def test_a_node_whose_actor_dies_is_started_again(
+    machines: Any, tmp_path: Path, port: int, tasks: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in ray.md, there are more training tasks than CPUs. Each node's actor is killed in turn.
+    The launcher "starts again any that dies", so the tasks must not get its CPUs for good."""
+
+    @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
+    def train() -> None:
+        time.sleep(3 * PATIENCE_S)
+
+    # Otherwise `stop` would wait for a quarter of an hour for an actor that has no CPUs.
+    monkeypatch.setattr("embedps.ray._STOP_TIMEOUT_S", 10.0)
+    with start(str(tmp_path), nodes=3, cpus=2, port=port, init_arguments=SHAPE) as cluster:
+        _running = [train.remote() for _ in range(tasks)]
+        time.sleep(3)
+        for address in cluster.address.split(","):
+            pid = pid_of(address, tmp_path)
+            actor = parent_of(parent_of(pid))  # there is a shell between them
+            os.kill(actor, signal.SIGKILL)
+            eventually(lambda: pid_of(address, tmp_path) not in (None, pid), f"{address} to run again", 40)  # noqa: B023
+
+
+@pytest.mark.open_bug(
+    "On Ray, one node that cannot start keeps a sound majority from starting", but=["control"]
+)
+@pytest.mark.parametrize("fault", ["control", "one node cannot start"])
+def test_a_majority_is_enough_to_start(machines: Any, tmp_path: Path, port: int, fault: str) -> None:
+    """One of the three machines that hold data cannot run its node: here its port is taken.
+    The other two are a majority of every shard, so `start` must bring the tables back."""
+    with start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE) as cluster:
+        fill(cluster.address)
+        host = cluster.address.rpartition(",")[2].partition(":")[0]
+    taken = nullcontext() if fault == "control" else socket.create_server((host, port))
+    with taken, start(str(tmp_path), nodes=3, port=port) as cluster:
+        assert rows(cluster.address) == [1]

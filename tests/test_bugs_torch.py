@@ -1,0 +1,679 @@
+"""Faults of `embedps.torch`. Each test asserts the right behaviour. Cases named "control" lack the fault.
+
+Unless a test says otherwise its table has SGD with a rate of 1, so a row is minus the sum of its gradients.
+Where refusing is as good as getting it right, a test accepts an error that comes before any wrong push.
+"""
+
+import gc
+import threading
+import time
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from datetime import timedelta
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from load import STALENESS_S
+
+pytest.importorskip("torch")
+
+import torch
+from torch import Tensor, distributed, nn
+from torch.distributed.checkpoint.api import CheckpointException
+from torch.optim import SGD, lr_scheduler
+from torch.utils.checkpoint import checkpoint
+
+from embedps.torch import Embedding, EmbeddingBagCollection, accumulate, attach, load, prefetch, save
+
+IDS = torch.tensor([7])
+REFUSALS = (RuntimeError, TypeError, ValueError)
+
+
+@pytest.fixture
+def counter(client: embedps.Client, name: str) -> Embedding:
+    return Embedding(client.table(name, 1))
+
+
+def saved(client: embedps.Client, module: Embedding, row: int = 7) -> float:
+    client.flush(PATIENCE_S)
+    return float(module.table.pull([row], PATIENCE_S).item())
+
+
+@contextmanager
+def right_or_refused(client: embedps.Client, module: Embedding, expected: float) -> Iterator[None]:
+    """The block moves row 7 by `expected`, or raises and leaves it alone."""
+    before = saved(client, module)
+    try:
+        yield
+    except REFUSALS:
+        expected = 0
+    assert saved(client, module) - before == pytest.approx(expected, rel=1e-3)
+
+
+def step(optimizer: Any, module: Embedding) -> None:
+    optimizer.zero_grad()
+    module(IDS).sum().backward()
+    optimizer.step()
+
+
+def on_two_ranks(work: Callable[..., None], folder: Path, *arguments: Any) -> None:
+    torch.multiprocessing.spawn(_rank, (work, folder, arguments), nprocs=2)
+
+
+def _rank(rank: int, work: Callable[..., None], folder: Path, arguments: tuple[Any, ...]) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("GLOO_SOCKET_IFNAME", "lo")
+        meeting, patience = f"file://{folder}/meeting", timedelta(seconds=PATIENCE_S)
+        distributed.init_process_group("gloo", meeting, patience, rank=rank, world_size=2)
+    work(rank, *arguments)
+    distributed.destroy_process_group()
+
+
+# Pushes that fail, and what a loop can do about it.
+
+
+@pytest.mark.open_bug("A `step()` that raises has thrown the rows' gradients away", but=["control"])
+@pytest.mark.parametrize("way", ["control", "attach"])
+def test_a_step_that_raises_keeps_its_gradients(start_cluster: StartCluster, way: str) -> None:
+    """`step()` raises `ShardUnavailable` before it has changed the dense layers, so it can be tried again.
+    The second try steps the dense layers, and must push the rows too."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with embedps.connect(cluster.address, PATIENCE_S, max_unacknowledged=1) as client:
+        module = Embedding(client.table("t", 1), timeout=2)
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        first, second = module(IDS), 10 * module(IDS)
+        with nullcontext() if way == "control" else paused(cluster):
+            first.backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            second.backward()
+            with nullcontext() if way == "control" else pytest.raises(embedps.ShardUnavailable):
+                optimizer.step()
+        if way != "control":
+            optimizer.step()
+        assert saved(client, module) == -11
+
+
+@contextmanager
+def paused(cluster: Cluster) -> Iterator[None]:
+    cluster.nodes[0].pause()
+    try:
+        yield
+    finally:
+        cluster.nodes[0].resume()
+
+
+@pytest.mark.open_bug(
+    "A prefetch that has failed, or was inherited by a fork, blocks its batch for good", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "prefetch"])
+def test_a_lookup_works_again_when_the_outage_is_over(start_cluster: StartCluster, way: str) -> None:
+    """The pull of `prefetch` times out during an outage, and the batch's lookup raises `ShardUnavailable`.
+    Once the shard serves again, another try of that lookup must get its rows."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        module = Embedding(client.table("t", 1), timeout=2)
+        cluster.nodes[0].pause()
+        for batch in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
+            with pytest.raises(embedps.ShardUnavailable):
+                module(batch)
+            cluster.nodes[0].resume()
+            assert saved(client, module) == 0
+            assert module(batch).item() == 0
+
+
+@pytest.mark.open_bug(
+    "A restarted writer is stuck if its `GradScaler` skips the batch that it died in", but=["control"]
+)
+@pytest.mark.parametrize("scale", [1.0, 65536.0], ids=["control", "a first step that overflows"])
+def test_a_restarted_writer_gets_past_a_step_that_its_scaler_skips(
+    start_cluster: StartCluster, scale: float
+) -> None:
+    """A writer has died with batch 1 on some shards only. In its next life the scaler skips that step.
+    Training must go on, since every further life would fare the same."""
+    cluster, ids = start_cluster(3, shards=6, replicas=1), torch.arange(100)
+    first = embedps.connect(cluster.address, PATIENCE_S, writer="w")
+    module = Embedding(first.table("t", 1))
+    with first.batch(0):
+        module(ids).sum().backward()
+    first.flush(PATIENCE_S)
+    loss = module(ids).sum()
+    cluster.nodes[2].kill()
+    with first.batch(1):
+        loss.backward()
+    with pytest.raises(embedps.PushError):
+        first.close(2)
+    cluster.nodes[2].start()
+    with embedps.connect(cluster.address, PATIENCE_S, writer="w") as client:
+        module, scaler = Embedding(client.table("t")), torch.amp.GradScaler("cpu", init_scale=scale)
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        try:
+            for batch in range(client.resume(module.table, timeout=PATIENCE_S), 5):
+                optimizer.zero_grad()
+                with client.batch(batch):
+                    scaler.scale(module(ids).half().sum().float()).backward()
+                    scaler.step(optimizer)
+                scaler.update()
+        finally:
+            scaler._scale = None
+        assert client.resume(module.table, timeout=PATIENCE_S) == 5
+
+
+# Attached optimizers whose steps push nothing.
+
+
+@pytest.mark.open_bug("With `attach`, a wrapped or second optimizer pushes nothing", but=["control"])
+@pytest.mark.parametrize("kind", ["control", "KeyedOptimizerWrapper", "clipping in a CombinedOptimizer"])
+def test_torchrecs_optimizers_can_be_attached(client: embedps.Client, counter: Embedding, kind: str) -> None:
+    """`attach` takes "any optimizer that was given the modules' parameters".
+    TorchRec's are wrappers, and it is the optimizer inside them that steps."""
+    pytest.importorskip("torchrec")
+    from torchrec.optim.clipping import GradientClipping, GradientClippingOptimizer
+    from torchrec.optim.keyed import CombinedOptimizer, KeyedOptimizerWrapper
+
+    optimizer = KeyedOptimizerWrapper(dict(counter.named_parameters()), lambda given: SGD(given, 1.0))
+    clips = kind.startswith("clipping")
+    if clips:
+        optimizer = CombinedOptimizer([GradientClippingOptimizer(optimizer, GradientClipping.NORM, 0.1)])
+    with right_or_refused(client, counter, -0.3 if clips else -3):
+        attach(optimizer._optimizer if kind == "control" else optimizer)
+        for _ in range(3):
+            step(optimizer, counter)
+
+
+@pytest.mark.open_bug("With `attach`, a wrapped or second optimizer pushes nothing", but=["control"])
+@pytest.mark.parametrize("other", ["control", "attached too", "not attached"])
+def test_the_step_of_a_second_optimizer_pushes(
+    client: embedps.Client, counter: Embedding, other: str
+) -> None:
+    """Two optimizers have the module, as for two tasks or two phases of training.
+    Whichever steps must move the rows, as it moves the dense layers that they share."""
+    stepping = SGD(counter.parameters(), 1.0)
+    with right_or_refused(client, counter, -3):
+        if other != "not attached":
+            attach(stepping)
+        optimizers = [stepping] if other == "control" else [stepping, attach(SGD(counter.parameters(), 1.0))]
+        for _ in range(3):
+            step(optimizers[0], counter)
+
+
+# GradScaler.
+
+
+@pytest.mark.open_bug("Gradients that a `GradScaler` has not unscaled can be pushed", but=["control"])
+@pytest.mark.parametrize("way", ["control", "after a first push", "in accumulate", "after gc.freeze"])
+def test_a_scaled_gradient_is_never_pushed(client: embedps.Client, counter: Embedding, way: str) -> None:
+    """Without `attach`, a pass with a `GradScaler` must raise and push nothing, or else push unscaled.
+    That must not depend on when the scaler was made, or on where the pass is."""
+    if way == "after a first push":
+        counter(IDS).backward()
+    optimizer, scaler = SGD(counter.parameters(), 1.0), torch.amp.GradScaler("cpu")
+    if way == "after gc.freeze":
+        gc.freeze()
+    try:
+        with right_or_refused(client, counter, -3):
+            for _ in range(3):
+                optimizer.zero_grad()
+                with accumulate(counter) if way == "in accumulate" else nullcontext():
+                    scaler.scale(counter(IDS)).backward()
+                scaler.step(optimizer)
+                scaler.update()
+    finally:
+        gc.unfreeze()
+        # A failed test keeps its scaler alive, where later tests would find it.
+        scaler._scale = None
+
+
+@pytest.mark.open_bug(
+    "`accumulate(model, scaler)` drops every step if only the rows overflow", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "accumulate"])
+def test_a_scaler_backs_off_when_only_the_rows_overflow(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    """In float16 the rows' gradient overflows at the first scale, and those of the dense layer do not.
+    The scale must come down, so that only the first steps are dropped. The control has `attach`."""
+    model = nn.Sequential(counter, nn.Linear(1, 1))
+    nn.init.constant_(model[1].weight, 4.0)
+    optimizer, scaler = SGD(model.parameters(), 1e-12), torch.amp.GradScaler("cpu")
+    if way == "control":
+        attach(optimizer)
+    try:
+        for _ in range(20):
+            optimizer.zero_grad()
+            with torch.autocast("cpu", torch.float16):
+                loss = model(IDS).float().sum() / 2
+            with nullcontext() if way == "control" else accumulate(model, scaler):
+                scaler.scale(loss).backward()
+            scaler.step(optimizer)
+            scaler.update()
+        assert saved(client, counter) < 0, f"20 steps were dropped, and the scale is {scaler.get_scale()}"
+    finally:
+        scaler._scale = None
+
+
+# Schedules.
+
+
+@pytest.mark.open_bug("A schedule trusts its own memory of the table's rate", but=["control"])
+@pytest.mark.parametrize("way", ["control", "a second job", "a restore"])
+def test_the_rows_rate_does_not_depend_on_what_was_left_in_the_catalog(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, way: str
+) -> None:
+    """A job's schedule ends at a rate of 0, and the next job starts at the full rate. Or a restore brings
+    back the rate of an earlier day. The rows must follow the dense rate all the same."""
+    if way == "a second job":
+        with cluster.connect() as earlier:
+            rows = Embedding(earlier.table(name, 1))
+            its = attach(SGD(rows.parameters(), 0.5))
+            scheduler = lr_scheduler.CosineAnnealingLR(its, T_max=3)
+            for _ in range(4):
+                step(its, rows)
+                scheduler.step()
+        time.sleep(1.5 * STALENESS_S)
+    module = Embedding(client.table(name, 1))
+    optimizer = attach(SGD(module.parameters(), 0.5))
+    if way == "a restore":
+        client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+        optimizer.param_groups[0]["lr"] /= 100
+        step(optimizer, module)
+        client.restore(tmp_path)
+    with right_or_refused(client, module, -3 * optimizer.param_groups[0]["lr"] / 0.5):
+        for _ in range(3):
+            step(optimizer, module)
+
+
+@pytest.mark.open_bug("A schedule trusts its own memory of the table's rate", but=["control"])
+@pytest.mark.parametrize("fault", ["control", "an outage", "a rate of 0 for FTRL"])
+def test_a_rate_that_could_not_be_set_is_set_later(start_cluster: StartCluster, fault: str) -> None:
+    """The step at which the rate falls raises, because the table's rate cannot be set.
+    Later steps must not go on at the old rate without a word."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    is_ftrl = "FTRL" in fault
+    with cluster.connect() as client:
+        table = client.table("t", 1, optimizer=embedps.FTRL(1.0) if is_ftrl else embedps.SGD(1.0))
+        module = Embedding(table, timeout=2)
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        optimizer.param_groups[0]["lr"] = rate = 0.0 if is_ftrl else 0.01
+        module(IDS).backward()
+        outage = paused(cluster) if fault == "an outage" else nullcontext()
+        with outage, suppress(embedps.ShardUnavailable, ValueError):
+            optimizer.step()
+        # A request that timed out may yet be carried out.
+        time.sleep(1)
+        with right_or_refused(client, module, -3 * rate):
+            for _ in range(3):
+                step(optimizer, module)
+
+
+@pytest.mark.open_bug("With a scheduler, training stops when only the catalog is down", but=["control"])
+@pytest.mark.parametrize("schedule", [False, True], ids=["control", "schedule"])
+def test_a_worker_with_a_scheduler_goes_on_without_the_catalog(
+    start_cluster: StartCluster, schedule: bool
+) -> None:
+    """The catalog has no majority, and the row's shard serves. Connected workers are promised to go on.
+    The rate may stay as it is, but no step may fail or lose its gradients."""
+    cluster = start_cluster(3, shards=6, replicas=1)
+    with cluster.connect() as client:
+        module = Embedding(client.table("t", 1), timeout=3)
+        optimizer = attach(SGD(module.parameters(), 1.0), schedule=schedule)
+        scheduler, home = lr_scheduler.ExponentialLR(optimizer, 0.5), module.table.shard_of([7])[0]
+        step(optimizer, module)
+        client.flush()
+        for node in set(cluster.nodes) - set(cluster.replicas(home)):
+            node.kill()
+        for _ in range(3):
+            before = saved(client, module)
+            scheduler.step()
+            step(optimizer, module)
+            assert saved(client, module) < before
+
+
+@pytest.mark.open_bug(
+    "An optimizer that is made with a rate of 0 leaves the rows at their full rate", but=["control"]
+)
+@pytest.mark.parametrize("first_lr", [1.0, 0.0], ids=["control", "from 0"])
+def test_a_rate_that_starts_at_zero_is_followed(
+    client: embedps.Client, counter: Embedding, first_lr: float
+) -> None:
+    """The optimizer is made with a rate of 0, to freeze a group or for a warm-up that the loop sets by hand.
+    While the dense rate is 0 the rows must stand still."""
+    with right_or_refused(client, counter, 0):
+        optimizer = attach(SGD(counter.parameters(), first_lr))
+        optimizer.param_groups[0]["lr"] = 0.0
+        for _ in range(3):
+            step(optimizer, counter)
+
+
+@pytest.mark.open_bug("A schedule is followed only roughly, and by other workers late", but=["control"])
+@pytest.mark.parametrize("way", ["control", "small changes", "a worker with schedule=False"])
+def test_each_push_has_the_rate_of_its_step(
+    cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, way: str
+) -> None:
+    """The rate falls by 9%. Or it starts a warm-up at 0.1%, and the worker that tells the servers is
+    not the first to step. The row must move as a parameter of the optimizer would."""
+    factor = 0.91 if way == "small changes" else 0.001
+    with cluster.connect() as other:
+        rows = Embedding(other.table(name))
+        its, ours = attach(SGD(rows.parameters(), 1.0)), SGD(counter.parameters(), 1.0)
+        with right_or_refused(client, counter, -factor):
+            attach(ours, schedule="False" not in way)
+            for optimizer in its, ours:
+                lr_scheduler.LambdaLR(optimizer, lambda _: factor)
+            step(ours, counter)
+        step(its, rows)
+
+
+# The stand-in's gradient is taken for a factor.
+
+
+CLIPS: dict[str, Callable[[Any], Any]] = {
+    "control": lambda parameters: nn.utils.clip_grad_norm_(parameters, 1.0),
+    "by value": lambda parameters: nn.utils.clip_grad_value_(parameters, 1.0),
+    "by the largest": lambda parameters: nn.utils.clip_grad_norm_(parameters, 1.0, norm_type="inf"),
+    "by the 1-norm": lambda parameters: nn.utils.clip_grad_norm_(parameters, 1.0, norm_type=1),
+}
+
+
+@pytest.mark.open_bug(
+    "Any change to the stand-in's gradient is taken for a factor of the rows", but=["control"]
+)
+@pytest.mark.parametrize("clip", CLIPS)
+def test_every_kind_of_clipping_is_right_or_refused(
+    client: embedps.Client, counter: Embedding, clip: str
+) -> None:
+    """Each of 10,000 rows has a gradient of 0.5, which a limit of 1 for single values does not touch.
+    The rows must move as those of `nn.Embedding` do."""
+    ids, plain = torch.arange(10_000), nn.Embedding.from_pretrained(torch.zeros(10_000, 1), freeze=False)
+    (plain(ids) / 2).sum().backward()
+    CLIPS[clip](plain.parameters())
+    with right_or_refused(client, counter, -plain.weight.grad[7].item()):
+        optimizer = attach(SGD(counter.parameters(), 1.0))
+        (counter(ids) / 2).sum().backward()
+        CLIPS[clip](counter.parameters())
+        optimizer.step()
+
+
+@pytest.mark.open_bug(
+    "Clipping by the 2-norm is wrong for shared tables and for several workers", but=["control"]
+)
+@pytest.mark.parametrize("shared", [False, True], ids=["control", "two modules"])
+def test_the_norm_of_a_shared_table_is_that_of_its_summed_gradient(
+    client: embedps.Client, counter: Embedding, shared: bool
+) -> None:
+    """Two modules look the same row up, in one process, and the gradient is clipped to a 2-norm of 1.
+    So the row must move by 1."""
+    model = nn.ModuleList([counter, Embedding(counter.table) if shared else counter])
+    with right_or_refused(client, counter, -1):
+        optimizer = attach(SGD(model.parameters(), 1.0))
+        (5 * model[0](IDS) + 5 * model[1](IDS)).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+
+
+class Branch(nn.Module):
+    """A model whose batches may lack the feature."""
+
+    def __init__(self, rows: Embedding) -> None:
+        super().__init__()
+        self.rows, self.top = rows, nn.Linear(1, 1, bias=False)
+        nn.init.ones_(self.top.weight)
+
+    def forward(self, ids: Tensor | None) -> Tensor:
+        return self.top(torch.zeros(1, 1) if ids is None else self.rows(ids)).sum()
+
+
+def _average(rank: int, address: str, name: str, way: str) -> None:
+    with embedps.connect(address) as client, suppress(*REFUSALS):
+        model, ids = Branch(Embedding(client.table(name), gradient_scale=1 / 2)), torch.tensor([rank])
+        optimizer, weight = attach(SGD(model.parameters(), 1.0)), 2 + 16 * rank
+        if way == "all_reduce by hand":
+            (weight * model(ids)).backward()
+            for parameter in model.parameters():
+                distributed.all_reduce(parameter.grad)
+                parameter.grad /= 2
+        else:
+            parallel = nn.parallel.DistributedDataParallel(model, find_unused_parameters=True)
+            with parallel.no_sync():
+                (weight * parallel(ids)).backward()
+            (0 * parallel(ids if way == "control" else None)).backward()
+        optimizer.step()
+
+
+@pytest.mark.open_bug(
+    "Any change to the stand-in's gradient is taken for a factor of the rows", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "a last pass without the module", "all_reduce by hand"])
+def test_averaging_the_dense_gradients_does_not_scale_the_rows(
+    cluster: Cluster, counter: Embedding, name: str, tmp_path: Path, way: str
+) -> None:
+    """Two workers have gradients of 2 and 18 for a row each, and `gradient_scale` is a half.
+    However the workers average their dense gradients, the rows must move by 1 and 9."""
+    on_two_ranks(_average, tmp_path, cluster.address, name, way)
+    time.sleep(1.5 * STALENESS_S)
+    assert counter.table.pull([0, 1]).ravel().tolist() in (pytest.approx([-1, -9]), [0, 0])
+
+
+def _clip(rank: int, address: str, name: str, is_same_row: bool) -> None:
+    with embedps.connect(address) as client, suppress(*REFUSALS):
+        model = Branch(Embedding(client.table(name), gradient_scale=1 / 2))
+        parallel = nn.parallel.DistributedDataParallel(model)
+        optimizer = attach(SGD(model.parameters(), 1.0))
+        (10 * parallel(torch.tensor([0 if is_same_row else rank]))).backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+
+
+@pytest.mark.open_bug(
+    "Clipping by the 2-norm is wrong for shared tables and for several workers", but=["control"]
+)
+@pytest.mark.parametrize("is_same_row", [True, False], ids=["control", "other rows"])
+def test_workers_clip_as_one_process_with_the_whole_batch(
+    cluster: Cluster, counter: Embedding, name: str, tmp_path: Path, is_same_row: bool
+) -> None:
+    """Two workers clip to a 2-norm of 1, with `gradient_scale` a half.
+    The rows' step must have that norm, as in one process with the whole batch."""
+    on_two_ranks(_clip, tmp_path, cluster.address, name, is_same_row)
+    time.sleep(1.5 * STALENESS_S)
+    assert torch.from_numpy(counter.table.pull([0, 1])).norm().item() in (pytest.approx(1, rel=1e-3), 0)
+
+
+@pytest.mark.open_bug(
+    "Without `attach` you are not always told that the rows are not clipped", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "an optimizer of the dense layers", "accumulate"])
+def test_a_loop_without_attach_is_told_that_its_rows_are_not_clipped(counter: Embedding, way: str) -> None:
+    """A loop clips and lowers its rate, and the rows get neither.
+    "Without attach you are told", so there must be a warning or an error."""
+    model = nn.Sequential(counter, nn.Linear(1, 1))
+    optimizer = SGD((model[1] if "dense" in way else model).parameters(), 0.1)
+    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
+    with warnings.catch_warnings(), pytest.raises((UserWarning, *REFUSALS), match="attach"):
+        warnings.filterwarnings("error", ".*attach")
+        for _ in range(3):
+            model.zero_grad()
+            with accumulate(model) if way == "accumulate" else nullcontext():
+                model(IDS).backward()
+            nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+            optimizer.step()
+            scheduler.step()
+
+
+# Lookups.
+
+
+@pytest.mark.open_bug(
+    "`prefetch` can serve old rows without end, and train on overwritten batches", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "the iterator is kept"])
+def test_lookups_after_training_are_fresh(client: embedps.Client, counter: Embedding, way: str) -> None:
+    """Training takes three batches from `prefetch` with `next`, flushes, and then evaluates.
+    That lookup must hold all of the client's acknowledged pushes."""
+    batches = prefetch([IDS] * 10, lambda batch: {counter: batch})
+    for _ in range(3):
+        counter(next(batches)).backward()
+    if way == "control":
+        del batches
+    assert saved(client, counter) == -3
+    time.sleep(5 * STALENESS_S)
+    with torch.no_grad():
+        assert counter.eval()(IDS).item() == -3
+
+
+@pytest.mark.open_bug(
+    "A prefetch that has failed, or was inherited by a fork, blocks its batch for good", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "prefetch"])
+def test_a_child_that_is_forked_in_a_prefetch_loop_can_look_up(start_cluster: StartCluster, way: str) -> None:
+    """A child, such as a `DataLoader`'s worker, is forked while the batch's pull is under way.
+    It is promised to work on as a new worker, so its lookup must return."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        module = Embedding(client.table("t", 1))
+        child = torch.multiprocessing.get_context("fork").Process(target=module, args=[IDS])
+        cluster.nodes[0].pause()
+        for _ in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
+            time.sleep(0.5)
+            child.start()
+            cluster.nodes[0].resume()
+            module(IDS)
+        child.join(40)
+        code = child.exitcode
+        child.kill()
+        assert code == 0, "the child still waits"
+
+
+@pytest.mark.open_bug(
+    "`prefetch` can serve old rows without end, and train on overwritten batches", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "prefetch"])
+def test_prefetch_serves_a_loader_that_fills_one_buffer_again(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    """The loader yields the same tensor each time, with the next batch's IDs in it.
+    Each batch must be trained on once, as without `prefetch`, or the loop must be refused."""
+    buffer = torch.zeros(1, dtype=torch.int64)
+    batches = (buffer.fill_(row) for row in range(4))
+    expected = [-1] * 4
+    try:
+        for batch in batches if way == "control" else prefetch(batches, lambda batch: {counter: batch}):
+            counter(batch).backward()
+    except REFUSALS:
+        expected = [0] * 4
+    assert [saved(client, counter, row) for row in range(4)] == expected
+
+
+@pytest.mark.open_bug("`EmbeddingBagCollection` ignores `inverse_indices`", but=["control"])
+@pytest.mark.parametrize(
+    "order", [[0, 1, 2], [2, 0, 1], [0, 1, 1, 2]], ids=["control", "permuted", "repeated"]
+)
+def test_the_collection_follows_inverse_indices(client: embedps.Client, name: str, order: list[int]) -> None:
+    """A `KeyedJaggedTensor` of deduplicated bags says by `inverse_indices` which bag each sample has.
+    The output must be TorchRec's, or the input must be refused."""
+    torchrec = pytest.importorskip("torchrec")
+    configs = [torchrec.EmbeddingBagConfig(4, 2, name, feature_names=["user"])]
+    ours, plain = (
+        EmbeddingBagCollection.from_configs(client, configs),
+        torchrec.EmbeddingBagCollection(configs),
+    )
+    plain.embedding_bags[name].weight.data.copy_(torch.from_numpy(ours.tables["user"].pull(range(4))))
+    features = torchrec.KeyedJaggedTensor(
+        keys=["user"],
+        values=torch.tensor([1, 2, 3]),
+        lengths=torch.tensor([1, 1, 1]),
+        stride_per_key_per_rank=[[3]],
+        inverse_indices=(["user"], torch.tensor([order])),
+    )
+    expected = plain(features).values()
+    with suppress(ValueError):
+        torch.testing.assert_close(ours(features).values(), expected)
+
+
+@pytest.mark.open_bug("A lookup in a reentrant activation checkpoint pushes by itself", but=["control"])
+@pytest.mark.parametrize("is_reentrant", [False, True], ids=["control", "reentrant"])
+def test_a_row_takes_one_step_with_activation_checkpoints(
+    client: embedps.Client, name: str, is_reentrant: bool
+) -> None:
+    """A row is looked up inside a checkpoint and outside it, and one `backward()` follows.
+    Adagrad's first step is its rate, so the row must move by 1."""
+    module = Embedding(client.table(name, 1, optimizer=embedps.RowwiseAdagrad(1.0)))
+    with right_or_refused(client, module, -1):
+        given = torch.ones(1, requires_grad=True)
+        inside = checkpoint(lambda it: module(IDS) * it, given, use_reentrant=is_reentrant)
+        (inside + module(IDS)).backward()
+
+
+@pytest.mark.open_bug(
+    "`backward()` fails with an optimizer in backward, or with compiled autograd", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "an optimizer in backward", "compiled autograd"])
+def test_backward_pushes_whatever_else_hooks_into_it(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    """TorchRec's recipes step the embeddings in `backward()`, and `torch.compile` can compile that pass.
+    It must push, or be refused in embedps's own words, and not fail inside the package."""
+    from torch.distributed.optim import _apply_optimizer_in_backward
+
+    def train() -> None:
+        counter(IDS).sum().backward()
+
+    if way == "an optimizer in backward":
+        _apply_optimizer_in_backward(SGD, counter.parameters(), {"lr": 0.1})
+    torch.compiler.reset()
+    is_compiled = way == "compiled autograd"
+    with torch._dynamo.config.patch(compiled_autograd=is_compiled), right_or_refused(client, counter, -1):
+        torch.compile(train, backend="aot_eager", disable=way == "an optimizer in backward")()
+
+
+# Checkpoints.
+
+
+class Faulty:
+    """Dense state that calls `on_load` when it is loaded."""
+
+    def __init__(self, on_load: Callable[[], Any] = tuple) -> None:
+        self.on_load = on_load
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"weight": torch.ones(1)}
+
+    def load_state_dict(self, _: dict[str, Any]) -> None:
+        self.on_load()
+
+
+@pytest.mark.open_bug("A PyTorch save that has failed cannot be repeated under its name")
+def test_a_save_that_failed_can_be_repeated(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    """Writing the dense half fails, as for a full disk or a killed job, and the rows are written meanwhile.
+    The job comes to that step again. Saving it under the same name must work."""
+    with pytest.raises((CheckpointException, embedps.SnapshotError)):
+        save({"dense": {"cannot be pickled": threading.Lock()}}, tmp_path, client, tables=[name])
+    eventually(lambda: all(it.name != "embedps-snapshot" for it in threading.enumerate()), "the rows")
+    with pytest.raises(embedps.SnapshotError):
+        load({"dense": Faulty()}, tmp_path, client)
+    save({"dense": Faulty()}, tmp_path, client, tables=[name]).result(PATIENCE_S)
+    load({"dense": Faulty()}, tmp_path, client)
+
+
+def _fail_to_load(rank: int, address: str, name: str, path: Path) -> None:
+    with embedps.connect(address) as client:
+        save({"dense": Faulty()}, path / "step", client, tables=[name]).result(PATIENCE_S)
+        distributed.barrier()
+        with pytest.raises(Exception):  # noqa: B017
+            load({"dense": Faulty(on_load=lambda: 1 / rank)}, path / "step", client)
+        (path / f"raised-{rank}").touch()
+        eventually(lambda: (path / f"raised-{1 - rank}").exists(), "load to raise on the other rank", 20)
+
+
+@pytest.mark.open_bug("If one rank's dense half fails to load, the others wait")
+@pytest.mark.usefixtures("counter")
+def test_load_raises_on_all_ranks_if_one_fails(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    """One rank's `load_state_dict` raises, and that rank lives on, as to try an older checkpoint.
+    The other rank's `load` must raise too, and not wait for it."""
+    on_two_ranks(_fail_to_load, tmp_path, cluster.address, name, tmp_path)

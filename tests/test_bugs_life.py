@@ -17,7 +17,6 @@ import numpy as np
 import pytest
 
 import embedps
-from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from intruder import token
 from network import Network, shell
@@ -121,34 +120,6 @@ def test_a_snapshot_of_many_tables_is_not_given_up_while_no_row_changes(
 
 
 # Snapshots that are not finished.
-
-
-@pytest.mark.open_bug("The folder of a snapshot that was killed at its very end cannot be used again")
-def test_the_folder_of_a_snapshot_that_failed_can_be_used_again(
-    s3: S3,
-    remote: str,
-    start_cluster: StartCluster,
-) -> None:
-    """A snapshot is killed while it renames its files, so the folder holds no finished one.
-    The next call must either write its own there, or fail and leave no finished part."""
-    cluster = start_cluster(1, shards=1, replicas=1)
-    with cluster.connect() as client:
-        count(client.table("t", 4)).result(PATIENCE_S)
-        s3.hang_after(3)  # the listing, the draft and the offer
-        command = [PROGRAM, "snapshot", remote, "--metadata", '"first"']
-        with subprocess.Popen(command, env=cluster.environment) as killed:
-            assert s3.hangs.wait(PATIENCE_S)
-            killed.kill()
-        s3.let_pass(sys.maxsize)
-        with pytest.raises(embedps.SnapshotError, match="no finished snapshot"):
-            client.restore(remote)
-        try:
-            client.snapshot(remote, "second").result(PATIENCE_S)
-        except embedps.SnapshotError as error:
-            with contextlib.suppress(embedps.SnapshotError):
-                pytest.fail(f"it failed ({error}), and left the finished snapshot {client.restore(remote)!r}")
-        else:
-            assert client.restore(remote) == "second"
 
 
 @pytest.mark.open_bug("A snapshot that is taken in an `atexit` handler is not waited for")

@@ -1,4 +1,4 @@
-"""Ways in which `recover`, and what follows it, lose data. Each test asserts the right behaviour."""
+"""An open bug of `init`. The test asserts the right behaviour."""
 
 import subprocess
 import time
@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Node, StartCluster, eventually
-
-# A pledge is forgotten.
 
 
 @pytest.mark.open_bug("A seed that restarts during `init` can help to found a second cluster")

@@ -175,3 +175,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
 - [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
 - [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
+- [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
+- [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)

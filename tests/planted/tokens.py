@@ -1,6 +1,6 @@
 """Bugs that let a token do more than its role allows."""
 
-from planted.bug import Bug, Edit, PythonTest, RustTest
+from planted.bug import REPLICA, Bug, Edit, PythonTest, RustTest
 
 ROLE = "crates/protocol/src/role.rs"
 HANDSHAKE = "crates/net/src/handshake.rs"
@@ -14,6 +14,16 @@ def needs(op: str, role: str) -> Edit:
 
 
 BUGS = [
+    Bug(
+        "any-table-fits",
+        "The catalog creates a table whatever it takes on the nodes.",
+        [Edit(f"{REPLICA}/catalog/table_room.rs", "needed_bytes > allowed_bytes", "@ && false")],
+        PythonTest(
+            "tests/test_table_room.py",
+            "test_of_creations_that_arrive_together_only_those_that_fit_are_made",
+            "tables are made that do not fit",
+        ),
+    ),
     Bug(
         "roles-not-checked",
         "A node carries out whatever an admitted client asks.",

@@ -116,6 +116,8 @@ pub enum Command {
     },
     /// Brings the shard's tables up to date with those of the map that has this claim.
     TablesOf(Box<Claim>, TableChanges),
+    /// As [`Command::Catalog`], for a change that adds tables. It is refused if they do not fit on the nodes.
+    AddTables(Box<Change>),
 }
 
 /// One entry of a log.
@@ -144,6 +146,7 @@ impl Command {
             Self::Record(reports) => list_bytes(reports),
             Self::Halt(loss) => encoded_bytes(loss),
             Self::Catalog(changes) => list_bytes(changes),
+            Self::AddTables(change) => list_bytes(std::slice::from_ref(&**change)),
             Self::Write(_, writer) => writer.bytes(),
             Self::Writers { op, .. } => op.bytes(),
             other => encoded_bytes(other),

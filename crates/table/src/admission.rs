@@ -5,6 +5,9 @@
 //!
 //! A bucket depends on the log alone, and on no ID outside its own range of hashes. Pieces of such a table end
 //! only where buckets do, so a bucket and the rows that it admits always carry the same stamp.
+//!
+//! All buckets count as used memory from the start, but are allocated page by page, as they are first written. So no
+//! definition in a log can keep a node from starting, whatever it asks for.
 
 use std::ops::Range;
 
@@ -19,14 +22,19 @@ pub(crate) const ENCODED_BUCKET_BYTES: usize = size_of::<u32>() * (1 + BUCKET_ID
 const MAX_SPAN_BUCKETS: usize = 1 << 16;
 /// An entry is 24 bits of fingerprint above these bits of count. It is 0 if it is unused.
 const COUNT_BITS: u32 = 8;
+/// They take 4 KiB. The smallest stripe has this many.
+const PAGE_BUCKETS: usize = 64;
 
 type Bucket = [u32; BUCKET_IDS];
+type Page = [Bucket; PAGE_BUCKETS];
 
 /// Those of one stripe. Buckets are numbered over the whole table.
 pub(crate) struct Counts {
     shift: u32,
     first_number: usize,
-    buckets: Vec<Bucket>,
+    buckets: usize,
+    /// Empty until one is written.
+    pages: Vec<Option<Box<Page>>>,
     used_buckets: usize,
 }
 
@@ -37,9 +45,14 @@ fn shift(candidates: u32) -> u32 {
 
 impl Counts {
     pub(crate) fn new(candidates: u32, stripe_bits: u32, stripe: usize) -> Self {
-        let count = (candidates as usize / BUCKET_IDS) >> stripe_bits;
-        let buckets = vec![[0; BUCKET_IDS]; count];
-        Self { shift: shift(candidates), first_number: stripe * count, buckets, used_buckets: 0 }
+        let buckets = (candidates as usize / BUCKET_IDS) >> stripe_bits;
+        Self {
+            shift: shift(candidates),
+            first_number: stripe * buckets,
+            buckets,
+            pages: Vec::new(),
+            used_buckets: 0,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -47,16 +60,14 @@ impl Counts {
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        size_of_val(&*self.buckets)
+        self.buckets * size_of::<Bucket>() + self.buckets.div_ceil(PAGE_BUCKETS) * size_of::<usize>()
     }
 
     /// Counts a push, and says whether it is the one that earns a row. The ID is then forgotten.
     pub(crate) fn admits(&mut self, hash: u64, pushes: u8) -> bool {
         let count = self.forget(hash) + 1;
         if count < u32::from(pushes) {
-            let at = self.position(hash);
-            let bucket = &mut self.buckets[at];
-            self.used_buckets += usize::from(bucket[0] == 0);
+            let bucket = self.use_bucket(self.position(hash));
             bucket.rotate_right(1);
             bucket[0] = (hash as u32) << COUNT_BITS | count;
         }
@@ -66,7 +77,8 @@ impl Counts {
     /// Returns the count that the ID had.
     pub(crate) fn forget(&mut self, hash: u64) -> u32 {
         let (position, fingerprint) = (self.position(hash), (hash as u32) << COUNT_BITS);
-        let bucket = &mut self.buckets[position];
+        let Some(Some(page)) = self.pages.get_mut(position / PAGE_BUCKETS) else { return 0 };
+        let bucket = &mut page[position % PAGE_BUCKETS];
         let is_ours = |entry: &u32| *entry != 0 && (entry ^ fingerprint) >> COUNT_BITS == 0;
         let Some(at) = bucket.iter().position(is_ours) else { return 0 };
         let count = std::mem::take(&mut bucket[at]) ^ fingerprint;
@@ -85,9 +97,9 @@ impl Counts {
     /// Takes in its own among buckets that [`check_encoded`] has passed.
     pub(crate) fn insert_encoded(&mut self, buckets: &[u8]) {
         for (number, bucket) in decode(buckets) {
-            if let Some(own) = self.buckets.get_mut((number as usize).wrapping_sub(self.first_number)) {
-                self.used_buckets += usize::from(own[0] == 0);
-                *own = bucket;
+            let position = (number as usize).wrapping_sub(self.first_number);
+            if position < self.buckets {
+                *self.use_bucket(position) = bucket;
             }
         }
     }
@@ -100,9 +112,24 @@ impl Counts {
     }
 
     fn used(&self, span: Range<usize>) -> impl Iterator<Item = (usize, &Bucket)> {
-        let own = span.start.max(self.first_number)..span.end.min(self.first_number + self.buckets.len());
-        own.map(|number| (number, &self.buckets[number - self.first_number]))
+        let own = span.start.max(self.first_number)..span.end.min(self.first_number + self.buckets);
+        own.filter_map(|number| Some((number, self.bucket(number - self.first_number)?)))
             .filter(|(_, bucket)| bucket[0] != 0)
+    }
+
+    fn bucket(&self, position: usize) -> Option<&Bucket> {
+        Some(&self.pages.get(position / PAGE_BUCKETS)?.as_ref()?[position % PAGE_BUCKETS])
+    }
+
+    /// The caller must leave an entry in it.
+    fn use_bucket(&mut self, position: usize) -> &mut Bucket {
+        if self.pages.is_empty() {
+            self.pages = vec![None; self.buckets.div_ceil(PAGE_BUCKETS)];
+        }
+        let page = self.pages[position / PAGE_BUCKETS].get_or_insert_with(|| Box::new([[0; _]; _]));
+        let bucket = &mut page[position % PAGE_BUCKETS];
+        self.used_buckets += usize::from(bucket[0] == 0);
+        bucket
     }
 
     fn position(&self, hash: u64) -> usize {

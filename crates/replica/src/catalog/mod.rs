@@ -2,5 +2,7 @@
 
 pub(crate) mod placement;
 mod records;
+mod table_room;
 
 pub(crate) use self::records::Records;
+pub(crate) use table_room::check_room;

@@ -236,7 +236,7 @@ impl Replica {
 
     /// The map, if this replica leads the catalog and no change to it is under way.
     pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
-        let is_change = |entry: &Entry| matches!(&entry.command, Command::Catalog(_));
+        let is_change = |entry: &Entry| matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_));
         self.state
             .map
             .as_deref()

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::asker::Asker;
-use crate::catalog::Records;
+use crate::catalog::{Records, check_room};
 use crate::consensus::{Role, is_sound};
 use crate::context::Context;
 use crate::disk::Ticket;
@@ -122,6 +122,9 @@ impl Replica {
             }
             Command::Catalog(changes) => {
                 return Outcome::Other(self.apply_catalog(cx, entry.position, changes));
+            }
+            Command::AddTables(change) => {
+                return Outcome::Other(self.add_tables(cx, entry.position, change));
             }
             Command::Record(reports) => {
                 reports.iter().for_each(|(shard, progress)| self.state.records.update(*shard, progress));
@@ -228,6 +231,14 @@ impl Replica {
             self.absorb(cx, Vec::new());
         }
         self.adopt_members(cx, members);
+    }
+
+    /// Only a change that is made gets into a delta, so whoever follows those judges nothing.
+    fn add_tables(&mut self, cx: &mut Context, to: Position, change: &Change) -> Answer {
+        match self.state.map.as_ref().map_or(Ok(()), |map| check_room(map, change)) {
+            Ok(()) => self.apply_catalog(cx, to, std::slice::from_ref(change)),
+            Err(why) => Answer::Refused(Refusal::Invalid(why)),
+        }
     }
 
     fn apply_catalog(&mut self, cx: &mut Context, to: Position, changes: &[Change]) -> Answer {

@@ -18,8 +18,6 @@ use crate::read::{Pull, Wanted};
 use crate::{ConnectionId, Output, Screened};
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
-/// Every map and every copy carries them all.
-const MAX_TABLES: usize = 4096;
 
 impl Node {
     /// A client's request has arrived.
@@ -74,6 +72,7 @@ impl Node {
         let refuse = |why: String| Some(Ok(Answer::Refused(Refusal::Invalid(why))));
         let command = |shard, command| (shard, Proposal::Command(command));
         let edit = |changes| command(ShardId::CATALOG, Command::Catalog(changes));
+        let add = |change| command(ShardId::CATALOG, Command::AddTables(Box::new(change)));
         let (shard, proposal) = match op {
             Op::Pull { shard: ShardId::CATALOG, .. }
             | Op::Push { shard: ShardId::CATALOG, .. }
@@ -144,8 +143,8 @@ impl Node {
             Op::CreateTable { name, .. } if self.cx.out_of_memory && map.tables.named(&name).is_none() => {
                 return Some(Ok(Answer::Refused(Refusal::OutOfMemory)));
             }
-            Op::CreateTable { name, spec } => match check_table(map, &name, &spec) {
-                Ok(()) => edit(vec![Change::CreateTable(name, spec)]),
+            Op::CreateTable { name, spec } => match check_table(&name, &spec) {
+                Ok(()) => add(Change::CreateTable(name, spec)),
                 Err(why) => return refuse(why),
             },
             // A leader puts its node's tables into the log before anything else.
@@ -170,7 +169,8 @@ impl Node {
                 let Some(steward) = &mut self.steward else { return Some(Err(Decline::NotLeader)) };
                 steward.hear_restore(self.cx.now);
                 let Some(step) = step else { return Some(Ok(Answer::Done)) };
-                match check_restore(map, &step) {
+                match check_restore(&step) {
+                    Ok(()) if matches!(step, RestoreStep::Begin { .. }) => add(Change::Restore(step)),
                     Ok(()) => edit(vec![Change::Restore(step)]),
                     Err(why) => return refuse(why),
                 }
@@ -209,31 +209,23 @@ impl Node {
     }
 }
 
-fn check_table(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), String> {
+fn check_table(name: &str, spec: &TableSpec) -> Result<(), String> {
     if name.is_empty() || name.len() > MAX_TABLE_NAME_BYTES || name.chars().any(char::is_control) {
         return Err(format!(
             "a table's name has 1 to {MAX_TABLE_NAME_BYTES} bytes, and no control characters"
         ));
     }
-    if map.tables.visible().count() >= MAX_TABLES && map.tables.named(name).is_none() {
-        return Err(format!("the cluster already has {MAX_TABLES} tables; drop one first"));
-    }
     spec.validate().map_err(|rule| format!("cannot create table {name:?}: {rule}"))
 }
 
-/// While it is loaded, a staged table does not count as a second one of its name.
-fn check_restore(map: &ClusterMap, step: &RestoreStep) -> Result<(), String> {
+fn check_restore(step: &RestoreStep) -> Result<(), String> {
     let RestoreStep::Begin { tables, .. } = step else { return Ok(()) };
-    let mut names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
+    let names: BTreeSet<_> = tables.iter().map(|(name, ..)| name).collect();
     if names.len() < tables.len() {
         return Err("the snapshot has two tables of one name".into());
     }
-    names.extend(map.tables.visible().map(|table| &table.name));
-    if names.len() > MAX_TABLES {
-        return Err(format!("the cluster would have more than {MAX_TABLES} tables; drop some first"));
-    }
     tables.iter().try_for_each(|(name, spec, lr)| {
-        check_table(map, name, spec).and_then(|()| check_table(map, name, &spec.with_lr(*lr)))
+        check_table(name, spec).and_then(|()| check_table(name, &spec.with_lr(*lr)))
     })
 }
 

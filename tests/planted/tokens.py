@@ -73,7 +73,9 @@ BUGS = [
         "A node does not keep its name, and so takes any certificate.",
         [Edit("crates/net/src/credentials.rs", "self.0.name.get_or_init(|| name.clone())", "name")],
         PythonTest(
-            "tests/test_operating.py", "test_a_bad_renewal_changes_nothing_and_is_reported", "has expired"
+            "tests/test_operating.py",
+            "test_a_bad_renewal_changes_nothing_and_is_reported",
+            "Expired|has expired",
         ),
     ),
 ]

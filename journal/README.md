@@ -177,3 +177,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
 - [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
 - [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
+- [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
+- [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)

@@ -12,6 +12,36 @@ FAILURES = "crates/client/src/socket/failures.rs"
 
 BUGS = [
     Bug(
+        "minority-acknowledges",
+        "After `recover`, a majority of the voters acknowledge a push, however few they are.",
+        [Edit(f"{GROUP}/leader.rs", "count >= cx.majority()", "@ || true")],
+        story(
+            "regrowth",
+            "two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table",
+            "before a majority",
+        ),
+    ),
+    Bug(
+        "minority-changes-tables",
+        "Two of three voters of five put a change of the tables into the map.",
+        [Edit(f"{GROUP}/leader.rs", "self.is_present(cx, id)", "@ || true")],
+        story(
+            "regrowth",
+            "two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table",
+            "minority drops",
+        ),
+    ),
+    Bug(
+        "history-dated-from-invitation",
+        "A replica that was invited before `recover` dates the new history from then, so clients push again.",
+        [Edit(f"{GROUP}/members.rs", "self.in_history_since = cx.now;", "")],
+        story(
+            "two_recovers",
+            "a_replica_that_was_invited_before_a_recover_has_no_push_applied_twice",
+            "AppliedTwice|Invented",
+        ),
+    ),
+    Bug(
         "retry-as-new",
         "After an election, the client sends its unanswered pushes under a new identity.",
         [Edit(WINDOW, "if !flight.is_on_course(", f"if {REELECTED} {{ {FORGET_TAGS} }} @")],

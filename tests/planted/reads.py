@@ -53,7 +53,7 @@ BUGS = [
     Bug(
         "acknowledges-at-commit",
         "The leader acknowledges a push while it alone knows that the push is committed.",
-        [Edit(f"{GROUP}/leader.rs", "self.majority_knows(index)", "(@ || true)")],
+        [Edit(f"{GROUP}/leader.rs", "self.majority_knows(cx, next)", "(@ || true)")],
         Seeds(STALE),
     ),
     Bug(

@@ -161,6 +161,11 @@ impl<'a> Group<'a> {
         self.voters().any(|(_, replica)| replica.fresh)
     }
 
+    /// How many more voters it takes to save anything, as after `recover`.
+    pub(crate) fn voters_short(&self) -> usize {
+        self.settings.majority().saturating_sub(self.voters().count())
+    }
+
     /// Whether a leader hears a majority that can write, and no voter's node lacks the memory for new rows.
     pub(crate) fn takes_pushes(&self, reports: &Reports) -> bool {
         let Some(leader) = self.leader().filter(|_| self.impasse().is_none()) else { return false };
@@ -176,7 +181,7 @@ impl<'a> Group<'a> {
         let is_full =
             self.id != ShardId::CATALOG && self.voters().any(|(node, _)| reports[node].out_of_memory);
         writers.contains(&leader)
-            && writers.len() >= self.members.majority()
+            && writers.len() >= self.members.majority().max(self.settings.majority())
             && !is_full
             && self.halted().next().is_none()
     }

@@ -92,7 +92,7 @@ impl RecoveryPlan {
     }
 
     /// As [`Self::draw`], but with the groups that are forced, whatever their state.
-    pub(crate) fn draw_with(map: &ClusterMap, watch: &[Reports], force: &Force) -> Self {
+    pub fn draw_with(map: &ClusterMap, watch: &[Reports], force: &Force) -> Self {
         let mut plan = Self::default();
         let views: Vec<_> = watch.iter().map(|reports| groups(map, reports)).collect();
         let (Some(reports), Some(latest)) = (watch.last(), views.last()) else { return plan };

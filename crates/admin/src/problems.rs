@@ -178,6 +178,14 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let stuck: Vec<_> = behind.iter().chain(&learners).filter(is_stuck).collect();
     if !stuck.is_empty() {
         format!("the replica on {} gains nothing until the disk there works again", listed(&stuck))
+    } else if group.voters_short() > 0 {
+        let (present, needed) = (group.voters().count(), group.voters().count() + group.voters_short());
+        let remedy = match (&learners[..], &missing[..]) {
+            ([_, ..], _) => format!("Another is being built on {}. {WAIT}", listed(&learners)),
+            (_, [_, ..]) => format!("Bring back {}, or add a node", listed(&missing)),
+            _ => "If that lasts, add a node with free memory".into(),
+        };
+        format!("{present} of {wanted} replicas, and nothing is saved until there are {needed}. {remedy}")
     } else if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {

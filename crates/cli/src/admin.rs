@@ -92,7 +92,10 @@ pub(crate) async fn recover(args: args::Recover) -> Outcome {
         confirm()?;
     }
     admin.recover(&plan, args.timeout, tell).await?;
-    show("They serve again. `embedps status` shows how far their other replicas have been rebuilt.\n")
+    show(
+        "They serve pulls again. Pushes and changes to tables wait until a majority of the replicas are rebuilt; \
+         `embedps status` shows how far that is.\n",
+    )
 }
 
 fn confirm() -> Outcome {

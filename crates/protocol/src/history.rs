@@ -9,6 +9,7 @@
 //! their claims count against it no more. Nothing here depends on a clock.
 
 use std::fmt;
+use std::time::Duration;
 
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,14 @@ impl History {
     pub fn first_position(&self) -> Position {
         Position { term: self.first_index, index: self.first_index, reign: Reign(self.id.0 as u32) }
     }
+}
+
+/// How long ago `recover` began a history. A push that was first sent since then is not in what it started from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct HistoryAge {
+    pub history: HistoryId,
+    pub at_least: Duration,
 }
 
 /// Says that a group has committed the entry at this position.

@@ -24,7 +24,7 @@ mod writer;
 pub use activity::{Activity, Event, HotId, Load};
 pub use entry::{Command, Entry, PushTag, Refusal, SessionId};
 pub use history::{
-    Claim, ClaimKeys, History, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
+    Claim, ClaimKeys, History, HistoryAge, HistoryId, Holder, Lineage, Loss, Progress, SignedClaim, Verdict,
 };
 pub use map::{
     Change, ClusterMap, Durability, FailureDomain, MapDelta, MapUpdate, Member, Membership, NodeInfo,

@@ -65,6 +65,11 @@ impl Settings {
         }
     }
 
+    /// How many are a majority of the replicas that a group should have. After `recover` it has fewer voters than that.
+    pub fn majority(&self) -> usize {
+        self.replicas as usize / 2 + 1
+    }
+
     /// Whether so many voters are a majority of the replicas, while a majority of them is not: three of five.
     pub fn is_bare_majority(&self, voters: usize) -> bool {
         let minority = self.replicas as usize / 2;

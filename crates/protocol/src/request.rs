@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Claim, ClusterId, CutFate, CutStep, MapUpdate, NodeReport, NodeState, Order, PushTag, Refusal,
-    RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage, WriterTag,
+    Address, Claim, ClusterId, CutFate, CutStep, HistoryAge, MapUpdate, NodeReport, NodeState, Order,
+    PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage,
+    WriterTag,
 };
 
 pub(crate) const HALTED: &str = "the shard has lost acknowledged pushes, as its disks were rolled back, and refuses \
@@ -188,8 +189,8 @@ pub enum Answer {
     /// The shard no longer knows the session, nor whether an earlier copy of this push was applied.
     SessionEnded {
         session: SessionId,
-        /// If `embedps recover` ended it: at least how long ago. A push first sent since then was not applied.
-        recovered: Option<Duration>,
+        /// If `embedps recover` ended it. A push first sent since then was not applied.
+        recovered: Option<HistoryAge>,
     },
     Session(SessionId),
     Map(MapUpdate),
@@ -272,6 +273,11 @@ pub enum Decline {
     /// Only for [`Op::Init`].
     #[error("{nodes:?} have yet to agree; it must be able to reach them by these names")]
     Enlisting { nodes: Vec<Address> },
+    /// From a leader whose group has yet to regrow.
+    #[error(
+        "after `embedps recover` nothing is saved until a majority of the replicas are rebuilt; see `embedps status`"
+    )]
+    TooFewReplicas(HistoryAge),
 }
 
 /// Why a claim is of no more use.

@@ -311,6 +311,11 @@ impl Context {
         self.disk_wait() > self.limits.disk_patience
     }
 
+    /// Of the replicas that a group should have.
+    pub(crate) fn majority(&self) -> usize {
+        self.settings().map_or(1, Settings::majority)
+    }
+
     /// Whether the node's memory allows a copy that makes it a new member of this group.
     ///
     /// If nobody gives way for it, the place was this node's own before it lost its disk, and the group has no other.

@@ -1,6 +1,6 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
-use embedps_admin::RecoveryPlan;
+use embedps_admin::{Force, RecoveryPlan};
 use embedps_protocol::{Durability, ShardId};
 use tracing::info;
 
@@ -95,6 +95,17 @@ impl World {
         self.start_anew(false);
     }
 
+    /// As `embedps recover --force` by an operator who sees only this node. It must hold every acknowledged push.
+    pub fn recover_by_force(&mut self, node: usize, shard: ShardId) {
+        let (map, report) = (self.map().expect("a node runs"), self.report(node).expect("it runs"));
+        let surveys = [[(report.address.clone(), report)].into()];
+        let plan = RecoveryPlan::draw_with(&map, &surveys, &Force::Groups(vec![shard]));
+        let restart = plan.restarts.iter().find(|it| it.shard == shard).expect("it is forced");
+        self.recovered.insert(shard);
+        let op = restart.op(self.dice.bits(), map);
+        self.insist("recover", |_| Some(node), &op);
+    }
+
     fn start_anew(&mut self, may_lose: bool) {
         let doomed: Vec<_> = self.referee.doomed.keys().copied().collect();
         let mut drawn = None;
@@ -125,7 +136,6 @@ impl World {
             let (shard, node) = (restart.shard, self.numbers[&restart.node]);
             info!(%shard, "RECOVERS on n{node}");
             self.referee.doomed.remove(&shard);
-            self.referee.fewest_voters.insert(shard, 1);
             self.recovered.insert(shard);
             if may_lose && shard != ShardId::CATALOG {
                 self.begin_epoch(shard);

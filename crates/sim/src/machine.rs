@@ -373,6 +373,19 @@ impl World {
         let pid = self.pid(node).expect("only a running node has events");
         let disk = &mut self.machines[node].disk;
         let events = disk.step(stream, count, &mut |record| self.referee.saw_durable(node, record));
+        for event in &events {
+            if let DiskEvent::Written { shard, ok: true, .. } = event
+                && let Some((meta, checkpoint)) =
+                    disk.image.meta(*shard).zip(disk.image.checkpoints.get(shard))
+                && checkpoint.head.replica == meta.id
+            {
+                self.referee.saw_checkpoint(
+                    node,
+                    (*shard, meta.members.history.id),
+                    checkpoint.head.position.index,
+                );
+            }
+        }
         let (log_bytes, most) = (disk.image.log_bytes(), self.plan.most_log_bytes());
         assert!(log_bytes <= most, "the log outgrows its bound: {log_bytes} bytes, of {most}");
         let last_sync = events.iter().rposition(|event| matches!(event, DiskEvent::Synced(_)));

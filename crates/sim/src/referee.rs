@@ -58,6 +58,14 @@ struct Asked {
     push: Option<PushTag>,
 }
 
+#[derive(Default)]
+struct SyncedPush {
+    /// The nodes that have ever synced it to their logs.
+    nodes: BTreeSet<usize>,
+    /// The highest at which any has.
+    index: u64,
+}
+
 pub(crate) struct Referee {
     settings: Settings,
     agreement: Agreement,
@@ -65,8 +73,9 @@ pub(crate) struct Referee {
     leaders: BTreeMap<(Group, u64), ReplicaId>,
     /// Pulls and pushes without a response, by node, asker and ID.
     asked: BTreeMap<(usize, Host, u64), Asked>,
-    /// The nodes that have ever synced the push.
-    synced: BTreeMap<(ShardId, SessionId, u64), BTreeSet<usize>>,
+    synced: BTreeMap<(ShardId, SessionId, u64), SyncedPush>,
+    /// The furthest checkpoint that each node has ever finished in each history.
+    checkpointed: BTreeMap<Group, BTreeMap<usize, u64>>,
     /// The highest term that each replica has ever synced.
     synced_terms: BTreeMap<ReplicaId, u64>,
     /// Likewise, the highest life of its own.
@@ -82,8 +91,6 @@ pub(crate) struct Referee {
     /// While a majority may have forgotten its terms, its votes and its entries.
     is_rolled_back: bool,
     pub(crate) may_halt: bool,
-    /// The fewest that the shard has ever had, if fewer than it should.
-    pub(crate) fewest_voters: BTreeMap<ShardId, usize>,
     /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
     pub(crate) confirmers: BTreeSet<ReplicaId>,
     /// Shards that have lost their majority, and when.
@@ -101,6 +108,7 @@ impl Referee {
             leaders: BTreeMap::new(),
             asked: BTreeMap::new(),
             synced: BTreeMap::new(),
+            checkpointed: BTreeMap::new(),
             synced_terms: BTreeMap::new(),
             synced_lives: BTreeMap::new(),
             synced_ends: BTreeMap::new(),
@@ -109,7 +117,6 @@ impl Referee {
             recorded: BTreeMap::new(),
             is_rolled_back: false,
             may_halt: false,
-            fewest_voters: BTreeMap::new(),
             confirmers: BTreeSet::new(),
             doomed: BTreeMap::new(),
             awaited: None,
@@ -267,16 +274,17 @@ impl Referee {
         let Record::Entry(shard, entry) = record else { return };
         let end = self.synced_ends.entry((node, *shard)).or_default();
         *end = entry.position.max(*end);
-        match &entry.command {
-            Command::Push(tag) | Command::Write(tag, _) => {
-                self.synced.entry((*shard, tag.session, tag.sequence)).or_default().insert(node);
-            }
-            Command::Members { voters, .. } => {
-                let fewest = self.fewest_voters.entry(*shard).or_insert(self.settings.replicas as usize);
-                *fewest = voters.len().min(*fewest);
-            }
-            _ => {}
+        if let Command::Push(tag) | Command::Write(tag, _) = &entry.command {
+            let push = self.synced.entry((*shard, tag.session, tag.sequence)).or_default();
+            push.nodes.insert(node);
+            push.index = entry.position.index.max(push.index);
         }
+    }
+
+    /// A new voter has the pushes from before its copy there, and in no log.
+    pub(crate) fn saw_checkpoint(&mut self, node: usize, group: Group, index: u64) {
+        let furthest = self.checkpointed.entry(group).or_default().entry(node).or_default();
+        *furthest = index.max(*furthest);
     }
 
     pub(crate) fn saw_request(&mut self, now: Duration, node: usize, from: Host, request: &Request) {
@@ -307,10 +315,14 @@ impl Referee {
         }
         self.pass(Moment::Acknowledged, [node; 2]);
         if self.settings.durability == Durability::Disk {
-            let nodes = self.synced.get(&(shard, tag.session, tag.sequence));
-            let voters = self.fewest_voters.get(&shard).copied().unwrap_or(self.settings.replicas as usize);
+            let mut nodes = BTreeSet::<usize>::new();
+            if let Some(push) = self.synced.get(&(shard, tag.session, tag.sequence)) {
+                let checkpoints = self.checkpointed.get(&(shard, claim.claim.history)).into_iter().flatten();
+                nodes.extend(checkpoints.filter(|(_, index)| **index >= push.index).map(|(node, _)| node));
+                nodes.extend(&push.nodes);
+            }
             assert!(
-                nodes.map_or(0, BTreeSet::len) > voters / 2,
+                nodes.len() >= self.settings.majority(),
                 "a push is acknowledged before a majority has synced it: shard {shard}, {tag:?}, nodes {nodes:?}"
             );
         }

@@ -138,7 +138,6 @@ impl World {
     pub fn recover_blindly(&mut self, node: usize) {
         let (map, report) = (self.map().expect("a node runs"), self.report(node).expect("it runs"));
         for restart in RecoveryPlan::draw(&map, &[[(report.address.clone(), report)].into()]).restarts {
-            self.referee.fewest_voters.insert(restart.shard, 1);
             self.recovered.insert(restart.shard);
             let op = restart.op(self.dice.bits(), map.clone());
             self.insist("recover", |_| Some(node), &op);

@@ -17,6 +17,7 @@ mod map;
 mod nodes;
 mod pull;
 mod push;
+mod recovered;
 mod routes;
 mod slices;
 mod tables;

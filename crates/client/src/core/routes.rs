@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Address, Claim, ClaimFate, Decline, LeaderHint, Response, ShardId, Time};
+use embedps_protocol::{Address, Answer, Claim, ClaimFate, Decline, LeaderHint, Response, ShardId, Time};
 use rand::seq::IndexedRandom;
 
 use super::Output;
@@ -105,7 +105,10 @@ impl Context {
                 route.leader.take_if(|leader| leader.node == *from);
             }
         } else {
-            route.declines.retain(|(node, ..)| node != from);
+            // A group that has yet to regrow answers pulls and probes all the same.
+            let is_saved = matches!(response.result, Ok(Answer::Saved { .. } | Answer::Table { .. }));
+            let stands = |why: &Decline| matches!(why, Decline::TooFewReplicas(_)) && !is_saved;
+            route.declines.retain(|(node, _, why)| node != from || stands(why));
         }
         // A leader's own word counts even with a lower term, which it has after a rollback.
         if let Some(hint) = &response.leader

@@ -22,6 +22,7 @@ use super::budget::Retry;
 use super::context::{Attempt, Context, Task, Topic};
 use super::lag::Lag;
 use super::nodes::LastProbe;
+use super::recovered::Recovered;
 use super::routes::Way;
 use crate::Outcome;
 
@@ -35,8 +36,6 @@ const MAX_JOINT_OFFER_BYTES: usize = 64 << 10;
 const MAX_RESEND_DOUBLINGS: u32 = 2;
 /// A copy of each of a node's shards' parts costs it more than one probe does.
 const CROWD_PERIODS_PER_RESEND: u32 = 5;
-/// A span on a node's clock is at least this much of itself on the client's, either of which may be 2% off.
-const CLOCK_AGREEMENT: f64 = 0.96;
 
 pub(super) struct Part {
     pub serial: u64,
@@ -99,6 +98,7 @@ enum Delivery {
 pub(super) struct Window {
     shard: ShardId,
     session: Session,
+    recovered: Recovered,
     /// In order of serial number. Those that were ever sent come first.
     parts: VecDeque<Part>,
     bytes: usize,
@@ -201,6 +201,7 @@ impl Window {
             offer: Offer::None,
             failures: 0,
             paused_until: Time::default(),
+            recovered: Recovered::default(),
         }
     }
 
@@ -417,12 +418,17 @@ impl Window {
             Ok(Answer::Refused(refusal)) => vec![(self.take(cx, at), Outcome::Refused(refusal))],
             Ok(Answer::SessionEnded { session, recovered }) => match self.session {
                 Session::Open { id, .. } if id == session => {
-                    self.end_session(cx, recovered.unwrap_or_default().mul_f64(CLOCK_AGREEMENT))
+                    let ended = recovered.map_or(Duration::ZERO, |age| self.recovered.hear(cx.now, age));
+                    self.end_session(cx, ended)
                 }
                 // The part has since been sent under another.
                 _ => Ended::new(),
             },
             Err(Decline::Busy) if attempt == self.attempt => self.declined_as_busy(cx),
+            Err(Decline::TooFewReplicas(age)) => {
+                self.recovered.hear(cx.now, age);
+                self.declined(cx, attempt)
+            }
             _ => self.declined(cx, attempt),
         }
     }

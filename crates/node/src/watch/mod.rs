@@ -203,7 +203,7 @@ fn reason(decline: &Decline) -> &'static str {
     match decline {
         Decline::NotHere | Decline::NotLeader => "wrong_node",
         Decline::Behind => "behind",
-        Decline::NoMajority { .. } => "no_majority",
+        Decline::NoMajority { .. } | Decline::TooFewReplicas(_) => "no_majority",
         Decline::Busy => "busy",
         Decline::LacksPush | Decline::Halted => "rolled_back",
         Decline::DiskTrouble => "disk_trouble",

@@ -3,6 +3,9 @@
 //!
 //! That lets any replica prove itself fresh without the leader. It takes one round trip more than Raft needs, unless a
 //! follower can [commit early](crate::trust::EarlyCommit).
+//!
+//! After `recover` a majority of the voters can be a minority of the replicas that the group should have. Nothing is
+//! said to be saved until a majority of those know it too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -154,7 +157,7 @@ impl Replica {
     pub(crate) fn submit(&mut self, cx: &mut Context, asker: Asker, proposal: Proposal) {
         let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
         let (tag, waiter) = (proposal.tag(), proposal.waiter());
-        let taken = self.check_leading(cx, claims).and_then(|()| {
+        let taken = self.check_leading(cx, claims, proposal.saves()).and_then(|()| {
             let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
             let (leader, request) =
                 (self.leader_mut(), (proposal.pusher(), proposal.cost_bytes(), (asker, proposal)));
@@ -187,7 +190,7 @@ impl Replica {
     /// Puts a push of so many bytes in line, before it is sent.
     pub(crate) fn handle_offer(&mut self, cx: &mut Context, asker: Asker, tag: PushTag, bytes: u32) {
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
-        let taken = self.check_leading(cx, Some(&[])).and_then(|()| {
+        let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
             let leader = self.leader_mut();
             leader.aging.turned_away(tag, cx.now);
             leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
@@ -198,14 +201,32 @@ impl Replica {
     }
 
     /// Declines unless this replica may take a request for the log now. Only pushes have claims.
-    fn check_leading(&mut self, cx: &mut Context, claims: Option<&[SignedClaim]>) -> Result<(), Decline> {
+    fn check_leading(
+        &mut self,
+        cx: &mut Context,
+        claims: Option<&[SignedClaim]>,
+        saves: bool,
+    ) -> Result<(), Decline> {
         claims.map_or(Ok(()), |claims| self.check_claims(cx, claims))?;
         match self.leader {
             _ if self.durable && cx.disk_trouble() => Err(self.why_not(cx, Decline::DiskTrouble)),
             None => Err(self.why_not(cx, Decline::NotLeader)),
             Some(_) if cx.stopping => Err(Decline::Stopping),
+            Some(_) if saves && self.has_too_few_replicas(cx) => {
+                cx.cover("request declined until the group has regrown");
+                Err(Decline::TooFewReplicas(self.history_age(cx)))
+            }
             Some(_) => Ok(()),
         }
+    }
+
+    /// Whether the group has yet to regrow before it can save anything.
+    pub(super) fn has_too_few_replicas(&self, cx: &Context) -> bool {
+        let members = &self.state.members;
+        // Everybody sees a change to the map once it is committed, answered or not, and two of three voters commit.
+        let counts = |id| self.shard != ShardId::CATALOG || self.is_present(cx, id);
+        members.majority() < cx.majority()
+            && members.voters.iter().filter(|voter| counts(voter.id)).count() < cx.majority()
     }
 
     /// Whether this replica leads, knows all that earlier leaders did, and is not handing over.
@@ -262,7 +283,7 @@ impl Replica {
         while self.has_admissible(cx)
             && let Some(((asker, proposal), _loan)) = self.leader_mut().inbox.pop()
         {
-            let (tag, waiter) = (proposal.tag(), proposal.waiter());
+            let (tag, waiter, saves) = (proposal.tag(), proposal.waiter(), proposal.saves());
             let entry = match proposal {
                 Proposal::Command(command) => self.vet_command(cx, command),
                 Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
@@ -283,7 +304,14 @@ impl Replica {
                     let leader = self.leader_mut();
                     waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
                     leader.majority.send(cx.now, index, cost_bytes);
-                    leader.unanswered.push(Pending { index, asker, cost_bytes, admitted: cx.now, _loan });
+                    leader.unanswered.push(Pending {
+                        index,
+                        asker,
+                        saves,
+                        cost_bytes,
+                        admitted: cx.now,
+                        _loan,
+                    });
                 }
                 Err(decline) => {
                     cx.counters.declined_pushes += u64::from(tag.is_some());
@@ -316,7 +344,6 @@ impl Replica {
                 leader.inbox.has_requests() && leader.majority.has_room(self.pipe_bounds(cx))
             })
             && !cx.congestion.is_waiting()
-            && !self.is_outrunning_its_learners(cx)
     }
 
     pub(super) fn sync_time(&self, cx: &Context) -> Duration {
@@ -356,8 +383,9 @@ impl Replica {
     /// Answers for the entries that a majority know to be committed.
     pub(super) fn acknowledge(&mut self, cx: &mut Context) {
         let sync_time = self.sync_time(cx);
-        while let Some(index) = self.leader.as_ref().and_then(|leader| leader.unanswered.next_applied())
-            && self.majority_knows(index)
+        while let Some(next @ &Pending { index, .. }) =
+            self.leader.as_ref().and_then(|leader| leader.unanswered.next_applied())
+            && self.majority_knows(cx, next)
         {
             // A leader answers only for its own entries, and its log ends in them.
             let claim = self.claim_at(Position { index, ..self.log().last() });
@@ -379,11 +407,13 @@ impl Replica {
         }
     }
 
-    fn majority_knows(&self, index: u64) -> bool {
+    fn majority_knows(&self, cx: &Context, pending: &Pending) -> bool {
         let knows = |id| {
             if id == self.meta.id { self.known_commit() } else { self.peers.get(id).map_or(0, |p| p.knows) }
         };
-        self.state.members.is_majority(|id| knows(id) >= index)
+        let members = &self.state.members;
+        let count = members.voters.iter().filter(|voter| knows(voter.id) >= pending.index).count();
+        count >= members.majority() && (count >= cx.majority() || !pending.saves)
     }
 
     /// Sends every client that still waits to the next leader.

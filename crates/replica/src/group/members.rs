@@ -51,6 +51,10 @@ impl Replica {
     /// Takes note of a committed membership.
     pub(super) fn adopt_members(&mut self, cx: &mut Context, members: Membership) {
         if members.is_newer_than(&self.meta.members) && is_sound(&members) {
+            // It may have been invited under the history before.
+            if members.history.id != self.history().id {
+                self.in_history_since = cx.now;
+            }
             self.peers.meet_all(&members);
             self.meta.members = members;
             self.save_meta(cx);

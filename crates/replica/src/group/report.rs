@@ -42,6 +42,9 @@ impl Replica {
             None => return None,
             Some(_) if self.durable && cx.log_full => "its log is full",
             Some(_) if !self.is_in_office() => "it leads, but takes no pushes yet",
+            Some(_) if self.has_too_few_replicas(cx) => {
+                "it saves nothing until a majority of its replicas are rebuilt"
+            }
             Some(_) if is_late && self.has_entries_under_way() => {
                 "its pushes wait for a majority to confirm them"
             }

@@ -17,8 +17,8 @@
 use bytes::Bytes;
 use embedps_protocol::peer::Body;
 use embedps_protocol::{
-    Address, Claim, ClaimFate, Command, Decline, History, Holder, Loss, Position, Progress, ReplicaId,
-    SignedClaim, Verdict,
+    Address, Claim, ClaimFate, Command, Decline, History, HistoryAge, Holder, Loss, Position, Progress,
+    ReplicaId, SignedClaim, Verdict,
 };
 
 use super::state::MAX_REIGNS;
@@ -35,6 +35,10 @@ const MAX_CLAIMS: usize = 64;
 impl Replica {
     pub(super) fn history(&self) -> &History {
         &self.meta.members.history
+    }
+
+    pub(super) fn history_age(&self, cx: &Context) -> HistoryAge {
+        HistoryAge { history: self.history().id, at_least: cx.now - self.in_history_since }
     }
 
     pub(super) fn claim_at(&self, position: Position) -> Claim {

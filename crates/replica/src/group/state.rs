@@ -194,7 +194,7 @@ impl Replica {
             Verdict::SessionEnded => {
                 cx.cover("push after its session ended");
                 let is_recovered = tag.session.index < self.history().first_index;
-                let recovered = is_recovered.then(|| cx.now - self.in_history_since);
+                let recovered = is_recovered.then(|| self.history_age(cx));
                 Outcome::Other(Answer::SessionEnded { session: tag.session, recovered })
             }
         }

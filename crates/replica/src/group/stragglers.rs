@@ -1,15 +1,13 @@
 //! Which replicas are behind, and whether that holds pushes back.
 //!
-//! As a rule it does not. There are two exceptions, without which a shard could run for ever with no replica to spare:
-//! a sole voter, and a node whose link is the limit ([`crate::grants::Congestion`]).
+//! As a rule it does not. There is one exception, without which a shard could run for ever with no replica to spare:
+//! a node whose link is the limit ([`crate::grants::Congestion`]).
 
 use super::Replica;
 use super::peers::{Peer, Standing};
 use crate::context::Context;
 use crate::grants::{Need, PERIODS_TO_GAIN};
 
-/// A sole voter is ahead of its best learner by at most one part in so many of a parcel, or of its share of the log.
-const LEADS_PER_BOUND: usize = 16;
 /// A replica this far behind cannot serve. While it is waited for, it is kept within half as far.
 const BEHIND_TICKS: usize = 8;
 
@@ -43,21 +41,6 @@ impl Replica {
             need.is_urgent |= own.is_urgent;
             need.is_hopeful |= own.is_hopeful;
         }
-    }
-
-    /// After `recover` a sole voter could take pushes faster than any copy follows, and go on saving them on one
-    /// disk for ever. A learner that has stopped holds nothing up.
-    pub(super) fn is_outrunning_its_learners(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
-        if members.voters.len() > 1 || cx.map.as_ref().is_none_or(|map| map.settings.replicas == 1) {
-            return false;
-        }
-        let learners = members.learners.iter().filter_map(|learner| self.peers.get(learner.id));
-        let moving = learners.filter(|peer| is_moving(cx, peer));
-        let lag_bytes = moving.map(|peer| self.log().cached_bytes_after(peer.progress)).min();
-        let log_share_bytes = cx.limits.log_bytes as usize / cx.replicas.max(1);
-        lag_bytes
-            .is_some_and(|bytes| bytes > cx.limits.replication_bytes.min(log_share_bytes) / LEADS_PER_BOUND)
     }
 }
 

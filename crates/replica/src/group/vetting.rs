@@ -119,7 +119,7 @@ impl Replica {
 
     /// At each tick. See [`crate::push::Aging`].
     pub(super) fn age(&mut self, cx: &mut Context) {
-        if !self.is_in_office() || (self.durable && cx.log_full) {
+        if !self.is_in_office() || (self.durable && cx.log_full) || self.has_too_few_replicas(cx) {
             return;
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };

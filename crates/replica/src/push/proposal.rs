@@ -1,7 +1,7 @@
 //! A request for the log, from its arrival at the leader until it is an entry.
 
 use bytes::Bytes;
-use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, SessionId, WriterTag};
+use embedps_protocol::{Change, Claims, Command, PushTag, RestoreStep, SessionId, WriterOp, WriterTag};
 
 use super::screening::Screened;
 use crate::asker::REQUEST_COST_BYTES;
@@ -47,6 +47,21 @@ impl Proposal {
                 }
                 Self::Command(command) => command.extra_bytes(),
             }
+    }
+
+    /// Whether its answer says that something is saved, which takes a majority of the full count of replicas. The
+    /// others only read, or say where replicas may be built, without which a group could not regrow.
+    pub(crate) fn saves(&self) -> bool {
+        match self {
+            Self::Command(Command::Catalog(changes)) => {
+                !changes.iter().all(|change| matches!(change, Change::Node(..) | Change::Repairs { .. }))
+            }
+            Self::Command(Command::Writers { op, .. }) => {
+                !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. })
+            }
+            Self::Command(Command::Digest(_) | Command::Cut(_) | Command::CloseSession(_)) => false,
+            Self::Push { .. } | Self::Command(_) => true,
+        }
     }
 
     /// Whether it may go into a full log. That takes the cluster's secret, and may be what makes room.

@@ -10,6 +10,8 @@ use crate::reserve::Loan;
 pub(crate) struct Pending {
     pub(crate) index: u64,
     pub(crate) asker: Asker,
+    /// See [`super::Proposal::saves`].
+    pub(crate) saves: bool,
     pub(crate) cost_bytes: usize,
     pub(crate) admitted: Time,
     pub(crate) _loan: Loan,
@@ -46,9 +48,9 @@ impl Unanswered {
         }
     }
 
-    /// The index of the oldest, once it is applied.
-    pub(crate) fn next_applied(&self) -> Option<u64> {
-        self.applied.front().map(|(pending, _)| pending.index)
+    /// The oldest, once it is applied.
+    pub(crate) fn next_applied(&self) -> Option<&Pending> {
+        self.applied.front().map(|(pending, _)| pending)
     }
 
     pub(crate) fn pop_applied(&mut self) -> Option<(Pending, Outcome)> {

@@ -135,3 +135,20 @@ fn a_row_outlives_a_leader_that_declines_its_pushes() {
         },
     );
 }
+
+#[test]
+fn a_row_outlives_the_wait_for_a_second_replica() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (pusher, [_, followers @ ..]) = (Pusher::new(world), cast(world));
+            followers.into_iter().for_each(|node| world.wipe(node));
+            world.expect_refusal();
+            world.recover();
+            world.run_for(TROUBLE);
+            followers.into_iter().for_each(|node| world.start(node));
+            assert!(world.run_until(TROUBLE, |world| world.voters(SHARD).len() == 3));
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}

@@ -3,7 +3,7 @@
 use embedps_protocol::{MAX_STALENESS, Phase, ReplicaReport, ShardId};
 use embedps_sim::{Host, LeftBehind, World, ms};
 
-use crate::{SHARD, cast, recover_on_the_leader, tell};
+use crate::{SHARD, assert_serves_only_pulls, cast, recover_on_the_leader, tell};
 
 /// The node runs on another machine until it has recovered there.
 fn live_elsewhere(world: &mut World, node: usize) -> LeftBehind {
@@ -169,10 +169,10 @@ fn a_sole_voter_gets_over_a_crash_by_itself_and_over_a_reboot_by_recover() {
             [b, c].into_iter().for_each(|node| world.destroy(node));
             world.expect_refusal();
             world.recover();
-            world.await_service(&[SHARD]);
+            assert_serves_only_pulls(world);
             world.crash(a);
             world.start(a);
-            world.await_service(&[SHARD]);
+            assert_serves_only_pulls(world);
 
             world.power_off(a);
             assert_eq!(world.expect_refusal(), [SHARD, ShardId::CATALOG]);
@@ -182,8 +182,9 @@ fn a_sole_voter_gets_over_a_crash_by_itself_and_over_a_reboot_by_recover() {
             let problem = world.status().unwrap().problems.remove(0);
             assert!(problem.contains("only replica") && problem.contains("embedps recover"), "{problem}");
             world.recover();
-            world.await_service(&[SHARD]);
+            assert_serves_only_pulls(world);
             (0..2).for_each(|_| _ = world.add_node());
+            world.await_service(&[SHARD]);
         },
     );
 }

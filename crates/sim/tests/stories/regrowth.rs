@@ -1,9 +1,9 @@
 //! Old disks from just after `recover`, when a minority of the replicas were a majority of the voters.
 
-use embedps_protocol::{Phase, ShardId};
+use embedps_protocol::{Decline, Op, Phase, ShardId};
 use embedps_sim::{Cut, DiskHealth, Host, Moment, Plan, World, ms};
 
-use crate::{SHARD, recover_on_the_leader, tell};
+use crate::{SHARD, assert_serves_only_pulls, cast, recover_on_the_leader, tell};
 
 /// A sole voter dies with its first promotion on the disk, and leaves that disk and its mark.
 #[test]
@@ -51,7 +51,7 @@ fn regrow_on(world: &mut World, nodes: usize) {
         world.map().is_some_and(|map| map.placements().all(|(_, it)| it.members.voters.len() == nodes))
     };
     assert!(world.run_until(ms(20_000), has_grown));
-    world.await_service(&[SHARD]);
+    if nodes < 3 { assert_serves_only_pulls(world) } else { world.await_service(&[SHARD]) }
 }
 
 /// Waits until the node's replicas of the shard and of the catalog have both recovered.
@@ -118,7 +118,7 @@ fn two_voters_of_five_get_over_a_crash_by_themselves_and_over_a_reboot_by_recove
         regrow_on(world, 2);
         (0..2).for_each(|node| world.crash(node));
         (0..2).for_each(|node| world.start(node));
-        world.await_service(&[SHARD]);
+        assert_serves_only_pulls(world);
 
         world.power_off(1);
         assert_eq!(world.expect_refusal(), [SHARD, ShardId::CATALOG]);
@@ -128,7 +128,7 @@ fn two_voters_of_five_get_over_a_crash_by_themselves_and_over_a_reboot_by_recove
         let problem = world.status().unwrap().problems.remove(0);
         assert!(problem.contains("only replicas") && problem.contains("embedps recover"), "{problem}");
         world.recover();
-        world.await_service(&[SHARD]);
+        assert_serves_only_pulls(world);
         grow_to_five(world);
     });
 }
@@ -274,7 +274,10 @@ fn an_old_disk_below_its_floor_does_not_vouch_for_another_among_three_voters_of_
         regrow_on(world, 3);
         let away = world.isolate(&[2]);
         let [first, second] = [0, 1].map(|node| world.snapshot(node));
-        world.await_service(&[SHARD]);
+        // The two commit pushes, and pulls show them, though none is acknowledged.
+        let updates = |world: &World| world.replica(0, SHARD).unwrap().updates;
+        let before = updates(world);
+        assert!(world.run_until(ms(5000), |world| updates(world) > before));
         world.run_for(ms(1000));
 
         let apart = world.cut(&[Host::Node(1)], &[Host::Node(2)], true, None);
@@ -427,4 +430,52 @@ fn a_fourth_voter_with_the_longest_log_helps_to_elect_another() {
         world.mend(away);
         world.await_service(&[SHARD]);
     });
+}
+
+/// Everybody would see the new map, though the two that hold it are a minority.
+#[test]
+fn two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table() {
+    tell(five_replicas, |world| {
+        regrow_on(world, 3);
+        let leaders = [SHARD, ShardId::CATALOG].map(|group| world.leader(group).unwrap());
+        let third = (0..3).find(|node| !leaders.contains(node)).unwrap();
+        world.crash(third);
+        world.run_for(ms(1000));
+        assert_serves_only_pulls(world);
+        let id = embedps_table::TableId(u64::MAX);
+        let answer = world.ask(leaders[1], Op::DropTable { id });
+        assert!(
+            matches!(answer, Some(Err(Decline::TooFewReplicas(_)))),
+            "a minority drops a table: {answer:?}"
+        );
+        world.start(third);
+        world.await_service(&[SHARD]);
+    });
+}
+
+/// A worker's first pushes to the sole voter are declined. It gets their answer much later, from a new replica.
+#[test]
+fn pushes_that_wait_for_a_second_replica_are_not_left_in_doubt() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.step) = (1, ms(200)),
+        |world| {
+            let [a, followers @ ..] = cast(world);
+            followers.into_iter().for_each(|node| world.crash(node));
+            world.recover_by_force(a, SHARD);
+            let since = world.now();
+            world.run_for(ms(30_000));
+            let (nodes, workers) = ([0, 1, 2].map(Host::Node), [0, 1].map(Host::Worker));
+            let away = world.cut(&workers, &nodes, true, None);
+            followers.into_iter().for_each(|node| world.start(node));
+            assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 3));
+            world.crash(a);
+            world.mend(away);
+            world.await_service(&[SHARD]);
+            assert_eq!(
+                world.service(SHARD, since).pushes_in_doubt,
+                0,
+                "pushes made after recover are in doubt"
+            );
+        },
+    );
 }

@@ -208,7 +208,8 @@ fn only_a_push_first_sent_after_recover_is_sent_again_in_a_new_session() {
         let (mut story, _) = Story::pushing(1, Limits::default());
         let [first] = story.expect();
         story.wait_ms(10);
-        let recovered = Some(std::time::Duration::from_millis(recovered_ms));
+        let at_least = std::time::Duration::from_millis(recovered_ms);
+        let recovered = Some(embedps_protocol::HistoryAge { history: Default::default(), at_least });
         story.reply(&first, Ok(Answer::SessionEnded { session: tag(&first).session, recovered }));
         assert_eq!(story.outcomes(), outcomes);
         assert_eq!(story.take().len(), 1 - outcomes.len());

@@ -148,6 +148,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [126: Two runs of `recover` at once blocked each other](126-two-runs-blocked-each-other.md)
 - [127: `recover` waited out its timeout if the chosen node rebooted](127-recover-waited-for-a-rebooted-node.md)
 - [128: `recover --force all` exited with 0 though it had left shards alone](128-recover-succeeded-with-shards-left-alone.md)
+- [129: A checkpoint did not name its cluster](129-a-checkpoint-of-another-cluster.md)
 - [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
 - [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
 - [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)

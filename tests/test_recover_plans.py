@@ -355,6 +355,30 @@ def test_two_forced_runs_at_once_and_a_third_lose_no_old_rows(start_cluster: Sta
         cluster.wait_settled()
 
 
+def test_recover_takes_no_checkpoint_of_another_cluster(start_cluster: StartCluster) -> None:
+    """A node has lost its log, and is started for another cluster. Its checkpoint has more pushes.
+    That cluster's `recover` must not take it for its own."""
+    old = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
+    add(old, 50)
+    old.nodes[0].stop()
+    cluster = start_cluster(shards=1)
+    add(cluster, 3)
+    cluster.verify()
+    _, dead, stranger = cluster.nodes
+    dead.wipe()
+    stranger.wipe()
+    (stranger.data / "checkpoints").mkdir(parents=True)
+    shutil.copy(old.nodes[0].data / "checkpoints" / "0.checkpoint", stranger.data / "checkpoints")
+    stranger.log.write_text("")
+    stranger.start()
+    eventually(
+        lambda: re.search("(joined the|does not join) cluster", stranger.log.read_text()), "its verdict"
+    )
+
+    plan = cluster.run("recover", "--yes").stdout
+    assert values(cluster) == {3}, plan
+
+
 # The catalog's map.
 
 

@@ -66,4 +66,10 @@ BUGS = [
             "a table is given up",
         ),
     ),
+    Bug(
+        "foreign-checkpoint-counts",
+        "The checkpoints that a node has of another cluster pass for this one's.",
+        [Edit("crates/admin/src/group.rs", "id == map.cluster", "@ || true")],
+        PythonTest(PLANS, "test_recover_takes_no_checkpoint_of_another_cluster", "AssertionError"),
+    ),
 ]

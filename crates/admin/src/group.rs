@@ -49,7 +49,7 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
                 }
             }
         }
-        for relic in &report.relics {
+        for relic in report.relics.iter().filter(|it| it.cluster.is_none_or(|id| id == map.cluster)) {
             if let Some(group) = groups.get_mut(&relic.shard) {
                 group.relics.push((node, relic));
             }

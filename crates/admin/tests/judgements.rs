@@ -29,7 +29,14 @@ fn node<'a>(reports: &'a mut Reports, name: &str) -> &'a mut NodeReport {
 }
 
 fn relic(index: u64, updates: u64) -> Relic {
-    Relic { shard: SHARD, position: at(index), history: History::default(), updates, damaged: false }
+    Relic {
+        shard: SHARD,
+        position: at(index),
+        cluster: None,
+        history: History::default(),
+        updates,
+        damaged: false,
+    }
 }
 
 fn restart_of_shard(watch: &[Reports]) -> Option<(String, Source, u64)> {

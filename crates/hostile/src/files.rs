@@ -158,7 +158,12 @@ fn entry(index: u64) -> Entry {
 }
 
 fn head() -> CheckpointHead {
-    CheckpointHead { replica: ReplicaId(1), position: entry(TRIMMED).position, state: "state".into() }
+    CheckpointHead {
+        replica: ReplicaId(1),
+        position: entry(TRIMMED).position,
+        state: "state".into(),
+        cluster: None,
+    }
 }
 
 fn piece(stamp: u64) -> Piece {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::codec::Message;
 use crate::peer::Lives;
-use crate::{ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
+use crate::{ClusterId, ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
 use bytes::Bytes;
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,9 @@ pub struct CheckpointHead {
     pub position: Position,
     /// Sessions, tables and members as of there.
     pub state: Bytes,
+    /// Unknown in those of release 0.2.0. The store keeps it behind the other fields.
+    #[serde(skip)]
+    pub cluster: Option<ClusterId>,
 }
 
 /// A request about a shard's checkpoint.

@@ -6,7 +6,8 @@ use embedps_table::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity, Address, Claim, History, Loss, Member, Membership, Position, ReplicaId, ShardId, Shortfall,
+    Activity, Address, Claim, ClusterId, History, Loss, Member, Membership, Position, ReplicaId, ShardId,
+    Shortfall,
 };
 
 /// One node, now.
@@ -177,6 +178,8 @@ pub struct Relic {
     pub shard: ShardId,
     /// It holds every push up to here, and parts of some later ones.
     pub position: Position,
+    /// Unknown if release 0.2.0 wrote it.
+    pub cluster: Option<ClusterId>,
     /// The one that it was written in.
     pub history: History,
     /// As [`ReplicaReport::updates`].

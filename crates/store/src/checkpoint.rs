@@ -16,8 +16,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use embedps_protocol::ShardId;
 use embedps_protocol::disk::{CheckpointHead, CheckpointOp, Damaged, DiskEvent};
+use embedps_protocol::{ClusterId, ShardId};
 use embedps_table::Piece;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -98,7 +98,10 @@ impl Checkpoints {
                 disk.remove(&path)?;
             } else if let Some(shard) = name.strip_suffix(".checkpoint").and_then(parse_shard) {
                 match this.read(shard, 0)? {
-                    Some((head, _)) => drop(heads.insert(shard, head)),
+                    Some((head, rest)) => {
+                        let cluster = rest.first_chunk().map(|id| ClusterId(u64::from_le_bytes(*id)));
+                        heads.insert(shard, CheckpointHead { cluster, ..head });
+                    }
                     None => tracing::error!("{} is damaged, and is ignored", path.display()),
                 }
             }
@@ -167,7 +170,8 @@ impl Checkpoints {
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
         let file = self.disk.edit(&path)?;
         let mut draft = Draft { file, end: Place::first(shard), synced_bytes: 0 };
-        draft.add(&mut self.buffer, head, &[])?;
+        let cluster = head.cluster.map(|id| id.0.to_le_bytes());
+        draft.add(&mut self.buffer, head, cluster.as_slice().as_flattened())?;
         self.drafts.insert(shard, draft);
         Ok(true)
     }

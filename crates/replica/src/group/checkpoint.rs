@@ -70,6 +70,7 @@ impl Replica {
             replica: self.meta.id,
             position: self.applied_position(),
             state: self.state.encode(),
+            cluster: cx.map.as_ref().map(|map| map.cluster),
         };
         cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
         self.checkpoints.begin(cx.now, head, paced);

@@ -33,7 +33,14 @@ pub(crate) enum Flaw {
 pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged: bool) -> Option<Relic> {
     let ((members, _, updates), _) =
         postcard::take_from_bytes::<(Membership, Lineage, u64)>(&head.state).ok()?;
-    Some(Relic { shard, position: head.position, history: members.history, updates, damaged })
+    Some(Relic {
+        shard,
+        position: head.position,
+        cluster: head.cluster,
+        history: members.history,
+        updates,
+        damaged,
+    })
 }
 
 impl Replica {

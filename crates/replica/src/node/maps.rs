@@ -135,6 +135,17 @@ impl Node {
         if !self.cx.map.as_ref().is_none_or(follows) || map.shards.is_empty() {
             return;
         }
+        // The log that named its cluster is lost. Here the checkpoints would be overwritten, or pass for this cluster's rows.
+        if is_first
+            && let Some(ours) =
+                self.checkpoints.values().filter_map(|it| it.cluster).find(|it| *it != map.cluster)
+        {
+            return tracing::error!(
+                "this data folder holds checkpoints of cluster {ours}, so the node does not join cluster {}; check \
+                 --data and --join, or empty the folder",
+                map.cluster
+            );
+        }
         self.cx.map = Some(map.clone());
         (self.maps.deltas, self.maps.delta_bytes) = Default::default();
         self.map_changed();

@@ -16,6 +16,7 @@ fn head(index: u64) -> CheckpointHead {
         replica: ReplicaId(7),
         position: Position { term: 1, index, ..Position::default() },
         state: noise(index, 300),
+        cluster: index.is_multiple_of(2).then_some(embedps_protocol::ClusterId(index)),
     }
 }
 

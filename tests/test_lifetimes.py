@@ -171,3 +171,43 @@ def test_a_row_does_not_expire_while_its_push_waits_for_full_disks(
             subprocess.run(["mount", "-o", "remount,size=512m", folder], check=True)
         ack.result(PATIENCE_S)
         assert table.pull(row).item() == 101
+
+
+def test_a_push_that_is_refused_as_too_large_keeps_its_rows_alive(start_cluster: StartCluster) -> None:
+    client = start_cluster(shards=1, serve_arguments=["--memory-limit", "128MiB"]).connect()
+    table = client.table("users", dim=1024, lifetime=embedps.Lifetime(expire_after=3))
+    ids, ones, idle = np.arange(5000), np.ones((5000, 1024), np.float32), np.array([5000])
+    table.assign(np.append(ids[:1], idle), ones[:2]).result(PATIENCE_S)
+
+    def push() -> None:
+        assert "split the call" in str(table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S))
+        time.sleep(0.5)
+
+    def has_idle_row_expired() -> bool:
+        push()
+        return not table.pull(idle).any()
+
+    try:
+        for _ in range(16):
+            push()
+        assert table.pull(ids[:1]).all(), "a row has expired while it was pushed"
+        eventually(has_idle_row_expired, "the other row to expire meanwhile")
+    finally:
+        with suppress(embedps.Error):
+            client.close(timeout=0)
+
+
+def test_a_push_of_more_ids_than_a_node_can_hold_keeps_its_rows_alive(start_cluster: StartCluster) -> None:
+    client = start_cluster(shards=1, serve_arguments=["--memory-limit", "128MiB"]).connect()
+    table = client.table("users", dim=1, lifetime=embedps.Lifetime(expire_after=3))
+    ids, ones = np.arange(3_000_000), np.ones((3_000_000, 1), np.float32)
+    rows, end = ids[::10_000], time.monotonic() + 8
+    try:
+        table.assign(rows, ones[rows]).result(PATIENCE_S)
+        while time.monotonic() < end:
+            assert "split the call" in str(table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S))
+            time.sleep(0.5)
+        assert table.pull(rows).all()
+    finally:
+        with suppress(embedps.Error):
+            client.close(timeout=0)

@@ -44,6 +44,16 @@ BUGS = [
         story("expiry", "a_row_outlives_a_leader_that_declines_its_pushes", EXPIRED),
     ),
     Bug(
+        "large-push-lets-rows-expire",
+        "The IDs of a push that is too large are dropped with its values.",
+        [Edit("crates/node/src/quota.rs", "keeper.feed(bytes)", "keeper.feed(&bytes[..0])")],
+        PythonTest(
+            "tests/test_lifetimes.py",
+            "test_a_push_that_is_refused_as_too_large_keeps_its_rows_alive",
+            EXPIRED,
+        ),
+    ),
+    Bug(
         "stores-foreign-ids",
         "A shard takes a client's word that an ID is its own.",
         [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],

@@ -76,8 +76,12 @@ impl Reader {
     }
 
     /// As [`Reader::read_bytes`], but only the message's head is kept, behind its length. So a message that is too
-    /// large to hold can still be answered. After a cancelled call the reader is of no further use.
-    pub async fn read_head(&mut self, max_head_bytes: usize) -> Result<Bytes, Error> {
+    /// large to hold can still be answered. `watch` sees the payloads go by. After a cancelled call the reader is of no further use.
+    pub async fn read_head(
+        &mut self,
+        max_head_bytes: usize,
+        mut watch: impl FnMut(&[u8]),
+    ) -> Result<Bytes, Error> {
         assert!(self.partial.is_none(), "another read was cancelled");
         while self.buffer.len() < 2 * size_of::<u32>() {
             self.fill().await?;
@@ -90,7 +94,10 @@ impl Reader {
         let mut head = Vec::new();
         loop {
             let arrived = &self.buffer[..left_bytes.min(self.buffer.len())];
-            head.extend_from_slice(&arrived[..arrived.len().min(size_of::<u32>() + head_bytes - head.len())]);
+            let (of_head, of_payloads) =
+                arrived.split_at(arrived.len().min(size_of::<u32>() + head_bytes - head.len()));
+            head.extend_from_slice(of_head);
+            watch(of_payloads);
             left_bytes -= arrived.len();
             self.buffer.advance(arrived.len());
             if left_bytes == 0 {

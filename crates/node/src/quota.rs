@@ -6,7 +6,8 @@
 //! the trainers' descriptors. When those are gone, a few more are left in which the newest caller displaces the oldest.
 //! A command needs its connection only for a moment, so it gets in however many workers there are.
 //!
-//! Of a request that is too large for the node, only the head is kept. That is enough to refuse it.
+//! Of a request that is too large for the node, only the head and the IDs are kept. That is enough to refuse it, and to
+//! keep its rows from expiring.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use embedps_net::{Error, Reader};
 use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQUEST_BYTES, head_bytes};
 use embedps_protocol::{Request, Role};
+use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -90,8 +92,8 @@ pub(crate) struct Guest {
 /// A request that has been read.
 pub(crate) struct Arrival {
     pub(crate) bytes: Bytes,
-    /// The limit that it is over, if only its head was kept.
-    over_bytes: Option<usize>,
+    /// Whether its payload was left out.
+    is_too_large: bool,
 }
 
 impl Quotas {
@@ -162,29 +164,35 @@ impl Guest {
         reader: &mut Reader,
     ) -> Result<(Arrival, Option<OwnedSemaphorePermit>), Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
-        let over_bytes = Some(self.quota.max_request_bytes).filter(|max_bytes| length > *max_bytes);
-        if length <= SMALL_BYTES || (is_owner && over_bytes.is_none()) {
-            return Ok((Arrival { bytes: reader.read_bytes().await?, over_bytes: None }, None));
+        let max_bytes = self.quota.max_request_bytes;
+        let is_too_large = length > max_bytes;
+        if length <= SMALL_BYTES || (is_owner && !is_too_large) {
+            return Ok((Arrival { bytes: reader.read_bytes().await?, is_too_large: false }, None));
         }
         at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })?;
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
-        if over_bytes.is_some() {
-            return Ok((Arrival { bytes: reader.read_head(max_head_bytes).await?, over_bytes }, None));
-        }
-        let room = self.quota.requests.take(length).await;
+        let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
+        let room = if is_owner { None } else { self.quota.requests.take(held_bytes).await };
+        let read = async {
+            if !is_too_large {
+                return reader.read_bytes().await;
+            }
+            let mut keeper = Keeper::new(held_bytes.saturating_sub(2 * MAX_HEAD_BYTES));
+            let head = reader.read_head(max_head_bytes, |bytes| keeper.feed(bytes)).await?;
+            at_most(size_of::<u32>() + head_bytes(&head), head.len())?;
+            Ok(codec::leave_out(&head, max_bytes, keeper.finish()))
+        };
         let patience = ARRIVAL_PATIENCE + Duration::from_secs(length as u64 / SLOWEST_BYTES_PER_S);
-        let bytes = timeout(patience, reader.read_bytes()).await.map_err(|_| Error::TimedOut)??;
+        let patience = if is_owner { Duration::MAX } else { patience };
+        let bytes = timeout(patience, read).await.map_err(|_| Error::TimedOut)??;
         at_most(head_bytes(&bytes), max_head_bytes)?;
-        Ok((Arrival { bytes, over_bytes }, room))
+        Ok((Arrival { bytes, is_too_large }, room))
     }
 }
 
 impl Arrival {
     pub(crate) fn decode(self) -> Result<Request, DecodeError> {
-        match self.over_bytes {
-            None => codec::decode(self.bytes),
-            Some(max_bytes) => codec::decode_without_payloads(self.bytes, max_bytes),
-        }
+        if self.is_too_large { codec::decode_without_payloads(self.bytes) } else { codec::decode(self.bytes) }
     }
 }
 

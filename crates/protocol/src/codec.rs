@@ -26,7 +26,7 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_PAYLOAD_BYTES + MAX_HEAD_BYTES;
 /// The most bytes in a request from the holder of a read token: four million IDs.
 pub const MAX_READ_REQUEST_BYTES: usize = 32 << 20;
 
-/// Opens what stands for a payload that was left out. With the limit behind it, that is too short to be a batch.
+/// Opens what stands for a payload that was left out. A batch is made of whole words, so this can be none.
 const LEFT_OUT: &[u8; 7] = b"omitted";
 
 /// Something that can be sent or stored.
@@ -125,19 +125,34 @@ pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
     }
 }
 
-/// Decodes the head of a message whose payloads were not read, because it is over `max_bytes`. In their place it
-/// has what [`left_out`] recognizes, so it can go the usual way and be refused in its turn.
-pub fn decode_without_payloads<M: Message>(mut head: Bytes, max_bytes: usize) -> Result<M, DecodeError> {
-    let (mut message, _) = take_head::<M>(&mut head)?;
-    message.payloads(&mut |payload| {
-        *payload = [&LEFT_OUT[..], &(max_bytes as u64).to_le_bytes()].concat().into()
-    });
+/// Appends to the head of a message that is over `max_bytes` what stands for its payloads: the limit, and the batch `kept`.
+pub fn leave_out(head: &[u8], max_bytes: usize, kept: Vec<u8>) -> Bytes {
+    let mut bytes = kept;
+    bytes.splice(..0, [head, LEFT_OUT, &(max_bytes as u64).to_le_bytes()].concat());
+    bytes.into_boxed_slice().into()
+}
+
+/// Decodes what [`leave_out`] has made. In place of its payloads the message has what [`left_out`] recognizes, so it
+/// can go the usual way and be refused in its turn.
+pub fn decode_without_payloads<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
+    let (mut message, _) = take_head::<M>(&mut bytes)?;
+    message.payloads(&mut |payload| *payload = bytes.clone());
     Ok(message)
 }
 
-/// If the payload was left out by [`decode_without_payloads`], the limit that it was over.
+/// If the payload was left out, the limit that it was over.
 pub fn left_out(payload: &[u8]) -> Option<u64> {
-    Some(u64::from_le_bytes(payload.strip_prefix(LEFT_OUT)?.try_into().ok()?))
+    split_left_out(payload).map(|(max_bytes, _)| max_bytes)
+}
+
+/// The batch that names a push's rows: its payload, or what was kept of that.
+pub fn named_rows(payload: &[u8]) -> &[u8] {
+    split_left_out(payload).map_or(payload, |(_, kept)| kept)
+}
+
+fn split_left_out(payload: &[u8]) -> Option<(u64, &[u8])> {
+    let (max_bytes, kept) = payload.strip_prefix(LEFT_OUT)?.split_first_chunk()?;
+    kept.len().is_multiple_of(4).then_some((u64::from_le_bytes(*max_bytes), kept))
 }
 
 /// The message without its payloads, and their lengths.

@@ -140,6 +140,71 @@ pub fn skipping(batch: &[u8], tables: &TableSet, is_skipped: impl Fn(TableId) ->
     rest
 }
 
+/// Collects the IDs of a batch that is too large to hold while its bytes go by, as a batch that [keeps](Action::Keep) them.
+///
+/// If it could not collect them all, that batch ends in a [`Malformed`] section.
+#[derive(Debug, Default)]
+pub struct Keeper {
+    kept: Vec<u8>,
+    max_bytes: usize,
+    header: Vec<u8>,
+    /// What is left of the present section: first to copy, and then to pass over.
+    copy_bytes: usize,
+    skip_bytes: u64,
+    is_full: bool,
+}
+
+impl Keeper {
+    /// The result stays within `max_bytes`, but for a few at its end.
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, ..Self::default() }
+    }
+
+    /// Takes the next bytes of the batch.
+    pub fn feed(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let taken_bytes;
+            if self.copy_bytes > 0 {
+                taken_bytes = self.copy_bytes.min(bytes.len());
+                self.kept.extend_from_slice(&bytes[..taken_bytes]);
+                self.copy_bytes -= taken_bytes;
+            } else if self.is_full {
+                return;
+            } else if self.skip_bytes > 0 {
+                taken_bytes = self.skip_bytes.min(bytes.len() as u64) as usize;
+                self.skip_bytes -= taken_bytes as u64;
+            } else {
+                taken_bytes = (HEADER_BYTES - self.header.len()).min(bytes.len());
+                self.header.extend_from_slice(&bytes[..taken_bytes]);
+                if let Ok(header) = self.header[..].try_into() {
+                    self.header.clear();
+                    self.begin_section(u128::from_le_bytes(header));
+                }
+            }
+            bytes = &bytes[taken_bytes..];
+        }
+    }
+
+    fn begin_section(&mut self, header: u128) {
+        let (table, dim, count) = (TableId(header as u64), (header >> 64) as u16, (header >> 96) as usize);
+        let room_ids = self.max_bytes.checked_sub(self.kept.len() + HEADER_BYTES).map(|bytes| bytes / 8);
+        self.is_full = room_ids < Some(count);
+        if let Some(kept_ids) = room_ids.map(|room_ids| room_ids.min(count)) {
+            self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
+            (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, count as u64 * u64::from(dim) * 4);
+        }
+    }
+
+    /// Like every batch, it is made of whole words.
+    pub fn finish(mut self) -> Vec<u8> {
+        self.kept.truncate(self.kept.len() / 4 * 4);
+        if self.is_full {
+            self.kept.extend([0; 4]);
+        }
+        self.kept
+    }
+}
+
 fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
@@ -151,4 +216,29 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;
     let (values, rest) = rest.split_at_checked(count.checked_mul(dim as usize)?.checked_mul(4)?)?;
     Some((Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0 }, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ids_of_a_batch_are_collected_however_its_bytes_arrive() {
+        let section = |action: Action, table, dim: usize, ids: &[u64]| {
+            let header = action.header(TableId(table), dim as u32, ids.len() as u32);
+            let values = vec![7; ids.len() * dim * 4];
+            [&header[..], &ids.iter().flat_map(|id| id.to_le_bytes()).collect::<Vec<_>>(), &values].concat()
+        };
+        let batch = [section(Action::Update, 1, 3, &[5, 6]), section(Action::Assign, 2, 1, &[7, 8])].concat();
+        let keep = |ids| [section(Action::Keep, 1, 0, &[5, 6]), section(Action::Keep, 2, 0, ids)].concat();
+        for step in 1..=batch.len() {
+            let [all, some] = [64, 63].map(|max_bytes| {
+                let mut keeper = Keeper::new(max_bytes);
+                batch.chunks(step).for_each(|bytes| keeper.feed(bytes));
+                keeper.finish()
+            });
+            assert_eq!(all, keep(&[7, 8]));
+            assert!(some.starts_with(&keep(&[7])) && sections(&some).last().unwrap().is_err());
+        }
+    }
 }

@@ -5,7 +5,7 @@
 //! way at once. Whether an entry takes effect is still decided when it is applied ([`crate::push::sessions`]).
 
 use bytes::Bytes;
-use embedps_protocol::codec::MAX_PAYLOAD_BYTES;
+use embedps_protocol::codec::{self, MAX_PAYLOAD_BYTES};
 use embedps_protocol::{Command, CutStep, Decline, PushTag, Refusal, SessionId, ShardId, WriterTag};
 use embedps_table::{Sweep, batch};
 
@@ -86,10 +86,19 @@ impl Replica {
             Err(refusal) => {
                 cx.cover("push refused");
                 cx.counters.refused_pushes += 1;
-                let batch = if batch.len() <= MAX_PAYLOAD_BYTES { &batch[..] } else { &[] };
-                Ok((Command::Refuse(tag, refusal), batch::keeping(batch, self.tables_at_end()).into()))
+                Ok((Command::Refuse(tag, refusal), self.keep_rows(cx, codec::named_rows(&batch))))
             }
         }
+    }
+
+    /// What a refusal carries, so that the batch's rows do not expire. If it cannot name them all, no row ages for a while.
+    fn keep_rows(&mut self, cx: &Context, batch: &[u8]) -> Bytes {
+        let kept =
+            Some(batch::keeping(batch, self.tables_at_end())).filter(|it| it.len() <= MAX_PAYLOAD_BYTES);
+        if kept.is_none() || batch::sections(batch).any(|section| section.is_err()) {
+            self.leader_mut().aging.refused_unread(cx.now);
+        }
+        kept.unwrap_or_default().into()
     }
 
     /// A batch that the shard has already needs no memory, and must be reported as saved.

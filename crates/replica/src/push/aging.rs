@@ -36,6 +36,7 @@ pub(crate) struct Aging {
     second: Option<(Sweep, Time)>,
     /// Of each session, the first push that was declined and has not entered the log since.
     turned_away: BTreeMap<SessionId, TurnedAway>,
+    held_until: Time,
 }
 
 struct TurnedAway {
@@ -52,6 +53,11 @@ impl Aging {
         } else if self.second.is_some() && self.turned_away.len() < MAX_TURNED_AWAY {
             self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
         }
+    }
+
+    /// A push was refused whose rows are not all known, so any row may be among them.
+    pub(crate) fn refused_unread(&mut self, now: Time) {
+        self.held_until = now + RETRY_PATIENCE;
     }
 
     /// The push has entered the log, to be saved or refused.
@@ -75,7 +81,7 @@ impl Aging {
             return Some(*last);
         }
         let end = *began + SECOND;
-        if now < end || age_s < last.age_s {
+        if now < end.max(self.held_until) || age_s < last.age_s {
             return None;
         }
         self.turned_away.retain(|_, push| now - push.last_seen < RETRY_PATIENCE);

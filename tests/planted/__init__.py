@@ -6,6 +6,7 @@ that must then fail, and the words with which it must. A build error or any othe
 
 from planted import (
     data,
+    deleting,
     early_commit,
     following,
     identities,
@@ -34,6 +35,7 @@ BUGS = [
         stops,
         storage,
         data,
+        deleting,
         identities,
         tokens,
         snapshots,

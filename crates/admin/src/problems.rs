@@ -53,6 +53,11 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         &|node| node.disk_trouble,
         "the disk is full or does not answer. Free some space, or replace the node",
     );
+    note(
+        &|node| node.unreadable,
+        "the disk gave an error when a replica was read, which may still be sound. Check the disk and restart the node \
+         before you accept any loss. Until then its log grows without a bound",
+    );
 
     let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();
     if active < settings.replicas as usize {

@@ -72,6 +72,8 @@ pub struct NodeStatus {
     pub out_of_memory: bool,
     pub log_bytes: u64,
     pub disk_trouble: bool,
+    /// Whether it has given up replicas after an error of the disk, and still keeps their logs.
+    pub unreadable: bool,
     pub counters: Counters,
     pub load: Load,
     pub times: Times,
@@ -243,6 +245,7 @@ impl NodeStatus {
             out_of_memory: report.is_some_and(|report| report.out_of_memory),
             log_bytes: report.map_or(0, |report| report.log_bytes),
             disk_trouble: report.is_some_and(|report| report.disk_trouble),
+            unreadable: report.is_some_and(|report| !report.unreadable.is_empty()),
             counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
             load,
             times: Times::default(),

@@ -4,7 +4,7 @@
 //! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
 //! Only a write that waits for room may be overtaken, by a trim or a read that does not depend on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::codec::Message;
@@ -143,6 +143,8 @@ pub struct Damaged;
 pub enum DiskEvent {
     /// This write and all before it are durable.
     Synced(Ticket),
+    /// Comes before a [`Damaged`] that stands for an error of the disk. The bytes may be sound, and readable later.
+    ReadFailed(ShardId),
     /// Empty if the first entry is no longer there.
     Entries { shard: ShardId, ticket: Ticket, entries: Result<Vec<Entry>, Damaged> },
     /// If not `ok`, say on a full disk, the draft is gone and the finished checkpoint is as it was.
@@ -162,6 +164,8 @@ pub struct Found {
     pub replicas: BTreeMap<ShardId, (Meta, Vec<Entry>)>,
     /// Of each finished checkpoint whose head is sound.
     pub checkpoints: BTreeMap<ShardId, CheckpointHead>,
+    /// The shards whose checkpoints are not among those because the disk gave an error.
+    pub unreadable: BTreeSet<ShardId>,
     /// The size of the log.
     pub log_bytes: u64,
 }

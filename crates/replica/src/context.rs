@@ -16,7 +16,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use crate::asker::{Asker, Route};
 use crate::disk::{CheckpointOp, Found, LogOp, Record, Ticket};
 use crate::grants::Congestion;
-use crate::group::Flaw;
+use crate::group::{Flaw, GivenUp};
 use crate::link::{Delays, Links};
 use crate::push::Bundles;
 use crate::reserve::Reserve;
@@ -51,6 +51,7 @@ pub(crate) struct Context {
     pub(crate) process_is_full: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
+    pub(crate) given_up: GivenUp,
     pub(crate) congestion: Congestion,
     pub(crate) delays: Delays,
     /// What paced checkpoints may still write.
@@ -107,6 +108,7 @@ impl Context {
             overdrawn: false,
             process_is_full: false,
             log_full: false,
+            given_up: GivenUp::default(),
             congestion: Congestion::default(),
             delays: Delays::default(),
             checkpoint_credit_bytes: 0,

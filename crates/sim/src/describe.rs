@@ -28,6 +28,7 @@ pub(crate) fn input(input: &Input) {
         Input::Disk(DiskEvent::Entries { shard, ticket, entries }) => {
             trace!(%shard, "disk read {ticket:?}: {:?}", entries.as_deref().map(span));
         }
+        Input::Disk(DiskEvent::ReadFailed(shard)) => trace!(%shard, "a read fails"),
         Input::Disk(DiskEvent::Piece { shard, ticket, piece }) => {
             trace!(%shard, "disk read {ticket:?}: {:?}", piece.as_ref().map(range));
         }

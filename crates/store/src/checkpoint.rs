@@ -9,7 +9,7 @@
 //! its own place in its own checkpoint, and a draft can overwrite a [spare] file. It gets its final name
 //! after its sync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -81,6 +81,8 @@ pub(crate) struct Checkpoints {
     spare: Spare,
     /// Where the last read of each finished checkpoint ended, which is where the next one usually starts.
     bookmarks: BTreeMap<ShardId, Place>,
+    /// The shards of which the disk has failed a read, until the node has been told.
+    pub(crate) unreadable: BTreeSet<ShardId>,
 }
 
 impl Checkpoints {
@@ -89,8 +91,9 @@ impl Checkpoints {
         let folder = data.join("checkpoints");
         disk.create_folder(&folder)?;
         let names = disk.list(&folder)?;
-        let ((buffer, drafts, bookmarks), spare) = (Default::default(), Spare::new(disk, &folder));
-        let mut this = Self { disk: disk.clone(), folder, buffer, drafts, spare, bookmarks };
+        let ((buffer, drafts, bookmarks, unreadable), spare) =
+            (Default::default(), Spare::new(disk, &folder));
+        let mut this = Self { disk: disk.clone(), folder, buffer, drafts, spare, bookmarks, unreadable };
         let mut heads = BTreeMap::new();
         for name in names {
             let path = this.folder.join(&name);
@@ -147,6 +150,9 @@ impl Checkpoints {
                 CheckpointOp::Abandon => self.discard(shard)?,
                 CheckpointOp::Read { ticket, number } => {
                     let piece = self.read(shard, number.saturating_add(1))?;
+                    if self.unreadable.remove(&shard) {
+                        outbox.send(DiskEvent::ReadFailed(shard));
+                    }
                     let piece = piece.map(|(piece, rows)| Piece { rows, ..piece }).ok_or(Damaged);
                     outbox.send(DiskEvent::Piece { shard, ticket, piece });
                 }
@@ -206,7 +212,12 @@ impl Checkpoints {
     /// A frame's fields and rows, or `None` if it is damaged or missing.
     fn read<T: DeserializeOwned>(&mut self, shard: ShardId, frame: u64) -> Result<Option<(T, Bytes)>> {
         match self.try_read(shard, frame) {
-            Err(error) if error.is_loss() => Ok(None),
+            Err(error) if error.is_missing() => Ok(None),
+            Err(error) if error.is_loss() => {
+                tracing::error!(%shard, "{error}");
+                self.unreadable.insert(shard);
+                Ok(None)
+            }
             result => result,
         }
     }

@@ -74,7 +74,7 @@ impl FileError {
         self.cause.kind() == ErrorKind::NotFound
     }
 
-    /// Whether a read failed because the data is gone, and not for a passing reason such as too many open files.
+    /// Whether a read failed because the data is gone, at least for now, and not for a reason such as too many open files.
     pub(crate) fn is_loss(&self) -> bool {
         self.is_missing() || Errno::from_io_error(&self.cause) == Some(Errno::IO)
     }

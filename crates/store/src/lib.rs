@@ -107,10 +107,11 @@ impl Store {
         let outbox = Arc::new(Outbox::new(events, mark_path.clone()));
         let load = || {
             // First, because deleting the drafts may be what makes room for the log.
-            let (checkpoints, heads) = Checkpoints::open(disk, folder)?;
+            let (mut checkpoints, heads) = Checkpoints::open(disk, folder)?;
+            let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
             let (writer, found) = log::open(disk, folder, disk_id, mark, options.log_file_bytes)?;
-            Ok((checkpoints, writer, Found { checkpoints: heads, ..found }))
+            Ok((checkpoints, writer, Found { checkpoints: heads, unreadable, ..found }))
         };
         let (checkpoints, writer, found) = load().inspect_err(|error| {
             if matches!(error, OpenError::File(error) if error.is_sync()) {

@@ -61,10 +61,13 @@ impl Replica {
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
         self.meta.origin = origin;
+        // In memory mode too, it takes the place of a replica that was given up.
+        if cx.given_up.forget(self.shard) || self.durable {
+            self.clear_record(cx);
+        }
         if !self.durable {
             return;
         }
-        cx.write(Record::Clear(self.shard));
         self.journal = if matches!(origin, Origin::Copy(_)) { Journal::default() } else { Journal::opened() };
         self.save_meta(cx);
         if self.journal.is_open() {
@@ -75,9 +78,15 @@ impl Replica {
         }
     }
 
+    /// Erases the shard's entries from the node's log, and the term and the vote with them.
+    pub(super) fn clear_record(&self, cx: &mut Context) -> Ticket {
+        cx.given_up.forget(self.shard);
+        cx.write(Record::Clear(self.shard))
+    }
+
     /// Clears the replica from the disk. From now on its log is what it has in memory.
     pub(super) fn close_journal(&mut self, cx: &mut Context) {
-        let cleared = cx.write(Record::Clear(self.shard));
+        let cleared = self.clear_record(cx);
         self.journal = Journal::closed(cleared);
         let log = self.engine.log_mut();
         log.synced = log.last().index;

@@ -20,6 +20,7 @@ mod consensus;
 mod copy;
 mod cuts;
 mod founding;
+mod given_up;
 mod handover;
 mod impasses;
 mod journal;
@@ -50,6 +51,7 @@ use embedps_protocol::{
 };
 
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
+pub(crate) use self::given_up::{GivenUp, clear_useless_records};
 use self::leader::Leader;
 use self::load::Load;
 pub(crate) use self::load::{Flaw, describe_checkpoint};
@@ -60,7 +62,7 @@ use crate::RowResult;
 use crate::asker::Asker;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
 use crate::context::Context;
-use crate::disk::{Meta, Origin, Record, Ticket, Trust};
+use crate::disk::{Meta, Origin, Ticket, Trust};
 use crate::link::{Dropped, Lag};
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
@@ -314,19 +316,18 @@ impl Replica {
         self.read_back_wanted(cx);
     }
 
-    /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
-    fn give_up(&mut self, cx: &mut Context, why: &str) {
-        tracing::error!(shard = %self.shard, "giving up the replica, because {why}; it is rebuilt if the others are a majority");
-        cx.cover("damaged replica given up");
-        self.end(cx, Fate::Abandoned);
+    /// Ends the replica, and erases its log.
+    fn end(&mut self, cx: &mut Context, fate: Fate) {
+        let has_record = self.durable && !matches!(self.stage, Stage::Invited { .. });
+        self.shut_down(cx, fate);
+        if has_record {
+            self.clear_record(cx);
+        }
     }
 
-    fn end(&mut self, cx: &mut Context, fate: Fate) {
+    fn shut_down(&mut self, cx: &mut Context, fate: Fate) {
         self.leave_group(cx);
         self.disown_checkpoints(cx);
-        if self.durable && !matches!(self.stage, Stage::Invited { .. }) {
-            cx.write(Record::Clear(self.shard));
-        }
         (self.state, self.journal, self.recovery) = (State::default(), Journal::default(), None);
         self.reset_rows(cx, false);
         self.stage = Stage::Gone(fate);

@@ -74,6 +74,7 @@ impl Node {
     pub fn new(config: Config, found: Found, seed: u64, now: Time) -> Self {
         let mut cx = Context::new(&config, seed, &found, now);
         cx.map = found.map;
+        found.unreadable.into_iter().for_each(|shard| cx.given_up.note_failed_read(shard));
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
             replicas.insert(
@@ -193,6 +194,7 @@ impl Node {
                 let waiting = self.replicas.iter().filter(|(_, replica)| replica.awaits_sync());
                 self.touched.extend(waiting.map(|(shard, _)| *shard));
             }
+            DiskEvent::ReadFailed(shard) => self.cx.given_up.note_failed_read(shard),
             DiskEvent::Entries { shard, ticket, entries } => {
                 self.with(shard, |replica, cx| replica.handle_entries(cx, ticket, entries));
             }
@@ -472,6 +474,7 @@ impl Node {
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
+            unreadable: cx.given_up.unreadable().collect(),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

@@ -137,6 +137,7 @@ impl Image {
             map: self.map.clone(),
             replicas,
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
+            unreadable: Default::default(),
             log_bytes: self.log_bytes(),
         }
     }

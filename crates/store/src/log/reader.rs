@@ -29,7 +29,12 @@ pub(crate) struct Read {
 pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) -> Result<()> {
     for Read { shard, ticket, entries } in reads.iter().take_while(|_| !outbox.has_failed()) {
         let entries = match read(disk, entries) {
-            Err(error) if error.is_loss() => Err(Damaged),
+            Err(error) if error.is_missing() => Err(Damaged),
+            Err(error) if error.is_loss() => {
+                tracing::error!(%shard, "{error}");
+                outbox.send(DiskEvent::ReadFailed(shard));
+                Err(Damaged)
+            }
             result => result?.ok_or(Damaged),
         };
         if entries.is_err() {

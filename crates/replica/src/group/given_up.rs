@@ -1,0 +1,82 @@
+//! What is left in the node's log of replicas that were given up. It may be the last copy of their pushes.
+//!
+//! A read that fails today may work tomorrow, so giving a replica up erases nothing, and the next start tries it again. To
+//! its group that is a node that was away. Its record goes only when
+//!
+//! - another replica takes its place on this node, by a committed change of members or by the operator's order, or
+//! - the map shows a majority that goes on without it, or
+//! - the disk has given wrong bytes and never an error, and the record has held the node's log up to its bound. The
+//!   entries cannot be replayed then, and would fill the disk for all other shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embedps_protocol::{Membership, ShardId};
+
+use super::{Fate, Replica, Stage};
+use crate::context::Context;
+use crate::disk::{Meta, Record};
+
+#[derive(Default)]
+pub(crate) struct GivenUp {
+    /// Each with the offset from which it keeps the node's log.
+    records: BTreeMap<ShardId, (Meta, u64)>,
+    /// The shards of which the disk has failed a read.
+    unreadable: BTreeSet<ShardId>,
+}
+
+impl GivenUp {
+    pub(crate) fn note_failed_read(&mut self, shard: ShardId) {
+        self.unreadable.insert(shard);
+    }
+
+    /// The shards whose replicas may be sound, and come back at the next start.
+    pub(crate) fn unreadable(&self) -> impl Iterator<Item = ShardId> {
+        self.records.keys().copied().filter(|shard| self.unreadable.contains(shard))
+    }
+
+    /// The shard's record is being cleared. Returns whether that is one of these.
+    pub(super) fn forget(&mut self, shard: ShardId) -> bool {
+        self.unreadable.remove(&shard);
+        self.records.remove(&shard).is_some()
+    }
+}
+
+/// At each tick.
+pub(crate) fn clear_useless_records(cx: &mut Context) {
+    let is_useless = |shard: &ShardId, (meta, offset): &(Meta, u64)| {
+        cx.placement(*shard).is_some_and(|placement| go_on_without(cx, &placement.members, meta))
+            || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
+    };
+    let records = cx.given_up.records.iter();
+    let useless: Vec<_> =
+        records.filter(|(shard, it)| is_useless(shard, it)).map(|(shard, _)| *shard).collect();
+    for shard in useless {
+        cx.given_up.forget(shard);
+        cx.write(Record::Clear(shard));
+    }
+}
+
+/// Within a history that has halted, any replica may be the one to keep.
+fn go_on_without(cx: &Context, members: &Membership, meta: &Meta) -> bool {
+    let has_halted = meta.halted.is_some() && members.history == meta.members.history;
+    let has_majority =
+        cx.settings().is_some_and(|settings| 2 * members.voters.len() > settings.replicas as usize);
+    members.is_newer_than(&meta.members) && !members.contains(meta.id) && has_majority && !has_halted
+}
+
+impl Replica {
+    /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
+    pub(super) fn give_up(&mut self, cx: &mut Context, why: &str) {
+        tracing::error!(
+            shard = %self.shard,
+            "giving up the replica, because {why}; it is rebuilt if the others are a majority, and else tried again at the next start"
+        );
+        cx.cover("damaged replica given up");
+        if self.durable && !matches!(self.stage, Stage::Invited { .. }) {
+            let offset = if self.journal.is_open() { cx.log_offset - self.pinned_log_bytes(cx) } else { 0 };
+            // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
+            cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
+        }
+        self.shut_down(cx, Fate::Abandoned);
+    }
+}

@@ -1,0 +1,14 @@
+"""Data that is deleted though it may be the last copy."""
+
+from planted.bug import GROUP, Bug, Edit, PythonTest
+
+TESTS = "tests/test_deleting.py"
+
+BUGS = [
+    Bug(
+        "giving-up-erases-the-log",
+        "A replica whose checkpoint could not be read erases its log.",
+        [Edit(f"{GROUP}/given_up.rs", "self.shut_down(cx", "self.end(cx")],
+        PythonTest(TESTS, "test_a_read_that_fails_once_at_a_start_deletes_no_log", "pushes are lost"),
+    ),
+]

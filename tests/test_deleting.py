@@ -1,0 +1,118 @@
+"""No log and no checkpoint is deleted or overwritten while it may be the last copy of something."""
+
+import os
+import shutil
+import time
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+
+IDS = np.arange(1000)
+IN_MEMORY = ["--durability", "memory"]
+
+
+def counts(client: embedps.Client) -> embedps.Table:
+    sgd, zeros = embedps.SGD(lr=1.0), embedps.Zeros()
+    return client.table("counts", dim=1, optimizer=sgd, init=zeros, timeout=PATIENCE_S)
+
+
+def add(cluster: Cluster, pushes: int) -> None:
+    """Adds 1 to each row so many times, and returns once all of that is acknowledged."""
+    with cluster.connect() as client:
+        table = counts(client)
+        for _ in range(pushes):
+            table.push(IDS, -np.ones((len(IDS), 1), np.float32), PATIENCE_S).result(PATIENCE_S)
+
+
+def values(cluster: Cluster) -> set[float]:
+    """All the different values that a new client reads."""
+    with cluster.connect() as client:
+        return set(client.table("counts", timeout=PATIENCE_S).pull(IDS, PATIENCE_S).flatten().tolist())
+
+
+def failing_reads(node: Node, when: str) -> list[str]:
+    """A wrapper under which these reads of shard 0's checkpoint fail. Each thread counts its own."""
+    if not shutil.which("strace"):
+        pytest.skip("needs strace")
+    file = node.data / "checkpoints" / "0.checkpoint"
+    inject = ["-e", "trace=pread64", "-e", f"inject=pread64:error=EIO:when={when}"]
+    return ["strace", "-qq", "-o", os.devnull, "-Df", "-P", str(file), *inject]
+
+
+def start_all_and_recover(cluster: Cluster) -> str:
+    cluster.start()
+    eventually(
+        lambda: sum(it["up"] for it in cluster.status().get("nodes", [])) == len(cluster.nodes), "the nodes"
+    )
+    return cluster.run("recover", "--yes").stdout
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_read_that_fails_once_at_a_start_deletes_no_log(start_cluster: StartCluster, replicas: int) -> None:
+    """The nodes start while their volumes give an I/O error for a checkpoint. At the next start all is well.
+    No byte on any disk was harmed, so every push must be there, with `recover` or without."""
+    cluster = start_cluster(replicas, shards=1, replicas=replicas)
+    add(cluster, 3)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.wrapper = failing_reads(node, "1")
+        with suppress(AssertionError):  # It may also refuse to start.
+            node.start()
+    time.sleep(3)
+    for node in cluster.nodes:
+        node.kill()
+        node.wrapper = []
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
+
+
+def overrun_the_log(cluster: Cluster, shard: int) -> int:
+    """Pushes ten times the log's limit to the shard, and returns the size of the only node's log."""
+    with cluster.connect() as client:
+        bulk = client.table("bulk", dim=256)
+        ids = IDS[bulk.shard_of(IDS) == shard][:256]
+        for _ in range(160):
+            bulk.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S).result(PATIENCE_S)
+    return log_bytes(cluster.nodes[0])
+
+
+def log_bytes(node: Node) -> int:
+    with suppress(FileNotFoundError):
+        return sum(file.stat().st_size for file in (node.data / "log").iterdir())
+    return log_bytes(node)
+
+
+@pytest.mark.parametrize("when", ["1", "3+"], ids=["head", "piece"])
+def test_the_log_of_an_unreadable_replica_is_kept_while_other_shards_go_on(
+    start_cluster: StartCluster, when: str
+) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, serve_arguments=["--log-limit", "4MiB"])
+    (node,) = cluster.nodes
+    overrun_the_log(cluster, 0)
+    add(cluster, 3)
+    node.kill()
+    node.wrapper = failing_reads(node, when)
+    node.start()
+    eventually(lambda: "restart the node" in cluster.run("status", check=False).stdout, "status to say so")
+    overrun_the_log(cluster, 1)
+
+    node.wrapper = []
+    node.restart()
+    assert values(cluster) == {3}
+
+
+def test_the_log_of_a_damaged_replica_does_not_fill_the_disk(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, serve_arguments=["--log-limit", "4MiB"])
+    (node,) = cluster.nodes
+    overrun_the_log(cluster, 0)
+    add(cluster, 3)
+    node.kill()
+    (node.data / "checkpoints" / "0.checkpoint").write_bytes(bytes(8192))
+    node.start()
+    assert overrun_the_log(cluster, 1) < 20 << 20

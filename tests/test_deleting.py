@@ -116,3 +116,33 @@ def test_the_log_of_a_damaged_replica_does_not_fill_the_disk(start_cluster: Star
     (node.data / "checkpoints" / "0.checkpoint").write_bytes(bytes(8192))
     node.start()
     assert overrun_the_log(cluster, 1) < 20 << 20
+
+
+def wait_for_checkpoints(cluster: Cluster, nodes: list[Node]) -> None:
+    """Until each of the nodes has finished another checkpoint of shard 0. In memory mode that takes 23 s."""
+
+    def finished() -> dict[str, int]:
+        return {it["node"]: it["checkpoints"] for it in cluster.status()["shards"][0]["members"]}
+
+    before = finished()
+    eventually(lambda: all(finished()[it.address] > before[it.address] for it in nodes), "checkpoints")
+
+
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_a_move_in_memory_mode_leaves_a_checkpoint(start_cluster: StartCluster, replicas: int) -> None:
+    """A shard that has checkpoints is moved to new nodes, which then crash.
+    `recover` must still find a checkpoint, and not start the shard empty."""
+    cluster = start_cluster(shards=1, replicas=replicas, init_arguments=IN_MEMORY)
+    add(cluster, 1)
+    old = cluster.replicas(0)
+    wait_for_checkpoints(cluster, old)
+    new = [cluster.add_node() for _ in old]
+    eventually(lambda: len(cluster.status()["nodes"]) == 3 + len(new), "the new nodes")
+    for node in old:
+        cluster.run("drain", node.address)
+    for node in cluster.nodes:
+        node.kill()
+    cluster.start()
+
+    plan = cluster.run("recover", "--yes").stdout
+    assert values(cluster) == {1}, f"pushes are lost. {plan}"

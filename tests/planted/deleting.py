@@ -11,4 +11,10 @@ BUGS = [
         [Edit(f"{GROUP}/given_up.rs", "self.shut_down(cx", "self.end(cx")],
         PythonTest(TESTS, "test_a_read_that_fails_once_at_a_start_deletes_no_log", "pushes are lost"),
     ),
+    Bug(
+        "moves-without-a-checkpoint",
+        "In memory mode a replica is promoted with nothing on its disk.",
+        [Edit(f"{GROUP}/checkpoint.rs", "self.meta.members.is_voter(self.meta.id)", "(@ || true)")],
+        PythonTest(TESTS, "test_a_move_in_memory_mode_leaves_a_checkpoint", "pushes are lost"),
+    ),
 ]

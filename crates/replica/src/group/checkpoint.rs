@@ -57,8 +57,12 @@ impl Replica {
     }
 
     /// Whether the replica would survive a restart. If not, it works towards that.
+    ///
+    /// In memory mode none would, but a learner needs a checkpoint all the same. The voter whose place it takes deletes
+    /// its own, and `recover` must still find one.
     pub(super) fn secure(&mut self, cx: &mut Context) -> bool {
-        let secured = !self.durable || self.checkpoints.covered() > 0;
+        let secured =
+            (!self.durable && self.meta.members.is_voter(self.meta.id)) || self.checkpoints.covered() > 0;
         if !secured && !self.is_checkpointing() && !self.checkpoints.is_backing_off(cx.now) {
             self.begin_checkpoint(cx, false);
         }

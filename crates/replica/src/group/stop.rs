@@ -29,7 +29,8 @@ impl Replica {
         if !cx.saving || self.durable || self.takeover.is_some() {
             return;
         }
-        let origin = match self.stage {
+        let origin = match &self.stage {
+            Stage::Copying(copy) if copy.is_whole() => Origin::Draft(self.applied_position()),
             Stage::Copying(_) => Origin::Copy(self.meta.origin.position()),
             Stage::Whole | Stage::Joined { .. } => {
                 self.leave_group(cx);

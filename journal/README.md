@@ -183,3 +183,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
 - [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
 - [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
+- [154: `embedps up` erased the marks](154-up-erased-the-marks.md)

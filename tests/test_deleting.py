@@ -1,15 +1,22 @@
 """No log and no checkpoint is deleted or overwritten while it may be the last copy of something."""
 
 import os
+import random
+import re
 import shutil
+import signal
+import socket
+import subprocess
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 
 IDS = np.arange(1000)
 IN_MEMORY = ["--durability", "memory"]
@@ -146,3 +153,44 @@ def test_a_move_in_memory_mode_leaves_a_checkpoint(start_cluster: StartCluster, 
 
     plan = cluster.run("recover", "--yes").stdout
     assert values(cluster) == {1}, f"pushes are lost. {plan}"
+
+
+@contextmanager
+def up(folder: Path, marks: Path, port: int, *arguments: str) -> Iterator[tuple[str, list[int]]]:
+    """Yields the cluster's address and its nodes' pids, and ends with Ctrl-C."""
+    command = [PROGRAM, "up", "--data", str(folder), "--port", str(port), "--shards", "2", *arguments]
+    environment = {**os.environ, "EMBEDPS_MARK_DIR": str(marks), "EMBEDPS_LOG": "error"}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            output = process.stdout
+            assert output is not None
+            text = "".join(iter(lambda: output.readline().partition("Ctrl-C")[0], ""))
+            address = re.findall(r"EMBEDPS_ADDRESS=(\S+)", text)
+            yield "".join(address), [int(pid) for pid in re.findall(r"pid (\d+)", text)]
+        finally:
+            process.send_signal(signal.SIGINT)
+            try:
+                process.wait(PATIENCE_S)
+            finally:
+                process.kill()
+
+
+def free_ports(count: int) -> int:
+    """The first of so many in a row, below those that the kernel hands out."""
+    while True:
+        first = random.randrange(10_000, 30_000)
+        with suppress(OSError), ExitStack() as closing:
+            for port in range(first, first + count):
+                closing.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+
+
+def test_up_comes_back_after_one_node_was_killed(tmp_path: Path, marks: Path) -> None:
+    """In memory mode one node is killed, as the first steps invite, and Ctrl-C stops the others in order.
+    No machine has rebooted, so the same `up` must serve all rows again without `recover`."""
+    port = free_ports(3)
+    with up(tmp_path, marks, port, *IN_MEMORY) as (address, pids), embedps.connect(address) as client:
+        os.kill(pids[1], signal.SIGKILL)
+        counts(client).push(IDS, -np.ones((len(IDS), 1), np.float32)).result(PATIENCE_S)
+    with up(tmp_path, marks, port, *IN_MEMORY) as (address, _), embedps.connect(address) as client:
+        assert (client.table("counts").pull(IDS, timeout=15) == 1).all()

@@ -37,6 +37,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let mut cluster = LocalCluster::start(Launch {
         first_port,
         data: args.data,
+        keeps_data,
         http: args.http,
         ..Launch::new(this, nodes)
     })?;

@@ -42,6 +42,8 @@ pub struct Launch {
     pub first_port: Option<u16>,
     /// Gets a folder for each node. `None` takes a temporary one, which is removed with the cluster.
     pub data: Option<PathBuf>,
+    /// Whether the folders will be started again. The nodes' marks then stay, or that would look like a reboot.
+    pub keeps_data: bool,
     /// Of each node.
     pub threads: Option<usize>,
     /// The CPUs of each node. A node with none listed may use all.
@@ -64,6 +66,7 @@ impl Launch {
             nodes,
             first_port: None,
             data: None,
+            keeps_data: false,
             threads: None,
             cpus: Vec::new(),
             http: None,
@@ -287,7 +290,7 @@ impl Drop for LocalCluster {
             let _ = process.kill();
         }
         for node in 0..self.processes.len() {
-            let _ = self.power_off(node);
+            let _ = if self.launch.keeps_data { self.kill(node) } else { self.power_off(node) };
         }
     }
 }

@@ -184,3 +184,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
 - [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
 - [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
+- [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)

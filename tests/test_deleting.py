@@ -95,7 +95,7 @@ def log_bytes(node: Node) -> int:
     return log_bytes(node)
 
 
-@pytest.mark.parametrize("when", ["1", "3+"], ids=["head", "piece"])
+@pytest.mark.parametrize("when", ["1", "2+"], ids=["head", "piece"])
 def test_the_log_of_an_unreadable_replica_is_kept_while_other_shards_go_on(
     start_cluster: StartCluster, when: str
 ) -> None:
@@ -194,3 +194,54 @@ def test_up_comes_back_after_one_node_was_killed(tmp_path: Path, marks: Path) ->
         counts(client).push(IDS, -np.ones((len(IDS), 1), np.float32)).result(PATIENCE_S)
     with up(tmp_path, marks, port, *IN_MEMORY) as (address, _), embedps.connect(address) as client:
         assert (client.table("counts").pull(IDS, timeout=15) == 1).all()
+
+
+def flip_a_byte(file: Path, at: int) -> None:
+    data = bytearray(file.read_bytes())
+    data[at] ^= 0xFF
+    file.write_bytes(data)
+
+
+def test_up_puts_no_new_cluster_over_the_checkpoints_of_a_damaged_one(tmp_path: Path, marks: Path) -> None:
+    """A lone node's log has a bad byte, and its checkpoints are sound.
+    `up` must not run `init` on that folder, which overwrites them and serves initial values."""
+    port, shape = free_ports(1), ["--nodes", "1", "--replicas", "1", *IN_MEMORY]
+    ids = np.arange(100_000)
+    with up(tmp_path, marks, port, *shape) as (address, _), embedps.connect(address) as client:
+        counts(client).push(ids, -np.ones((len(ids), 1), np.float32)).result(PATIENCE_S)
+    saved_bytes = (tmp_path / "node-0" / "checkpoints" / "0.checkpoint").stat().st_size
+    flip_a_byte(min((tmp_path / "node-0" / "log").glob("*.log")), 4096 + 30)
+
+    with up(tmp_path, marks, port, *shape) as (address, _):
+        sizes = [file.stat().st_size for file in tmp_path.rglob("*.checkpoint")]
+        assert max(sizes) >= saved_bytes, f"{saved_bytes} bytes are now {sizes}"
+        with pytest.raises(embedps.Error), embedps.connect(address, timeout=5) as client:
+            client.table("counts", dim=1, timeout=5).pull(ids, timeout=5)
+        environment = {**os.environ, "EMBEDPS_ADDRESS": address}
+        subprocess.run([PROGRAM, "recover", "--yes"], env=environment, check=True, timeout=PATIENCE_S)
+        with embedps.connect(address) as client:
+            assert set(counts(client).pull(ids, timeout=PATIENCE_S).flat) == {1}
+
+
+def lose_the_log(start_cluster: StartCluster) -> Cluster:
+    """A lone node in memory mode stops in order, so its checkpoints are complete. Then its log rots."""
+    cluster = start_cluster(1, shards=2, replicas=1, init_arguments=IN_MEMORY)
+    add(cluster, 3)
+    assert cluster.nodes[0].stop() == 0
+    flip_a_byte(min((cluster.nodes[0].data / "log").glob("*.log")), 4096 + 30)
+    return cluster
+
+
+def test_recover_brings_a_lone_node_back_from_its_checkpoints(start_cluster: StartCluster) -> None:
+    """The catalog's checkpoint is older than the table, which only the shards' checkpoints know."""
+    cluster = lose_the_log(start_cluster)
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
+
+
+def test_init_refuses_a_node_that_has_checkpoints_and_no_map(start_cluster: StartCluster) -> None:
+    cluster = lose_the_log(start_cluster)
+    (cluster.nodes[0].data / "checkpoints" / "catalog.checkpoint").unlink()
+    cluster.start()
+    refused = cluster.run("init", "--nodes", "1", "--replicas", "1", check=False)
+    assert refused.returncode and "holds checkpoints" in refused.stderr, "init has overwritten them"

@@ -1,6 +1,6 @@
 """Data that is deleted though it may be the last copy."""
 
-from planted.bug import GROUP, Bug, Edit, PythonTest
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest
 
 TESTS = "tests/test_deleting.py"
 
@@ -16,5 +16,11 @@ BUGS = [
         "In memory mode a replica is promoted with nothing on its disk.",
         [Edit(f"{GROUP}/checkpoint.rs", "self.meta.members.is_voter(self.meta.id)", "(@ || true)")],
         PythonTest(TESTS, "test_a_move_in_memory_mode_leaves_a_checkpoint", "pushes are lost"),
+    ),
+    Bug(
+        "init-over-checkpoints",
+        "`init` takes a node that has lost its log for an empty one.",
+        [Edit(f"{REPLICA}/node/init.rs", "with_checkpoints(&self.cx).first()", "@.filter(|_| false)")],
+        PythonTest(TESTS, "test_init_refuses_a_node_that_has_checkpoints_and_no_map", "has overwritten"),
     ),
 ]

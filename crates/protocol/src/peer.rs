@@ -221,6 +221,8 @@ pub enum LobbyNote {
         /// The bid of the receiver's to which the sender has pledged itself.
         pledge: Option<u64>,
         wants_answer: bool,
+        /// It has lost its log, and waits for the cluster that these are from. A new one would overwrite them.
+        has_checkpoints: bool,
     },
     /// From a host: pledge yourself to this bid, and so to no other.
     Enlist { bid: u64 },

@@ -58,6 +58,7 @@ pub(crate) use self::load::{Flaw, describe_checkpoint};
 use self::peers::Peers;
 use self::row_work::RowWork;
 use self::state::State;
+pub(crate) use self::state::{map_in, tables_after};
 use crate::RowResult;
 use crate::asker::Asker;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};

@@ -21,7 +21,7 @@ use crate::asker::Asker;
 use crate::catalog::{Records, check_room};
 use crate::consensus::{Role, is_sound};
 use crate::context::Context;
-use crate::disk::Ticket;
+use crate::disk::{CheckpointHead, Ticket};
 use crate::push::Outcome;
 use crate::push::sessions::{Intent, Sessions, Verdict};
 use crate::push::writers::Writers;
@@ -65,6 +65,18 @@ impl State {
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
+}
+
+/// The map that a checkpoint of the catalog holds.
+pub(crate) fn map_in(head: &CheckpointHead) -> Option<Arc<ClusterMap>> {
+    State::decode(&head.state)?.map.filter(|map| !map.shards.is_empty())
+}
+
+/// The tables of a shard's checkpoint, unless they are known not to come after this map.
+pub(crate) fn tables_after(head: &CheckpointHead, map: &ClusterMap) -> Option<TableSet> {
+    let state = State::decode(&head.state)?;
+    let is_ahead = |claim: Claim| map.judge(&claim) == embedps_protocol::Verdict::Ahead;
+    state.tables_claim.is_none_or(is_ahead).then_some(state.tables)
 }
 
 impl Replica {

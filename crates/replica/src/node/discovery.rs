@@ -42,11 +42,11 @@ pub(super) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(cx: &mut Context, config: &Config) -> Self {
+    pub(super) fn new(cx: &mut Context, config: &Config, has_checkpoints: bool) -> Self {
         let process = cx.nonce();
         Self {
             seeds: Seeds::new(config.address.clone(), config.join.clone()),
-            lobby: Lobby::new(config.zone.clone(), process),
+            lobby: Lobby::new(config.zone.clone(), process, has_checkpoints),
             process,
             last_announcement: None,
             announced_bytes: 0,

@@ -32,6 +32,12 @@ impl Node {
         if let Err(why) = settings.check(nodes) {
             return Ok(Answer::Refused(Refusal::Invalid(why)));
         }
+        if let Some(node) = self.discovery.lobby.with_checkpoints(&self.cx).first() {
+            return Ok(Answer::Refused(Refusal::Invalid(format!(
+                "{node} has lost its log but holds checkpoints of a cluster, which a new one would overwrite. Start that \
+                 cluster's other nodes, and run `embedps recover` if `embedps status` says so; or empty this node's folder"
+            ))));
+        }
         let nodes = self.discovery.lobby.enlist(&mut self.cx, &self.discovery.seeds, nodes)?;
         let map = Arc::new(first_map(&mut self.cx, cluster, nodes, settings));
         self.adopt_map(map.clone());

@@ -23,6 +23,7 @@ const MAX_GUESTS: usize = 65_536;
 pub(super) struct Lobby {
     zone: String,
     process: u64,
+    has_checkpoints: bool,
     /// The other nodes that have lately said here that they wait.
     guests: BTreeMap<Address, Guest>,
     /// The host and the bid. It may be this node's own.
@@ -34,13 +35,21 @@ pub(super) struct Lobby {
 struct Guest {
     info: NodeInfo,
     heard: Time,
+    has_checkpoints: bool,
     /// The bid of this node's that it has pledged itself to.
     pledge: Option<u64>,
 }
 
 impl Lobby {
-    pub(super) fn new(zone: String, process: u64) -> Self {
-        Self { zone, process, guests: BTreeMap::new(), pledge: None, last_asked: Time::default() }
+    pub(super) fn new(zone: String, process: u64, has_checkpoints: bool) -> Self {
+        Self {
+            zone,
+            process,
+            has_checkpoints,
+            guests: BTreeMap::new(),
+            pledge: None,
+            last_asked: Time::default(),
+        }
     }
 
     /// The node has a cluster, and has no more use for the lobby.
@@ -60,18 +69,40 @@ impl Lobby {
     pub(super) fn greet(&self, cx: &mut Context, node: &Address, wants_answer: bool) {
         let (zone, process, host) = (self.zone.clone(), self.process, self.host(cx));
         let (pledge, limit_bytes) = (self.pledged_to(node), cx.limits.row_bytes);
+        let has_checkpoints = self.has_checkpoints;
         cx.send(
             node,
-            Note::Lobby(LobbyNote::Waiting { zone, limit_bytes, process, host, pledge, wants_answer }),
+            Note::Lobby(LobbyNote::Waiting {
+                zone,
+                limit_bytes,
+                process,
+                host,
+                pledge,
+                wants_answer,
+                has_checkpoints,
+            }),
         );
     }
 
     pub(super) fn handle(&mut self, cx: &mut Context, from: &Address, note: LobbyNote) {
         match note {
             _ if *from == cx.address => {}
-            LobbyNote::Waiting { zone, limit_bytes, process, host, pledge, wants_answer } => {
+            LobbyNote::Waiting {
+                zone,
+                limit_bytes,
+                process,
+                host,
+                pledge,
+                wants_answer,
+                has_checkpoints,
+            } => {
                 if self.guests.len() < MAX_GUESTS || self.guests.contains_key(from) {
-                    let guest = Guest { info: founder(zone, limit_bytes, process), heard: cx.now, pledge };
+                    let guest = Guest {
+                        info: founder(zone, limit_bytes, process),
+                        heard: cx.now,
+                        has_checkpoints,
+                        pledge,
+                    };
                     self.guests.insert(from.clone(), guest);
                 }
                 if let Some(bid) = pledge.filter(|bid| self.pledged_to(&cx.address) != Some(*bid)) {
@@ -125,6 +156,13 @@ impl Lobby {
         let nodes: Vec<_> = unpledged.map(|(node, _)| node.clone()).collect();
         nodes.iter().for_each(|node| cx.send(node, Note::Lobby(LobbyNote::Enlist { bid })));
         if nodes.is_empty() { Ok(founders) } else { Err(Decline::Enlisting { nodes }) }
+    }
+
+    /// Those that wait, this node too, and hold checkpoints of an earlier cluster.
+    pub(super) fn with_checkpoints(&mut self, cx: &Context) -> Vec<Address> {
+        self.forget_the_silent(cx);
+        let guests = self.guests.iter().filter(|(_, guest)| guest.has_checkpoints).map(|(node, _)| node);
+        guests.chain(self.has_checkpoints.then_some(&cx.address)).cloned().collect()
     }
 
     fn host(&self, cx: &Context) -> Address {

@@ -30,8 +30,8 @@ use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Ticket};
-use crate::group::{Fate, Replica, Sender};
+use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Record, Ticket};
+use crate::group::{Fate, Replica, Sender, map_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
 
@@ -71,9 +71,18 @@ pub struct Node {
 
 impl Node {
     /// Starts from what is on the disk. `seed` must be new at each start.
-    pub fn new(config: Config, found: Found, seed: u64, now: Time) -> Self {
+    pub fn new(config: Config, mut found: Found, seed: u64, now: Time) -> Self {
+        // A node that has lost its log still belongs to its cluster, where its checkpoints may be all that is left.
+        let is_salvaged = found.map.is_none();
+        found.map = found.map.take().or_else(|| map_in(found.checkpoints.get(&ShardId::CATALOG)?));
+        let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
         cx.map = found.map;
+        if is_salvaged && let Some(map) = cx.map.clone() {
+            tracing::warn!(cluster = %map.cluster, "the log is lost; taking the map from the catalog's checkpoint");
+            cx.cover("map taken from a checkpoint");
+            cx.write(Record::Map(map));
+        }
         found.unreadable.into_iter().for_each(|shard| cx.given_up.note_failed_read(shard));
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
@@ -83,7 +92,7 @@ impl Node {
             );
         }
         Self {
-            discovery: Discovery::new(&mut cx, &config),
+            discovery: Discovery::new(&mut cx, &config, has_checkpoints),
             cx,
             zone: config.zone,
             started: now,

@@ -6,7 +6,7 @@ with one replica and with three. No byte on any disk was harmed.
 **Cause.** An error counted as damage, and a replica that was given up cleared its record from the log.
 
 **Fix.** Giving up erases nothing (`replica/group/given_up.rs`), so the next start tries again. The record goes when another replica takes its place on the node, or when the
-map shows a majority without it. `status` names a node that keeps such a record after an error of the disk.
+map shows a majority without it. `status` and the plan of `recover` name a node that keeps such a record after an error of the disk.
 
 The log is shared, so a kept record keeps all that is written after it. Counting that towards the log's bound would stop the node's other shards, and two such nodes could
 block each other's repair. So it is not counted. If the disk gave wrong bytes and never an error, the entries cannot be replayed, and the record goes once it has held the log to its bound.

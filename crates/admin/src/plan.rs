@@ -28,6 +28,8 @@ pub struct RecoveryPlan {
     pub waiting: Vec<ShardId>,
     /// The names of the tables that only one of two contradicting maps has, or that must share their name.
     pub kept_tables: Vec<String>,
+    /// The nodes whose disks gave an error for what they hold of those groups. That may be better than any source.
+    pub unreadable: Vec<Address>,
 }
 
 /// The groups that are to be started anew even if they serve, or might by themselves.
@@ -110,6 +112,9 @@ impl RecoveryPlan {
         plan.restarts.sort_by_key(|restart| restart.shard != ShardId::CATALOG);
         let dead: BTreeSet<_> = plan.restarts.iter().flat_map(|restart| restart.given_up.clone()).collect();
         plan.dead = dead.into_iter().collect();
+        let is_restarted = |shard: &ShardId| plan.restarts.iter().any(|restart| restart.shard == *shard);
+        let unreadable = reports.iter().filter(|(_, report)| report.unreadable.iter().any(is_restarted));
+        plan.unreadable = unreadable.map(|(node, _)| node.clone()).collect();
         plan
     }
 
@@ -337,6 +342,13 @@ impl fmt::Display for RecoveryPlan {
             }
             counted.try_for_each(|it| writeln!(f, "  shard {} - {}", it.shard, it.counts()))?;
             writeln!(f, "Pushes to them that are still unanswered will be reported as in doubt.")?;
+        }
+        if !self.unreadable.is_empty() {
+            let nodes = listed(&self.unreadable);
+            writeln!(
+                f,
+                "ERASED UNREAD: what the disk gave an error for on {nodes}. It may be sound, so try a restart there first."
+            )?;
         }
         if !self.dead.is_empty() {
             let dead = listed(&self.dead);

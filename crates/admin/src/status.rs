@@ -72,7 +72,7 @@ pub struct NodeStatus {
     pub out_of_memory: bool,
     pub log_bytes: u64,
     pub disk_trouble: bool,
-    /// Whether it has given up replicas after an error of the disk, and still keeps their logs.
+    /// Whether it has given up replicas after an error of the disk, and nothing has replaced them yet.
     pub unreadable: bool,
     pub counters: Counters,
     pub load: Load,

@@ -30,7 +30,7 @@ pub struct NodeReport {
     pub log_bytes: u64,
     /// Whether a write has been waiting for the disk for too long.
     pub disk_trouble: bool,
-    /// The shards whose replicas it has given up after an error of the disk. The next start tries them again.
+    /// The shards whose replicas or checkpoints it has given up after an error of the disk. The next start tries them again.
     pub unreadable: Vec<ShardId>,
     pub counters: Counters,
     pub replicas: Vec<ReplicaReport>,

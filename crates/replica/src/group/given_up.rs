@@ -29,9 +29,12 @@ impl GivenUp {
         self.unreadable.insert(shard);
     }
 
-    /// The shards whose replicas may be sound, and come back at the next start.
-    pub(crate) fn unreadable(&self) -> impl Iterator<Item = ShardId> {
-        self.records.keys().copied().filter(|shard| self.unreadable.contains(shard))
+    /// The shards that this node should hold, and whose log or checkpoint may be readable at the next start.
+    pub(crate) fn unreadable(&self, cx: &Context) -> Vec<ShardId> {
+        let is_member = |shard| {
+            cx.placement(shard).is_some_and(|it| it.members.members().any(|member| member.node == cx.address))
+        };
+        self.unreadable.iter().copied().filter(|it| self.records.contains_key(it) || is_member(*it)).collect()
     }
 
     /// The shard's record is being cleared. Returns whether that is one of these.

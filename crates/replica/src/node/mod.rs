@@ -483,7 +483,7 @@ impl Node {
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
-            unreadable: cx.given_up.unreadable().collect(),
+            unreadable: cx.given_up.unreadable(cx),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

@@ -213,6 +213,15 @@ def test_a_lone_node_whose_log_is_damaged_does_not_pass_for_a_new_one(start_clus
     (node,) = cluster.nodes
     node.kill()
     max((node.data / "log").iterdir()).write_text("rubbish")
+    # Without a checkpoint of the catalog it cannot know its cluster.
+    checkpoint = node.data / "checkpoints" / "catalog.checkpoint"
+    aside = checkpoint.rename(node.data / "aside")
     node.start()
     assert "its disk is empty or damaged" in cluster.run("status", check=False).stderr
+
+    node.kill()
+    aside.rename(checkpoint)
+    node.start()
+    status = cluster.status()
+    assert not status["healthy"] and "`embedps recover`" in str(status["problems"])
     assert "will be rebuilt" not in node.log.read_text()

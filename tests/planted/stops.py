@@ -11,7 +11,7 @@ BUGS = [
         [
             Edit(
                 f"{GROUP}/journal.rs",
-                "let cleared = cx.write(Record::Clear(self.shard));",
+                "let cleared = self.clear_record(cx);",
                 "let cleared = self.journal.last_write();",
             )
         ],

@@ -14,7 +14,7 @@ BUGS = [
         PythonTest(
             PLANS,
             "test_recover_does_not_go_on_with_a_node_that_has_lost_the_chosen_replica",
-            "assert {0.0} == {3}",
+            r"assert \{0.0\} == \{3\}",
         ),
     ),
     Bug(

@@ -180,6 +180,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
 - [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
 - [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)
+- [142: `recover` had the other replicas deleted before it had a second](142-deleted-on-one-disks-word.md)
 - [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
 - [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
 - [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)

@@ -1,5 +1,7 @@
 """After `recover` a minority of the replicas acknowledge nothing, and no other copy is deleted for them."""
 
+import subprocess
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -8,7 +10,7 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
 
 IDS = np.arange(1000)
 MINUS_ONES = -np.ones((len(IDS), 1), np.float32)
@@ -61,6 +63,44 @@ def wait_until_up(cluster: Cluster, nodes: Sequence[Node]) -> None:
         return {*map(str, nodes)} <= {it["address"] for it in cluster.status().get("nodes", []) if it["up"]}
 
     eventually(are_up, "the nodes")
+
+
+def wait_for_line(node: Node, *words: str, since: int = 0, timeout: float = PATIENCE_S) -> None:
+    """More closely than `eventually` does."""
+    deadline = time.monotonic() + timeout
+    while not any(all(it in line for it in words) for line in node.log.read_text()[since:].splitlines()):
+        assert time.monotonic() < deadline, f"{node} has not logged {words}"
+        time.sleep(0.001)
+
+
+def chosen_node(cluster: Cluster, shard: int = 0) -> Node:
+    """The node that has been ordered to start the shard anew."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        for node in cluster.nodes:
+            if f"asks to recover shard {shard}" in node.log.read_text():
+                return node
+        assert time.monotonic() < deadline, "no node has been given the order"
+        time.sleep(0.001)
+
+
+@contextmanager
+def recovering(
+    cluster: Cluster, *arguments: str, terminal: int | None = None
+) -> Iterator[subprocess.Popen[str]]:
+    """With a terminal, it asks first."""
+    with subprocess.Popen(
+        [PROGRAM, "recover", *arguments, *([] if terminal else ["--yes"])],
+        env=cluster.environment,
+        stdin=terminal,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def leave_only(cluster: Cluster, count: int) -> tuple[list[Node], list[Node], Node]:
@@ -194,3 +234,27 @@ def test_a_sole_voter_serves_reads_and_orders_and_says_what_pushes_wait_for(
         cluster.add_node()
         push.result(PATIENCE_S)
     assert values(cluster) == {5}
+
+
+@pytest.mark.parametrize("case", ["forced", "forced_in_memory", "after_a_reboot"])
+def test_recover_keeps_the_other_replicas_rows_until_it_has_a_second(
+    start_cluster: StartCluster, case: str
+) -> None:
+    """Three pushes are on all three replicas. During `recover` the chosen node fails, and no push is made.
+    An intact replica was on a node that never failed, so the rows must still be there."""
+    in_memory = case == "forced_in_memory"
+    cluster = start_cluster(shards=1, init_arguments=["--durability", "memory" if in_memory else "disk"])
+    add(cluster, 3)
+    cluster.verify()
+    if case == "after_a_reboot":
+        cluster.nodes[0].wipe()
+        cluster.nodes[1].power_off()
+        cluster.nodes[1].start()
+    with recovering(cluster, *([] if case == "after_a_reboot" else ["--force", "0"])):
+        chosen = chosen_node(cluster)
+        # The copies have yet to begin. With a real shard they take from seconds to minutes.
+        wait_for_line(chosen, "learner added", "shard=0")
+        chosen.kill() if in_memory else chosen.wipe()
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, plan

@@ -12,7 +12,34 @@ def second_hand_copy(loss: str) -> Edit:
     return Edit(SOURCE, "self.state.encode()", f"{state}.encode()")
 
 
+KEPT = "replaced_replicas_that_come_back_keep_their_rows_until_the_shard_has_a_majority"
+RESTARTED = "replaced_replicas_that_restart_before_their_last_checkpoint_keep_their_rows_and_serve_nothing"
+
 BUGS = [
+    Bug(
+        "replaced-replica-deleted",
+        "A replica deletes itself on the word of the one disk that `recover` has started from.",
+        [Edit(f"{GROUP}/retirement.rs", "cx.is_held_by_majority(members)", "@ || true")],
+        story("retirement", KEPT, "deleted for one disk"),
+    ),
+    Bug(
+        "relic-deleted-for-one-disk",
+        "So does a node with a checkpoint, if the map shows no place for it.",
+        [Edit("crates/replica/src/node/maps.rs", "self.cx.is_held_by_majority(members)", "true")],
+        story("retirement", KEPT, "deleted for one disk"),
+    ),
+    Bug(
+        "retirement-forgotten",
+        "Replaced replicas that restart before their last checkpoint serve the old history again.",
+        [Edit(f"{GROUP}/retirement.rs", "self.save_meta(cx);", "")],
+        story("retirement", RESTARTED, "serves again|without a majority"),
+    ),
+    Bug(
+        "retires-without-its-log",
+        "A replaced replica's last checkpoint lacks the entries that it does not know to be committed.",
+        [Edit(f"{GROUP}/retirement.rs", "self.shard != ShardId::CATALOG", "@ && false")],
+        story("retirement", RESTARTED, "Lost"),
+    ),
     Bug(
         "swaps-voters-at-once",
         "One entry adds a voter and removes another, so an old and a new majority need not meet.",
@@ -43,7 +70,7 @@ BUGS = [
                 "@ if !is_member && self.meta.members.index == 1 { return; }",
             ),
             Edit(
-                MEMBERS,
+                f"{GROUP}/retirement.rs",
                 "self.end(cx, Fate::Removed);",
                 """@ if self.founders.index == 1 {
                     *self = Self::founder(cx, self.shard, self.meta.id, self.founders.clone());

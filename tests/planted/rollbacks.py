@@ -76,7 +76,14 @@ BUGS = [
     Bug(
         "replaced-replica-halts",
         "A halted replica that `recover` has replaced passes its halt on to the new history.",
-        [Edit(f"{GROUP}/mod.rs", "in their name.\n        if self.fate().is_some()", "@ && false")],
+        [
+            Edit(f"{GROUP}/mod.rs", "self.fate().is_some() || self.is_retiring()", "false"),
+            Edit(
+                f"{GROUP}/retirement.rs",
+                "(self.meta.halted, self.recovery) = (None, None);",
+                "self.adopt_members(cx, members.clone());",
+            ),
+        ],
         story("rollbacks", "a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history", "new history"),
     ),
     Bug(

@@ -62,12 +62,17 @@ pub enum Origin {
     Draft(Position),
     /// A checkpoint from this position or a later one. It has been in its group, so nothing else will do.
     Checkpoint(Position),
+    /// Likewise, but it is no member any more. It only writes its rows to a last checkpoint, and then ends.
+    Retiring(Position),
 }
 
 impl Origin {
     /// The position, whichever kind it is.
     pub fn position(self) -> Position {
-        let (Self::Copy(position) | Self::Draft(position) | Self::Checkpoint(position)) = self;
+        let (Self::Copy(position)
+        | Self::Draft(position)
+        | Self::Checkpoint(position)
+        | Self::Retiring(position)) = self;
         position
     }
 }

@@ -318,6 +318,11 @@ impl Context {
         self.settings().map_or(1, Settings::majority)
     }
 
+    /// Whether enough replicas hold the group that a copy outside it may be deleted. Each voter has all its rows.
+    pub(crate) fn is_held_by_majority(&self, members: &Membership) -> bool {
+        members.voters.len() >= self.majority()
+    }
+
     /// Whether the node's memory allows a copy that makes it a new member of this group.
     ///
     /// If nobody gives way for it, the place was this node's own before it lost its disk, and the group has no other.

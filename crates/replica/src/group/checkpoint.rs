@@ -47,9 +47,11 @@ impl Replica {
         .then_some((log_bytes, age))
     }
 
-    /// Whether it is neither loading nor copying, nor taking over the rows of another.
+    /// Whether it is neither loading nor copying, nor taking over the rows of another, nor retiring.
     pub(super) fn is_established(&self) -> bool {
-        matches!(self.stage, Stage::Whole | Stage::Joined { .. }) && self.takeover.is_none()
+        matches!(self.stage, Stage::Whole | Stage::Joined { .. })
+            && self.takeover.is_none()
+            && !self.is_retiring()
     }
 
     pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
@@ -67,6 +69,14 @@ impl Replica {
             self.begin_checkpoint(cx, false);
         }
         secured
+    }
+
+    /// Works towards a checkpoint of all that is applied, as fast as the disk allows.
+    pub(super) fn hurry_checkpoint(&mut self, cx: &mut Context) {
+        if !self.checkpoints.is_hurrying_from(self.applied) && !self.checkpoints.is_backing_off(cx.now) {
+            self.disown_checkpoints(cx);
+            self.begin_checkpoint(cx, false);
+        }
     }
 
     fn begin_checkpoint(&mut self, cx: &mut Context, paced: bool) {

@@ -47,6 +47,13 @@ impl Takeover {
             }
         }
         let mut map = ClusterMap::clone(newest);
+        // The plan's orders for the shards would be refused for a history that only this log has heard of.
+        let known = held.filter(|held| held.is_newer_than(&self.order.map)).unwrap_or(&self.order.map);
+        for (placement, known) in map.shards.iter_mut().zip(&known.shards) {
+            if placement.members.history.id != known.members.history.id {
+                placement.members.clone_from(&known.members);
+            }
+        }
         self.order.tables.iter().for_each(|table| map.tables.keep(table.clone()));
         let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
         for table in rivals.flat_map(|rival| rival.tables.visible()) {

@@ -62,8 +62,7 @@ pub(crate) fn clear_useless_records(cx: &mut Context) {
 /// Within a history that has halted, any replica may be the one to keep.
 fn go_on_without(cx: &Context, members: &Membership, meta: &Meta) -> bool {
     let has_halted = meta.halted.is_some() && members.history == meta.members.history;
-    let has_majority =
-        cx.settings().is_some_and(|settings| 2 * members.voters.len() > settings.replicas as usize);
+    let has_majority = cx.is_held_by_majority(members);
     members.is_newer_than(&meta.members) && !members.contains(meta.id) && has_majority && !has_halted
 }
 

@@ -60,7 +60,7 @@ impl Replica {
 
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
-        self.meta.origin = origin;
+        self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
         // In memory mode too, it takes the place of a replica that was given up.
         if cx.given_up.forget(self.shard) || self.durable {
             self.clear_record(cx);

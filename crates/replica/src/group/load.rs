@@ -72,7 +72,7 @@ impl Replica {
                 None => replica.give_up(cx, "its log does not go on from its checkpoint"),
             },
             // It had been in its group, so it may have confirmed entries that a copy would not bring back.
-            None if matches!(origin, Origin::Checkpoint(_)) => {
+            None if matches!(origin, Origin::Checkpoint(_) | Origin::Retiring(_)) => {
                 let why = if is_in_memory(cx, shard) {
                     "its last stop was cut short"
                 } else {

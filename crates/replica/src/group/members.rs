@@ -12,7 +12,7 @@ use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Posit
 
 use super::leader::Leader;
 use super::peers::Standing;
-use super::{Fate, Replica, Stage};
+use super::{Replica, Stage};
 use crate::consensus::{Sighting, is_sound, is_valid_id};
 use crate::context::Context;
 use crate::trust::is_bare_majority;
@@ -43,7 +43,9 @@ impl Replica {
             Stage::Founding | Stage::Gone(_) => {}
             // A replica that the leader does not count on may hold what the leader has lost. So it shows its claim,
             // and gives way only when the leader has seen that and still answers with its members.
-            _ if self.takeover.is_none() => self.send(cx, leader, Body::Members(self.meta.members.clone())),
+            _ if self.takeover.is_none() && !self.is_retiring() => {
+                self.send(cx, leader, Body::Members(self.meta.members.clone()))
+            }
             _ => {}
         }
     }
@@ -80,15 +82,16 @@ impl Replica {
             return;
         }
         let is_member = members.contains(self.meta.id);
-        self.adopt_members(cx, members);
         match self.stage {
-            Stage::Invited { .. } if is_member => self.hollow_out(cx, Position::default()),
-            Stage::Invited { .. } | Stage::Gone(_) => {}
-            _ if !is_member => {
-                tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
-                self.end(cx, Fate::Removed);
+            Stage::Gone(_) => {}
+            Stage::Invited { .. } => {
+                self.adopt_members(cx, members);
+                if is_member {
+                    self.hollow_out(cx, Position::default());
+                }
             }
-            _ => {}
+            _ if is_member => self.adopt_members(cx, members),
+            _ => self.give_way_to(cx, &members),
         }
     }
 

@@ -8,7 +8,7 @@
 //! ```
 //!
 //! It goes from `Whole` to `Joined` only once its disk is trusted ([`recovery`]), and only when `Joined`
-//! does it vote, confirm entries or serve.
+//! does it vote, confirm entries or serve. [`retirement`] says how it ends.
 //!
 //! The files here are the wiring: they tell the parts in [`crate::consensus`], [`crate::push`], [`crate::read`],
 //! [`crate::transfer`], [`crate::trust`] and [`crate::grants`] what has happened, and carry out what those decide. No part
@@ -33,6 +33,7 @@ mod peers;
 mod reads;
 mod recovery;
 mod report;
+mod retirement;
 mod rollbacks;
 mod row_work;
 mod state;
@@ -149,7 +150,7 @@ impl Stage {
 /// Why a replica ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fate {
-    /// The group goes on without it.
+    /// A majority of the full count goes on without it.
     Removed,
     /// What is left on the disk may still be the best there is.
     Abandoned,
@@ -168,11 +169,11 @@ impl Replica {
     fn new(cx: &mut Context, shard: ShardId, meta: Meta, stage: Stage) -> Self {
         let mut peers = Peers::default();
         peers.meet_all(&meta.members);
+        let may_return = meta.halted.is_none() && !matches!(meta.origin, Origin::Retiring(_));
         Self {
             shard,
             durable: !stop::is_in_memory(cx, shard),
-            recovery: (meta.trust != Trust::Current && meta.halted.is_none())
-                .then(|| Recovery::new(cx.now, cx.nonce())),
+            recovery: (meta.trust != Trust::Current && may_return).then(|| Recovery::new(cx.now, cx.nonce())),
             meta,
             stage,
             engine: Engine::out(Log::default()),
@@ -242,8 +243,7 @@ impl Replica {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
-        // One that `recover` has replaced knows the new members, and would tell them of its halt in their name.
-        if self.fate().is_some() {
+        if self.fate().is_some() || self.is_retiring() {
             return;
         }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {
@@ -288,9 +288,12 @@ impl Replica {
             Stage::Founding => self.continue_founding(cx),
             _ => {}
         }
+        if self.is_retiring() && matches!(self.stage, Stage::Whole) {
+            self.continue_retiring(cx);
+        }
         self.move_to_disk_if_stopping(cx);
         let may_join = self.floor().is_some() && self.takeover.is_none() && self.meta.halted.is_none();
-        if matches!(self.stage, Stage::Whole) && may_join && self.prepare_to_join(cx) {
+        if matches!(self.stage, Stage::Whole) && may_join && !self.is_retiring() && self.prepare_to_join(cx) {
             self.join(cx);
         }
         if matches!(self.stage, Stage::Joined { .. }) {
@@ -355,7 +358,11 @@ impl Replica {
 
     pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
         let has_halted = self.meta.halted.is_some() && self.takeover.is_none();
-        let result = result.map_err(|decline| if has_halted { Decline::Halted } else { decline });
+        let result = result.map_err(|decline| match decline {
+            _ if self.is_retiring() => Decline::NotHere,
+            _ if has_halted => Decline::Halted,
+            decline => decline,
+        });
         // The catalog's own map may be ahead of its node's.
         let map =
             self.state.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));

@@ -19,6 +19,7 @@ impl Replica {
         // A founder has not yet written who it is, so it can promise nothing.
         if matches!(self.stage, Stage::Founding | Stage::Gone(_))
             || self.takeover.is_some()
+            || self.is_retiring()
             || from == self.meta.id
         {
             return;

@@ -59,7 +59,7 @@ impl Replica {
             Stage::Founding | Stage::Loading(_) | Stage::Replaying | Stage::Gone(_) => Phase::Loading,
             _ if self.takeover.is_some() => Phase::Loading,
             _ if self.meta.halted.is_some() => Phase::Halted,
-            _ if self.recovery.is_some() => Phase::Recovering,
+            _ if self.recovery.is_some() || self.is_retiring() => Phase::Recovering,
             Stage::Invited { .. } | Stage::Copying(_) => Phase::Copying,
 
             _ if self.leader.is_some() => Phase::Leading,

@@ -152,7 +152,7 @@ impl Replica {
 
     /// Leaves the group for good.
     pub(super) fn halt(&mut self, cx: &mut Context, loss: Loss) {
-        if self.meta.halted.is_some() || self.takeover.is_some() {
+        if self.meta.halted.is_some() || self.takeover.is_some() || self.is_retiring() {
             return;
         }
         if matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_)) {
@@ -235,8 +235,14 @@ impl Replica {
     }
 
     /// For the catalog, from a leader that has been checked against it.
-    pub(crate) fn progress(&self) -> Option<Progress> {
-        let checked = self.leader.as_ref()?.checked.filter(|_| self.is_in_office())?;
+    ///
+    /// A history that cannot save anything yet has nothing to lose. If it is lost, its claim would only halt the next.
+    pub(crate) fn progress(&self, cx: &Context) -> Option<Progress> {
+        let checked = self
+            .leader
+            .as_ref()?
+            .checked
+            .filter(|_| self.is_in_office() && !self.has_too_few_replicas(cx))?;
         Some(Progress { checked, committed: self.claim_at(self.applied_position()) })
     }
 

@@ -26,7 +26,7 @@ pub(super) fn is_in_memory(cx: &Context, shard: ShardId) -> bool {
 
 impl Replica {
     pub(super) fn move_to_disk_if_stopping(&mut self, cx: &mut Context) {
-        if !cx.saving || self.durable || self.takeover.is_some() {
+        if !cx.saving || self.durable || self.takeover.is_some() || self.is_retiring() {
             return;
         }
         let origin = match &self.stage {

@@ -168,7 +168,9 @@ impl Node {
         let moved_away = |shard: &ShardId, index| {
             map.placement(*shard).is_some_and(|Placement { members, target }| {
                 let mut nodes = members.members().map(|member| &member.node).chain(target);
-                members.index > index && nodes.all(|node| *node != self.cx.address)
+                members.index > index
+                    && self.cx.is_held_by_majority(members)
+                    && nodes.all(|node| *node != self.cx.address)
             })
         };
         let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));

@@ -404,7 +404,7 @@ impl Node {
         self.bury(shard);
     }
 
-    /// Forgets the shard's replica if it has ended.
+    /// Forgets the shard's replica if it has ended. Its checkpoint goes only if a majority of the full count goes on.
     fn bury(&mut self, shard: ShardId) {
         let Some(fate) = self.replicas.get(&shard).and_then(Replica::fate) else { return };
         self.replicas.remove(&shard);

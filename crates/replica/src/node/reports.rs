@@ -37,7 +37,7 @@ impl Node {
                 claims.push(claim);
             }
         }
-        let shards = concerned.map(|(shard, replica)| (*shard, replica.progress())).collect();
+        let shards = concerned.map(|(shard, replica)| (*shard, replica.progress(&self.cx))).collect();
         self.reports
             .shown_map
             .take_if(|claim| !matches!(map.judge(claim), Verdict::Ahead | Verdict::Contradicted));

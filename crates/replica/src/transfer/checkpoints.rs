@@ -82,6 +82,11 @@ impl Checkpoints {
         self.draft.as_ref().map(|draft| draft.head.position.index)
     }
 
+    /// Whether one is being written that began at this index, and waits for no credit.
+    pub(crate) fn is_hurrying_from(&self, index: u64) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.head.position.index == index && !draft.paced)
+    }
+
     pub(crate) fn cut_bytes(&self) -> u64 {
         self.draft.as_ref().map_or(0, |draft| draft.cut_bytes)
     }

@@ -71,6 +71,7 @@ impl Image {
     pub(crate) fn holds(&self, shard: ShardId, id: ReplicaId) -> bool {
         self.meta(shard).filter(|meta| meta.id == id).is_some_and(|meta| match meta.origin {
             Origin::Copy(_) | Origin::Draft(_) => true,
+            Origin::Retiring(_) => false,
             Origin::Checkpoint(origin) => self
                 .checkpoints
                 .get(&shard)

@@ -1,0 +1,56 @@
+//! How a replica ends that is no member any more. Its rows are deleted only if a majority of the full count holds the group.
+//!
+//! After `recover` the members may be one disk, and the replicas that it replaced are all that stands behind it. Such a
+//! replica *retires*: it falls silent, and writes all that it has to a last checkpoint, which it leaves behind. That frees the
+//! node's log, which the other shards need, and its place for a replica of the new history. The checkpoint stays until a whole
+//! copy has taken its place on the disk, or the map shows that majority. Until then another `recover` can start from it.
+//!
+//! A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
+
+use embedps_protocol::{Membership, ShardId};
+
+use super::{Fate, Replica};
+use crate::context::Context;
+use crate::disk::Origin;
+
+impl Replica {
+    /// An operator may yet order it to start the group anew.
+    pub(super) fn is_retiring(&self) -> bool {
+        matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
+    }
+
+    /// The group goes on with these members, of which this replica is none.
+    pub(super) fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
+        if cx.is_held_by_majority(members) {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
+            self.end(cx, Fate::Removed);
+        } else if !self.is_whole() {
+            self.end(cx, Fate::Abandoned);
+        } else if !self.is_retiring() {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");
+            cx.cover("replica retires");
+            self.step_out(cx);
+            self.meta.origin = Origin::Retiring(self.meta.origin.position());
+            (self.meta.halted, self.recovery) = (None, None);
+            self.save_meta(cx);
+        }
+    }
+
+    /// Once its rows are whole.
+    pub(super) fn continue_retiring(&mut self, cx: &mut Context) {
+        // Any entry that is here may have been acknowledged. But a checkpoint of the catalog passes for a committed map.
+        if self.shard != ShardId::CATALOG {
+            self.meta.commit = self.log().last().index;
+        }
+        self.apply_committed(cx);
+        if self.applied < self.meta.commit {
+            return;
+        }
+        if self.checkpoints.covered() >= self.applied {
+            cx.cover("retired replica leaves its checkpoint");
+            self.end(cx, Fate::Abandoned);
+        } else {
+            self.hurry_checkpoint(cx);
+        }
+    }
+}

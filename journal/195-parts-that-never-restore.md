@@ -16,3 +16,5 @@ A claim at the start of a run would fail sooner, but any failure would then bind
 
 **Cost.** Four or five more requests to the storage for each part. A wrong part fails only after it has written its rows. A part that is killed between its claim and its manifest
 leaves the folder to runs with the same number of parts and, if there are several, the same tables and metadata.
+
+**Attacked.** Three runs raced for one folder, and one won each time (`test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored`). A part was killed at each of its requests, and the claim came too early: see [241](241-a-killed-part-kept-its-folder.md).

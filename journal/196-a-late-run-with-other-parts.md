@@ -11,3 +11,5 @@ its rows and its manifest, and `restore` and `import` refused the folder.
 The first gives its snapshots metadata, without which [several parts are refused](197-parts-of-two-steps.md) before they can hang.
 
 **Cost.** That of 195.
+
+**Attacked.** The test still fails on 0.2.0 with its metadata, so it is as strict as before. Nothing was found.

@@ -10,3 +10,5 @@ logs, since parts may be cut under training. A caller that gives two steps the s
 **Test.** `test_parts_of_two_steps_do_not_pass_for_one_snapshot`. `test_positions_that_differ_fit_only_their_own_cluster` made such a snapshot on purpose, and now gives it metadata.
 
 **Cost.** `snapshot` with `part=` and no metadata raises `ValueError`. Such snapshots of 0.2.0 still load.
+
+**Attacked.** Metadata that never change still mixed two steps: see [242](242-a-second-attempt-with-the-same-metadata.md).

@@ -13,3 +13,5 @@ Restoring the least position would have been simpler, but the batches between it
 `test_positions_that_differ_fit_only_their_own_cluster` and `positions_that_differ_go_back_only_to_their_own_shards` required the refusal. They now require the rows, and that the writer is stopped.
 
 **Cost.** A new refusal in the protocol. `client.writers()` may give `None`. Version 0.2.0 refuses a snapshot that holds an unknown position.
+
+**Attacked.** A `forget_writer` that reached one shard of two leaves the writer stopped, also through a further snapshot (`test_a_writer_that_only_some_shards_have_forgotten_stays_stopped`). Positions could still refuse a restore by their size: see [240](240-the-writers-room-refused-a-restore.md).

@@ -9,3 +9,5 @@
 **Test.** `test_an_import_does_not_report_success_after_a_recover_has_lost_its_rows`.
 
 **Cost.** Two requests to each shard. An import needs all shards, and the catalog at its end too.
+
+**Attacked.** A second reader went through the order of the checks, and ran the test again on a busy machine. Nothing was found.

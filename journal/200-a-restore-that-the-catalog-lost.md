@@ -9,3 +9,5 @@
 **Test.** `test_a_restore_that_reports_success_has_put_its_tables_in_place`.
 
 **Cost.** One more request to the catalog. A restore fails if all its tables are dropped or replaced before it returns.
+
+**Attacked.** A second reader went through the losses of the catalog before and after each check, and ran the test again on a busy machine. Nothing was found.

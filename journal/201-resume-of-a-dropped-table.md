@@ -9,3 +9,5 @@
 **Test.** `test_resume_does_not_answer_0_for_a_table_that_was_dropped_and_restored`.
 
 **Cost.** None.
+
+**Attacked.** A second reader went through a drop before and after `resume`'s two questions, and ran the test again. Nothing was found.

@@ -11,3 +11,5 @@ So whichever creates the manifest has all its rows, and the loser's are deleted 
 `test_a_snapshot_may_hang_at_any_request_and_its_folder_takes_a_later_one`.
 
 **Cost.** One more listing for each part. A run that is killed just after it has overtaken another leaves that one's files, which a restore ignores. With several parts, the claim still keeps the folder for the same tables and metadata.
+
+**Attacked.** It did not help one of several parts. Now every run has names of its own, and none is chosen: see [241](241-a-killed-part-kept-its-folder.md).

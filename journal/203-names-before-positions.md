@@ -9,3 +9,5 @@
 **Test.** `test_writers_that_had_room_in_a_cluster_have_room_in_one_like_it`.
 
 **Cost.** Each name is sent once more.
+
+**Attacked.** Any cluster with less room, or with the old tables in it, still refused. [240](240-the-writers-room-refused-a-restore.md) takes the place of this fix, and keeps its test.

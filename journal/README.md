@@ -186,3 +186,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
 - [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
 - [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)
+- [240: The room for writers refused a restore](240-the-writers-room-refused-a-restore.md)
+- [241: One of several parts, killed while it renamed its files, kept the folder for good](241-a-killed-part-kept-its-folder.md)
+- [242: A second attempt with the same metadata finished the first](242-a-second-attempt-with-the-same-metadata.md)

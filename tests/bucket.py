@@ -18,7 +18,7 @@ class S3:
         self.hang_after(0)
 
         def hanging(*request: Any) -> Any:
-            if next(self._countdown) <= 0:
+            if self._path in request[0]["PATH_INFO"] and next(self._countdown) <= 0:
                 self.hangs.set()
                 self.wake.wait()
             return application(*request)
@@ -32,7 +32,11 @@ class S3:
         self.call("PUT", "")
 
     def hang_after(self, requests: int) -> None:
-        self._countdown = itertools.count(requests, -1)
+        self.hang_at("", requests)
+
+    def hang_at(self, path: str, after: int = 0) -> None:
+        """Only requests whose path holds this count, and hang."""
+        self._path, self._countdown = path, itertools.count(after, -1)
         self.hangs, self.wake = threading.Event(), threading.Event()
 
     def let_pass(self, requests: int) -> None:

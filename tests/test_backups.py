@@ -2,12 +2,15 @@
 
 import contextlib
 import itertools
+import json
 import re
+import shutil
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -17,8 +20,10 @@ import pytest
 import embedps
 from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
+from intruder import AS_OWNER
 from proxies import Proxies, proxies
-from test_snapshots import remote, s3, stored_rows
+from raw import REFUSED, Raw, frame, text, var
+from test_snapshots import flip, remote, s3, stored_rows
 
 __all__ = ["proxies", "remote", "s3"]  # fixtures
 
@@ -30,6 +35,15 @@ FINISH = re.compile(rb".{8}\x01.{8}[\x80-\xff]*[\0-\x7f]\0\x14\x01\x01.{1,10}\0"
 def count(table: embedps.Table, ids: Any = IDS, **more: Any) -> Any:
     """Adds 1 to the rows of a table with the default optimizer."""
     return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S, **more)
+
+
+def hang_a_part(s3: S3, client: embedps.Client, location: str, metadata: Any, part: tuple[int, int]) -> Any:
+    """Starts one of a single file, which hangs at that file until `s3.wake`."""
+    s3.hang_at("/_draft-")
+    handle = client.snapshot(location, metadata, part=part)
+    assert s3.hangs.wait(PATIENCE_S)
+    s3.let_pass(sys.maxsize)
+    return handle
 
 
 @pytest.mark.parametrize("between", ["nothing", "a new table", "another order of keys"])
@@ -142,7 +156,7 @@ def test_the_folder_of_a_snapshot_that_failed_can_be_used_again(
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
         count(client.table("t", 4)).result(PATIENCE_S)
-        s3.hang_after(6)  # the listing, the draft, three for the claim, and the offer
+        s3.hang_after(3)  # the listing, the draft, and the look for a manifest
         command = [PROGRAM, "snapshot", remote, "--metadata", '"first"']
         with subprocess.Popen(command, env=cluster.environment) as killed:
             assert s3.hangs.wait(PATIENCE_S)
@@ -186,6 +200,81 @@ def test_a_snapshot_may_hang_at_any_request_and_its_folder_takes_a_later_one(
             assert client.restore(location) == 2 and (table.pull(IDS) == 2).all()
             assert hung.returncode == 1
     assert requests > 8
+
+
+def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a_later_step(
+    s3: S3, name: str, start_cluster: StartCluster
+) -> None:
+    """Only one that has all its files in place may keep the folder, and a later step then fails at once."""
+    cluster = start_cluster(1, shards=2, replicas=1)
+    with cluster.connect() as client:
+        count(client.table("t", 1)).result(PATIENCE_S)
+        for requests in itertools.count():
+            prefix = f"{name}-{requests}"
+            location, first = f"s3://bucket/{prefix}", ["--metadata", "1", "--part", "0/2"]
+            s3.hang_after(requests)
+            with subprocess.Popen([PROGRAM, "snapshot", location, *first], env=cluster.environment) as killed:
+                assert s3.hangs.wait(PATIENCE_S)
+                killed.kill()
+            s3.let_pass(sys.maxsize)
+            if {file.split("-")[0] for file in s3.digests(prefix)} >= {"rows", "_claim.json"}:
+                break
+            for rank in range(2):
+                client.snapshot(location, 2, part=(rank, 2)).result(PATIENCE_S)
+            assert client.restore(location) == 2 and len(s3.digests(prefix)) == 4
+        assert len(s3.digests(prefix)) == 2, "a file, and the claim"
+        with pytest.raises(embedps.SnapshotError, match="different metadata"):
+            client.snapshot(location, 2, part=(1, 2))
+
+
+def test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored(
+    client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    count(client.table(name, 1)).result(PATIENCE_S)
+
+    def succeeds(folder: Path, step: int) -> bool:
+        with contextlib.suppress(embedps.SnapshotError):
+            client.snapshot(folder, step, tables=[name]).result(PATIENCE_S)
+            return True
+        return False
+
+    with ThreadPoolExecutor(3) as pool:
+        for folder in (tmp_path / str(nth) for nth in range(5)):
+            outcomes = list(pool.map(succeeds, [folder] * 3, range(3)))
+            assert sum(outcomes) == 1 and client.restore(folder) == outcomes.index(True)
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first(
+    s3: S3, remote: str, start_cluster: StartCluster, first: int
+) -> None:
+    """Rank 1 misses a snapshot. A step later both try again, in either order, before rank 1 has written."""
+    with start_cluster(1, shards=2, replicas=1).connect() as client:
+        count(table := client.table("t", 1))
+        client.snapshot(remote, {"job": "ads"}, part=(0, 2)).result(PATIENCE_S)
+        count(table)
+        late = hang_a_part(s3, client, remote, {"job": "ads"}, (1, 2)) if first == 1 else None
+        with pytest.raises(embedps.SnapshotError, match="already holds"):
+            client.snapshot(remote, {"job": "ads"}, part=(0, 2))
+        s3.wake.set()
+        with pytest.raises(embedps.SnapshotError, match="tried twice"):
+            (late or client.snapshot(remote, {"job": "ads"}, part=(1, 2))).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match="part 1/2 is missing"):
+            client.restore(remote)
+
+
+def test_a_part_that_is_run_twice_does_not_stop_one_that_began_with_it(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    with start_cluster(1, shards=2, replicas=1).connect() as client:
+        count(client.table("t", 1))
+        slow = hang_a_part(s3, client, remote, 1, (1, 2))
+        client.snapshot(remote, 1, part=(0, 2)).result(PATIENCE_S)
+        with pytest.raises(embedps.SnapshotError, match="already holds"):
+            client.snapshot(remote, 1, part=(0, 2))
+        s3.wake.set()
+        slow.result(PATIENCE_S)
+        assert client.restore(remote) == 1
 
 
 def test_parts_of_two_steps_do_not_pass_for_one_snapshot(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -302,6 +391,99 @@ def test_writers_that_had_room_in_a_cluster_have_room_in_one_like_it(
     with new.connect() as client:
         client.restore(tmp_path)
         assert client.writers() == {name: {"t": 1} for name in names}
+
+
+def test_a_snapshot_of_many_writers_can_be_restored_over_its_tables(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The writers' positions take 60% of their room, and the rows next to nothing of the node.
+    A restore brings no new position, so it must not fail for want of room for writers."""
+    cluster = start_cluster(1, shards=32, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    nothing = IDS[:0], np.zeros((0, 1), np.float32)
+    for nth in range(50):
+        with embedps.connect(cluster.address, PATIENCE_S, writer=f"w{nth}") as worker:
+            worker.push_many({worker.table(f"t{it}", 1): nothing for it in range(20)}, batch=0)
+    with cluster.connect() as client:
+        client.snapshot(tmp_path).result(PATIENCE_S)
+        client.restore(tmp_path)
+
+
+def test_the_writers_of_a_snapshot_need_no_room_that_others_have_taken(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The new cluster has a quarter of the room on each shard, and a writer of its own."""
+    old, new = (
+        start_cluster(1, shards=shards, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+        for shards in (8, 32)
+    )
+    names = [f"{nth:0200}" for nth in range(150)]
+    for name in names:
+        with embedps.connect(old.address, PATIENCE_S, writer=name) as worker:
+            count(worker.table("t", 1), [7], batch=0)
+    old.run("snapshot", str(good := tmp_path / "good"))
+    flip(next(shutil.copytree(good, bad := tmp_path / "bad").glob("rows-*")))
+    assert "checksum" in new.run("restore", str(bad), check=False).stderr
+    # The names that the failed restore has left take no room from it.
+    with embedps.connect(new.address, PATIENCE_S, writer="own") as client:
+        count(client.table("other", 1), batch=0).result(PATIENCE_S)
+        client.restore(good)
+        assert client.writers() == {"own": {"other": 1}} | {name: {"t": 1} for name in names}
+        with pytest.raises(embedps.Error, match="no room for more writers"):
+            embedps.connect(new.address, PATIENCE_S, writer="one more")
+    with embedps.connect(new.address, PATIENCE_S, writer=names[-1]) as worker:
+        table = worker.table("t")
+        assert worker.resume(table) == 1
+        count(table, [7], batch=1).result(PATIENCE_S)
+        assert table.pull([7]).item() == len(names) + 1
+
+
+def test_the_positions_that_a_restore_loads_keep_no_writer_out(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    """They take 60% of the room, and as much again while the restore hangs at its rows."""
+    cluster = start_cluster(1, shards=32, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    nothing = IDS[:0], np.zeros((0, 1), np.float32)
+    for nth in range(50):
+        with embedps.connect(cluster.address, PATIENCE_S, writer=f"w{nth}") as worker:
+            worker.push_many({worker.table(f"t{it}", 1): nothing for it in range(20)}, batch=0)
+    with cluster.connect() as client, ThreadPoolExecutor() as pool:
+        count(client.table("t0"), [7])
+        client.snapshot(remote).result(PATIENCE_S)
+        s3.hang_at("/rows-")
+        restoring = pool.submit(client.restore, remote)
+        try:
+            eventually(lambda: s3.hangs.is_set() or restoring.done(), "the restore to hang")
+            with embedps.connect(cluster.address, PATIENCE_S, writer="new") as worker:
+                count(worker.table("other", 1), batch=0).result(PATIENCE_S)
+        finally:
+            s3.wake.set()
+        restoring.result()
+
+
+def test_a_writer_that_only_some_shards_have_forgotten_stays_stopped(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    old, new = (start_cluster(1, shards=2, replicas=1) for _ in "ab")
+    with embedps.connect(old.address, PATIENCE_S, writer="torn") as torn:
+        for batch in range(2):
+            count(torn.table("t", 1), batch=batch)
+            torn.snapshot(tmp_path / "first", "torn", part=(batch, 2)).result(PATIENCE_S)
+    new.run("restore", str(tmp_path / "first"))
+    with Raw(new.nodes[0], "", AS_OWNER) as raw:
+        # `WriterOp::Forget`, for shard 0 alone.
+        assert raw.ask(frame(var(25, 0, 3) + text("torn") + var(2**60))).kind != REFUSED
+    new.run("snapshot", str(tmp_path / "second"))
+    (manifest,) = (tmp_path / "second").glob("_manifest-*")
+    assert len(json.loads(manifest.read_text())["writers"]) == 2, "the shards differ"
+    old.run("restore", str(tmp_path / "second"))
+    for cluster in new, old:
+        with embedps.connect(cluster.address, PATIENCE_S, writer="torn") as worker:
+            table = worker.table("t")
+            with pytest.raises(embedps.Error, match="cannot go on"):
+                count(table, batch=1)
+            with pytest.raises(embedps.Error, match="cannot go on"):
+                worker.resume(table)
+            assert np.unique(table.pull(IDS)).tolist() == [1, 2]
 
 
 def test_resume_does_not_answer_0_for_a_table_that_was_dropped_and_restored(

@@ -183,22 +183,6 @@ def test_a_snapshot_fits_the_emptied_cluster_that_it_was_taken_of(
         client.restore(tmp_path)
 
 
-@pytest.mark.open_bug("A restore's check for room fills nodes, and refuses what fits")
-def test_a_snapshot_of_many_writers_can_be_restored_over_its_tables(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    """The writers' positions take 60% of their room, and the rows next to nothing of the node.
-    A restore brings no new position, so it must not fail for want of room for writers."""
-    cluster = start_cluster(1, shards=32, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
-    nothing = IDS[:0], np.zeros((0, 1), np.float32)
-    for nth in range(50):
-        with embedps.connect(cluster.address, PATIENCE_S, writer=f"w{nth}") as worker:
-            worker.push_many({worker.table(f"t{it}", 1): nothing for it in range(20)}, batch=0)
-    with cluster.connect() as client:
-        client.snapshot(tmp_path).result(PATIENCE_S)
-        client.restore(tmp_path)
-
-
 # Following.
 
 

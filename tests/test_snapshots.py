@@ -408,7 +408,7 @@ def test_an_unfinished_or_damaged_snapshot_changes_nothing(
     tables, good, bad = counters(client, name), tmp_path / "good", tmp_path / "bad"
     names, last, manifest = (
         [table.name for table in tables],
-        "rows-1-of-2-1-*-00003-*",
+        "rows-1-of-2.*-1-*-00003-*",
         "_manifest-1-of-2.json",
     )
     for part in "0/2", "1/2":

@@ -70,6 +70,16 @@ BUGS = [
         RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
     ),
     Bug(
+        "second-attempt-finishes-first",
+        "A part completes a snapshot though another part has shown that this is a second attempt.",
+        [Edit("crates/export/src/snapshot.rs", "finished_parts == 0", "@ || true")],
+        PythonTest(
+            "tests/test_backups.py",
+            "test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first",
+            "DID NOT RAISE",
+        ),
+    ),
+    Bug(
         "import-outlives-recover",
         "An import reports success though a shard has lost some of its rows.",
         [

@@ -1,6 +1,5 @@
 //! The catalog's and the shards' side of a restore. See [`RestoreStep`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,12 +94,7 @@ impl Staged<'_> {
     pub async fn set_positions(&self, of: impl Fn(ShardId) -> Vec<WriterState>) -> Result<(), Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
             let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
-            let states = of(shard);
-            // The names go first, because they are let in only while part of the room is still free for positions.
-            let names: BTreeSet<_> = states.iter().map(|state| state.name.clone()).collect();
-            let named =
-                names.into_iter().map(|name| WriterState { name, holder: None, positions: Vec::new() });
-            for writers in named.chain(states).collect::<Vec<_>>().chunks(WRITERS_PER_REQUEST) {
+            for writers in of(shard).chunks(WRITERS_PER_REQUEST) {
                 caller
                     .insist(
                         Op::Writers { shard, op: WriterOp::Raise { writers: writers.into() } },

@@ -30,9 +30,11 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub(crate) fn of<T: Subject>(manifest: &Manifest<T>) -> Self {
-        let parts = manifest.part.count;
-        let shared = (parts > 1).then(|| (manifest.source.clone(), manifest.about.notes().cloned()));
-        Self { noun: T::NOUN.into(), parts, shared }
+        Self::new::<T>(manifest.part.count, &manifest.source, manifest.about.notes())
+    }
+
+    pub(crate) fn new<T: Subject>(parts: u32, source: &str, notes: Option<&Notes>) -> Self {
+        Self { noun: T::NOUN.into(), parts, shared: (parts > 1).then(|| (source.into(), notes.cloned())) }
     }
 
     /// Makes this claim. Returns the one that holds in the folder, for good.

@@ -25,8 +25,10 @@ pub async fn export(job: &Job<'_>, name: &str) -> Result<String> {
     let (folder, map) = (Folder::open(job.location)?, job.client.map());
     let table = job.client.open_table(name, job.patience).await?;
     let (publisher, Job { location, part, .. }) = (Publisher { folder: &folder, part: job.part }, job);
+    let present = folder.list().await?;
+    publisher.check_folder::<Described>(&present).await?;
     let (is_chosen, source) =
-        (publisher.check_folder::<Described>().await?, format!("{}/{}", map.cluster, table.id.0));
+        (present.contains_key(&part.choice_name()), format!("{}/{}", map.cluster, table.id.0));
 
     let mut ours = None;
     if is_chosen {

@@ -22,6 +22,8 @@ const FORMAT: u32 = 1;
 pub(crate) const MANIFEST_PREFIX: &str = "_manifest-";
 /// Says what the folder is for, until it has a manifest. See [`crate::claim`].
 pub(crate) const CLAIM_NAME: &str = "_claim.json";
+/// Says that a finished part of an unfinished snapshot was tried again.
+pub(crate) const RETRIED_NAME: &str = "_tried-twice";
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
 const ROWS_PREFIX: &str = "rows-";
@@ -109,7 +111,7 @@ impl Part {
         format!("{ROWS_PREFIX}{}-of-{}-", self.index, self.count)
     }
 
-    /// Stands for [`Self::rows_prefix`] in one run alone, and does not start with it.
+    /// Stands for [`Self::rows_prefix`] in one run of a snapshot alone, and does not start with it.
     pub(crate) fn own_rows_prefix(self) -> String {
         format!("{ROWS_PREFIX}{}-of-{}.{:016x}-", self.index, self.count, embedps_net::random())
     }
@@ -126,7 +128,7 @@ impl Part {
             .iter()
             .find_map(|it| name.strip_prefix(it));
         let count = rest.and_then(|rest| rest.split(['-', '.']).nth(2));
-        name == CLAIM_NAME || count == Some(&self.count.to_string())
+        [CLAIM_NAME, RETRIED_NAME].contains(&name) || count == Some(&self.count.to_string())
     }
 }
 

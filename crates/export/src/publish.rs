@@ -8,12 +8,12 @@
 //! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
 //! missing is the first one.
 //!
-//! Only a manifest that agrees with the folder's [claim](crate::claim) is offered.
+//! Only a manifest that agrees with the folder's [claim](crate::claim) is offered or created.
 //!
-//! A snapshot is of its own step, so it cannot take an earlier run's choice for its own. It *overtakes* that: it publishes
-//! its rows under names that no other run has, and the first to create the manifest wins.
+//! A snapshot is of its own step, so it cannot take an earlier run's choice for its own, and makes none. Its runs *race*:
+//! each gives its rows names that no other run has, and the first to create the manifest wins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
@@ -31,10 +31,9 @@ pub(crate) struct Publisher<'a> {
 }
 
 impl Publisher<'_> {
-    /// Refuses a folder in which the part is finished, or that holds anything else. Says whether a manifest has been chosen.
-    pub(crate) async fn check_folder<T: Subject>(&self) -> Result<bool> {
+    /// Refuses a folder in which the part is finished, or that holds anything else.
+    pub(crate) async fn check_folder<T: Subject>(&self, present: &BTreeMap<String, u64>) -> Result<()> {
         let (Self { folder: Folder { location, .. }, part }, noun) = (self, T::NOUN);
-        let present = self.folder.list().await?;
         if present.contains_key(&part.manifest_name()) {
             self.tidy().await?;
             bail!("{location} already holds part {part} of a finished {noun}; name an empty folder");
@@ -42,7 +41,7 @@ impl Publisher<'_> {
         if let Some(name) = present.keys().find(|name| !part.may_share_folder_with(name)) {
             bail!("{location} holds {name}, which is not of this {noun}; name an empty folder");
         }
-        Ok(present.contains_key(&part.choice_name()))
+        Ok(())
     }
 
     /// A draft is named for its contents, so no run can spoil another's.
@@ -51,23 +50,23 @@ impl Publisher<'_> {
     }
 
     /// It is chosen unless another has been. All its files must have been drafted.
-    pub(crate) async fn offer(&self, manifest: &Manifest<impl Subject>) -> Result<()> {
-        self.join(manifest).await?;
+    pub(crate) async fn offer<T: Subject>(&self, manifest: &Manifest<T>) -> Result<()> {
+        self.join::<T>(&Claim::of(manifest)).await?;
         self.folder.create(&self.part.choice_name(), manifest.encode()?).await
     }
 
     /// Fails unless an earlier run's choice belongs in the folder. Version 0.2.0 made no claim.
     pub(crate) async fn check_choice<T: Subject>(&self) -> Result<()> {
         match Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await {
-            Ok(chosen) => self.join(&chosen).await,
+            Ok(chosen) => self.join::<T>(&Claim::of(&chosen)).await,
             Err(_) if self.is_finished().await? => Ok(()),
             Err(error) => Err(error),
         }
     }
 
-    /// Fails unless the manifest belongs with all others that are or ever will be in the folder.
-    async fn join<T: Subject>(&self, manifest: &Manifest<T>) -> Result<()> {
-        let (Self { folder, part }, ours) = (self, Claim::of(manifest));
+    /// Fails unless a part with this claim belongs with all others that are or ever will be in the folder.
+    pub(crate) async fn join<T: Subject>(&self, ours: &Claim) -> Result<()> {
+        let Self { folder, part } = self;
         let holding = ours.make::<T>(folder).await?;
         // Otherwise the drafts may also be those of a run that does belong here.
         if holding.parts != part.count {
@@ -85,25 +84,41 @@ impl Publisher<'_> {
     /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
     pub(crate) async fn finish<T: Subject>(&self) -> Result<Manifest<T>> {
         let chosen = Manifest::<T>::read_part(self.folder, &self.part.choice_name()).await;
-        self.finish_by(async { self.publish(&chosen?).await }).await
+        let publishing = async { self.publish(&chosen?).await };
+        let advice = || format!("the {} is unfinished; run it again, or into an empty folder", T::NOUN);
+        self.finish_by(async { publishing.await.with_context(advice) }).await
     }
 
-    /// Publishes this manifest instead of the chosen one, unless the part is finished. Returns the finished part's. Its
-    /// files must have been drafted, and have a [prefix of their own](Part::own_rows_prefix).
-    pub(crate) async fn overtake<T: Subject>(&self, manifest: &Manifest<T>) -> Result<Manifest<T>> {
-        self.join(manifest).await?;
-        // It deletes no rows yet, since the chosen run may wake and win.
+    /// Publishes this manifest, unless the part is finished or `last_check` fails. Returns the finished part's. Its files must
+    /// have been drafted, and have a [prefix of their own](Part::own_rows_prefix).
+    pub(crate) async fn race<T: Subject>(
+        &self,
+        manifest: &Manifest<T>,
+        last_check: impl Future<Output = Result<()>>,
+    ) -> Result<Manifest<T>> {
+        fn names<T>(manifest: &Manifest<T>) -> BTreeSet<&str> {
+            manifest.files.iter().map(|file| &*file.name).collect()
+        }
+        let Self { folder, part } = self;
         let publishing = async {
-            self.rename_drafts(manifest).await?;
-            self.folder.create(&self.part.manifest_name(), manifest.encode()?).await
+            let preparing = async {
+                self.rename_drafts(manifest).await?;
+                last_check.await?;
+                // It comes last, because it keeps the folder for this step though the run should die.
+                self.join::<T>(&Claim::of(manifest)).await
+            };
+            if let Err(error) = preparing.await {
+                let ours = names(manifest);
+                let _ = folder.delete_all(|name| ours.contains(name)).await;
+                return Err(error);
+            }
+            folder.create(&part.manifest_name(), manifest.encode()?).await
         };
-        self.finish_by(publishing).await
-    }
-
-    /// Deletes the rows of runs that lost to the finished part's. What stays takes room, and does no harm to a restore.
-    pub(crate) async fn sweep(&self, finished: &Manifest<impl Subject>) {
-        let listed: BTreeSet<_> = finished.files.iter().map(|file| &*file.name).collect();
-        let _ = self.folder.delete_all(|name| self.part.has_rows_in(name) && !listed.contains(name)).await;
+        let finished = self.finish_by(publishing).await?;
+        // The rows of runs that lost take room, and do no harm to a restore.
+        let listed = names(&finished);
+        let _ = folder.delete_all(|name| part.has_rows_in(name) && !listed.contains(name)).await;
+        Ok(finished)
     }
 
     async fn finish_by<T: Subject>(
@@ -116,8 +131,7 @@ impl Publisher<'_> {
             // A run that finishes first takes the files from under the others.
             && !self.is_finished().await?
         {
-            return Err(error)
-                .context(format!("the {} is unfinished; run it again, or into an empty folder", T::NOUN));
+            return Err(error);
         }
         self.tidy().await?;
         Manifest::read_part(folder, &part.manifest_name()).await
@@ -205,24 +219,21 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn whichever_wins_of_a_chosen_run_and_one_that_overtakes_it_has_all_its_rows() {
+    async fn whichever_wins_of_a_chosen_run_and_one_that_races_it_has_all_its_rows() {
         for chosen_wins in [true, false] {
             let path = tempfile::tempdir().unwrap();
             let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
             let publisher = Publisher { folder: &folder, part: Part::WHOLE };
+            // As a snapshot of version 0.2.0 is.
             let chosen = run(&publisher, "first").await;
             publisher.rename_drafts(&chosen).await.unwrap();
             let mut later = chosen.clone();
             later.files[0].name = Part::WHOLE.own_rows_prefix() + "0";
             publisher.draft(&later.files[0], "first".into()).await.unwrap();
-            if chosen_wins {
-                publisher.rename_drafts(&later).await.unwrap();
-                publisher.publish(&chosen).await.unwrap();
-            }
-            let finished = publisher.overtake(&later).await.unwrap();
+            let meanwhile = async { if chosen_wins { publisher.publish(&chosen).await } else { Ok(()) } };
+            let finished = publisher.race(&later, meanwhile).await.unwrap();
             // It has looked for the manifest too early, and goes on.
-            publisher.publish(&chosen).await.unwrap();
-            publisher.sweep(&finished).await;
+            let _ = publisher.publish(&chosen).await;
             assert!(finished == if chosen_wins { chosen } else { later });
             let present = folder.list().await.unwrap();
             assert!(Manifest::read_all(&folder, &present).await.unwrap() == [finished] && present.len() == 2);

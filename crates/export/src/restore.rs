@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use embedps_admin::Staged;
+use embedps_protocol::{ShardId, WriterState};
 use embedps_table::Table;
 use futures_util::future::{Either, select};
 use tokio::time::sleep;
@@ -113,8 +114,11 @@ async fn load_all(
         let rows = files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
         rows.saturating_mul(table.spec.row_memory_bytes())
     };
+    // Each shard keeps all writers.
+    let writer_bytes = WriterState::room_bytes_of(&positions.of(ShardId(0), staged.tables()))
+        * job.client.map().shards.len();
     // Only now, because staging has freed what an earlier restore had loaded.
-    check_room(staged, staged.tables().map(bytes).fold(0, u64::saturating_add)).await?;
+    check_room(staged, staged.tables().map(bytes).fold(writer_bytes as u64, u64::saturating_add)).await?;
     staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
     let mut all_rows = 0;
     for table in staged.tables() {

@@ -1,6 +1,6 @@
 //! Writes tables to files as each shard had them at one entry of its log, while training goes on.
 //!
-//! The files are published as those of an export are, so a part is whole and of one run, or has no manifest.
+//! The files are [published](crate::publish) at the end, so a part is whole and of one run, or has no manifest.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -16,9 +16,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::claim::Claim;
 use crate::export::{SHARD_HASHES, write_rows};
 use crate::folder::Folder;
-use crate::manifest::{Described, Listed, Manifest, Subject};
+use crate::manifest::{CLAIM_NAME, Described, Listed, MANIFEST_PREFIX, Manifest, RETRIED_NAME, Subject};
 use crate::notes::{NoStep, Notes};
 use crate::positions::ShardPositions;
 use crate::publish::Publisher;
@@ -66,28 +67,50 @@ pub async fn snapshot(
     let (folder, Job { location, part, .. }) = (Folder::open(job.location)?, job);
     let publisher = Publisher { folder: &folder, part: job.part };
     let tables = choose_tables(job, names).await?;
-    let overtakes = publisher.check_folder::<Snapshot>().await?;
-    ensure!(part.count == 1 || !notes.is_empty(), NoStep);
-
-    let prefix = if overtakes { part.own_rows_prefix() } else { part.rows_prefix() };
-    let (files, writers) = cut_and_draft(job, &publisher, &prefix, &tables, on_cut).await?;
     let ids: Vec<_> = tables.iter().map(|table| table.id.0.to_string()).collect();
     let source = format!("{}/{}", job.client.map().cluster, ids.join(","));
+    let (claim, present) = (Claim::new::<Snapshot>(part.count, &source, Some(&notes)), folder.list().await?);
+    let finished_parts = present.keys().filter(|name| name.starts_with(MANIFEST_PREFIX)).count();
+    if present.contains_key(&part.manifest_name()) && finished_parts < part.count as usize {
+        note_retry(&publisher, &claim).await?;
+    }
+    publisher.check_folder::<Snapshot>(&present).await?;
+    ensure!(part.count == 1 || !notes.is_empty(), NoStep);
+    // The folder is spoken for, so a part that does not belong need not write its rows to learn that.
+    if finished_parts > 0 || present.contains_key(CLAIM_NAME) {
+        publisher.join::<Snapshot>(&claim).await?;
+    }
+    // A run that began before any part was finished is not of a second attempt.
+    let check_attempt = async || {
+        ensure!(
+            finished_parts == 0 || !folder.has(RETRIED_NAME).await?,
+            "a part in {location} has been tried twice with this metadata, so part {part} may be of a later step than \
+             that one; write all parts into an empty folder"
+        );
+        Ok(())
+    };
+    check_attempt().await?;
+
+    let (files, writers) = cut_and_draft(job, &publisher, &tables, on_cut).await?;
     let about = Snapshot { notes, tables: tables.iter().map(Described::new).collect(), writers };
     let ours = Manifest::new(source, about, job.part, files);
-    let finished = if overtakes {
-        publisher.overtake(&ours).await?
-    } else {
-        publisher.offer(&ours).await?;
-        publisher.finish().await?
-    };
-    publisher.sweep(&finished).await;
+    let finished = publisher.race(&ours, check_attempt()).await?;
     ensure!(
         finished == ours,
         "{location} already holds part {part} of a snapshot, which another run has written"
     );
     let (rows, tables) = (ours.files.iter().map(|file| file.rows).sum::<u64>(), tables.len());
     Ok(format!("Wrote a snapshot of {rows} rows in {tables} tables to {location} (part {part})."))
+}
+
+/// The part is finished, and others are not. If it is given the same metadata again, then so are they, and would complete
+/// the snapshot with the rows of a later step.
+async fn note_retry(Publisher { folder, part }: &Publisher<'_>, ours: &Claim) -> Result<()> {
+    let earlier = Manifest::<Snapshot>::read_part(folder, &part.manifest_name()).await;
+    if earlier.is_ok_and(|earlier| ours.check(&Claim::of(&earlier)).is_ok()) {
+        folder.create(RETRIED_NAME, Default::default()).await?;
+    }
+    Ok(())
 }
 
 /// In the order of their IDs, which is that of a cut's cursors.
@@ -106,14 +129,13 @@ async fn choose_tables(job: &Job<'_>, names: Option<&[String]>) -> Result<Vec<Ta
 async fn cut_and_draft(
     job: &Job<'_>,
     publisher: &Publisher<'_>,
-    prefix: &str,
     tables: &[Table],
     on_cut: impl FnOnce(),
 ) -> Result<(Vec<Listed>, ShardPositions)> {
     let (map, key, room) = (job.client.map(), embedps_net::random(), Semaphore::new(PARALLEL_REQUESTS));
     let shards = map.shard_ids().filter(|shard| job.part.takes(shard.0 as usize));
     let shards: Vec<(ShardId, Cell<Cursor>)> = shards.map(|shard| (shard, Cursor::START.into())).collect();
-    let positions = RefCell::new(ShardPositions::default());
+    let (positions, prefix) = (RefCell::new(ShardPositions::default()), job.part.own_rows_prefix());
 
     let writing = async {
         let ids = || tables.iter().map(|table| table.id).collect();

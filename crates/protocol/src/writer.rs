@@ -2,6 +2,7 @@
 //!
 //! A writer's *position* in a table is the next batch: the shard has all of its batches to that table below it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use embedps_table::TableId;
@@ -65,6 +66,26 @@ pub struct WriterState {
     pub holder: Option<u64>,
     /// In order of ID. In any other table the position is 0.
     pub positions: Vec<(TableId, u64)>,
+}
+
+impl WriterState {
+    /// What a shard counts for a writer beside its name and positions, in a tree whose nodes are half empty and in the head
+    /// of a checkpoint, which stays in memory too. Every replica must reckon the same.
+    pub const BYTES: usize = 192;
+    /// Likewise.
+    pub const POSITION_BYTES: usize = 36;
+
+    /// What a shard counts for a writer with so many positions.
+    pub fn room_bytes(name: &str, positions: usize) -> usize {
+        Self::BYTES + 2 * name.len() + positions * Self::POSITION_BYTES
+    }
+
+    /// The most that a shard needs to [take these](WriterOp::Raise), of which several may be of one writer.
+    pub fn room_bytes_of(states: &[Self]) -> usize {
+        let names: BTreeSet<_> = states.iter().map(|state| &state.name).collect();
+        let positions: usize = states.iter().map(|state| state.positions.len()).sum();
+        names.iter().map(|name| Self::room_bytes(name, 0)).sum::<usize>() + positions * Self::POSITION_BYTES
+    }
 }
 
 /// A request about writers. It goes through the log, and a late copy of it does no harm.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position,
-    PushTag, Refusal, SessionId, WriterTag,
+    PushTag, Refusal, SessionId, WriterOp, WriterTag,
 };
 use embedps_table::{Cursor, TableChanges, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
@@ -282,6 +282,11 @@ impl Replica {
         cx.rows(self.shard, RowJob::Age(self.state.age_s));
         self.row_work.note_changed_tables();
         self.row_work.note_changed_rows();
+    }
+
+    /// See [`Writers::room_bytes`].
+    pub(crate) fn writer_room_bytes(&self, op: &WriterOp, session_bytes: usize) -> u32 {
+        self.state.writers.room_bytes(op, session_bytes, &self.state.tables)
     }
 
     /// What the replica holds besides its rows and its log.

@@ -12,8 +12,8 @@ use embedps_table::TableSpec;
 use super::Node;
 use crate::asker::{Asker, Route};
 use crate::group::Replica;
+use crate::push::Proposal;
 use crate::push::sessions::opening;
-use crate::push::{Proposal, writers};
 use crate::read::{Pull, Wanted};
 use crate::{ConnectionId, Output, Screened};
 
@@ -135,7 +135,8 @@ impl Node {
                 command(shard, opening(key, self.cx.limits.sessions, self.session_room_bytes()))
             }
             Op::Writers { shard, op } => {
-                let max_bytes = writers::room_bytes(self.session_room_bytes());
+                let Some(replica) = self.replicas.get(&shard) else { return Some(Err(Decline::NotHere)) };
+                let max_bytes = replica.writer_room_bytes(&op, self.session_room_bytes());
                 command(shard, Command::Writers { op: op.into(), max_bytes })
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),

@@ -4,7 +4,7 @@
 //! process that last took a name may push under it, and no answer gives its key away.
 //!
 //! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
-//! So when their room is full, new names are refused.
+//! So when their room is full, new names are refused. What a restore brings is let in beyond that room.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -16,16 +16,14 @@ use embedps_protocol::{
 use embedps_table::{TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
-/// What a writer takes beside its name and positions, in a tree whose nodes are half empty and in the head of a
-/// checkpoint, which stays in memory too. Every replica must reckon the same.
-const WRITER_BYTES: usize = 192;
-const _: () = assert!(2 * size_of::<(Arc<str>, Writer)>() + 48 <= WRITER_BYTES);
-/// Likewise.
-const POSITION_BYTES: usize = 36;
+const _: () = assert!(2 * size_of::<(Arc<str>, Writer)>() + 48 <= WriterState::BYTES);
+const POSITION_BYTES: usize = WriterState::POSITION_BYTES;
 /// Writers may take one part in so many of what the shard's sessions may...
 const SHARE: usize = 4;
 /// ...up to this.
 const MAX_BYTES: usize = 16 << 20;
+/// What a restore may raise them to. That still fits in the head of a checkpoint or a copy.
+const MAX_RESTORED_BYTES: usize = 4 * MAX_BYTES;
 /// A list ends with the writer that takes it beyond this.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -47,18 +45,13 @@ struct Writer {
     positions: Vec<(TableId, u64)>,
 }
 
-/// The room for writers in a shard that has so much for sessions.
-pub(crate) fn room_bytes(session_bytes: usize) -> u32 {
-    (session_bytes / SHARE).min(MAX_BYTES) as u32
-}
-
 impl Writer {
     fn position(&self, table: TableId) -> Option<u64> {
         self.positions.binary_search_by_key(&table, |(table, _)| *table).ok().map(|at| self.positions[at].1)
     }
 
     fn bytes(&self, name: &str) -> usize {
-        WRITER_BYTES + 2 * name.len() + self.positions.len() * POSITION_BYTES
+        WriterState::room_bytes(name, self.positions.len())
     }
 
     fn state(&self, name: &Arc<str>) -> WriterState {
@@ -69,6 +62,38 @@ impl Writer {
 impl Writers {
     pub(crate) fn memory_bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The room that a leader gives all writers with this request, in a shard that has so much for sessions.
+    ///
+    /// A restore has checked the nodes' memory, so what it brings is let in. That does not count against the others until its
+    /// tables are in place, and never if it fails.
+    pub(crate) fn room_bytes(&self, op: &WriterOp, session_bytes: usize, tables: &TableSet) -> u32 {
+        let exempt_bytes = match op {
+            WriterOp::Raise { writers } => self.bytes + WriterState::room_bytes_of(writers),
+            _ => self.unplaced_bytes(tables),
+        };
+        // Names must find a quarter of the room free.
+        ((session_bytes / SHARE).min(MAX_BYTES) + exempt_bytes.div_ceil(3) * 4).min(MAX_RESTORED_BYTES) as u32
+    }
+
+    /// Of the positions in staged tables, and of the names that have no others and were never taken.
+    fn unplaced_bytes(&self, tables: &TableSet) -> usize {
+        // One restore's tables have IDs in a row.
+        let mut staged = tables.tables.iter().filter(|table| table.staged.is_some()).map(|table| table.id);
+        let ends = staged.next().map(|first| (first, staged.next_back().unwrap_or(first)));
+        let bytes = |(name, writer @ Writer { holder, positions, .. }): (&Arc<str>, &Writer)| {
+            let count = ends.map_or(0, |(first, last)| {
+                positions.partition_point(|(id, _)| *id <= last)
+                    - positions.partition_point(|(id, _)| *id < first)
+            });
+            if holder.is_none() && count == positions.len() {
+                writer.bytes(name)
+            } else {
+                count * POSITION_BYTES
+            }
+        };
+        self.by_name.iter().map(bytes).sum()
     }
 
     /// The writers whose names come after this one, without their holders.

@@ -277,6 +277,22 @@ def test_a_part_that_is_run_twice_does_not_stop_one_that_began_with_it(
         assert client.restore(remote) == 1
 
 
+def test_a_process_finishes_a_snapshot_that_it_takes_on_its_way_out(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """A last snapshot is taken in an `atexit` handler, and nobody waits for its handle.
+    The process must wait for the files."""
+    cluster = start_cluster(1, replicas=1)
+    script = "import atexit, embedps\nclient = embedps.connect()\n"
+    script += f"atexit.register(lambda: client.snapshot({str(tmp_path)!r}, 7))"
+    with cluster.connect() as client:
+        table = client.table("t", 64)
+        for ids in np.array_split(np.arange(400_000), 40):
+            count(table, ids).result(PATIENCE_S)
+        done = subprocess.run([sys.executable, "-c", script], env=cluster.environment, capture_output=True)
+        assert not done.stderr and client.restore(tmp_path) == 7
+
+
 def test_parts_of_two_steps_do_not_pass_for_one_snapshot(start_cluster: StartCluster, tmp_path: Path) -> None:
     """Rank 1 dies before it writes its part. A step later both try the same folder again, and rank 0 raises.
     A restore of it must fail or give one step's rows, unless parts without metadata are refused."""

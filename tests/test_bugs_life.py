@@ -5,7 +5,6 @@
 import contextlib
 import re
 import subprocess
-import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -120,21 +119,6 @@ def test_a_snapshot_of_many_tables_is_not_given_up_while_no_row_changes(
 
 
 # Snapshots that are not finished.
-
-
-@pytest.mark.open_bug("A snapshot that is taken in an `atexit` handler is not waited for")
-def test_a_process_finishes_a_snapshot_that_it_takes_on_its_way_out(
-    start_cluster: StartCluster, tmp_path: Path
-) -> None:
-    """A last snapshot is taken in an `atexit` handler, and nobody waits for its handle.
-    The process must wait for the files, or at least not exit in silence without them."""
-    cluster = start_cluster(1, replicas=1)
-    script = "import atexit, embedps\nclient = embedps.connect()\n"
-    script += f"atexit.register(lambda: client.snapshot({str(tmp_path)!r}, 7))"
-    with cluster.connect() as client:
-        fill(client.table("t", 64), 400_000)
-        done = subprocess.run([sys.executable, "-c", script], env=cluster.environment, capture_output=True)
-        assert done.stderr or client.restore(tmp_path) == 7
 
 
 # A restore's check for room.

@@ -8,7 +8,7 @@ import threading
 from collections.abc import Iterable
 from typing import Any
 
-from embedps import _native
+from embedps import _ending, _native
 from embedps._connection import Connection
 from embedps._errors import Error
 from embedps._handles import Handle
@@ -45,10 +45,14 @@ def snapshot(
     except BaseException:
         transfer.cancel()
         raise
-    # The interpreter waits for this thread before it exits.
-    threading.Thread(
-        target=_see_through, args=(transfer, location), name="embedps-snapshot", daemon=False
-    ).start()
+    if _ending.has_begun():
+        # As in an `atexit` handler, where the interpreter has waited for its threads already.
+        _see_through(transfer, location)
+    else:
+        # The interpreter waits for this thread before it exits.
+        threading.Thread(
+            target=_see_through, args=(transfer, location), name="embedps-snapshot", daemon=False
+        ).start()
     return Handle(connection, transfer, lambda: None)
 
 

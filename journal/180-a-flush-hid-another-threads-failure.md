@@ -21,3 +21,6 @@ The last stages autograd's thread on a CPU; none of this has run on a GPU. Plant
 
 **Cost.** A failure can be raised in several threads. At most 1,024 are kept, and beyond that they are merged. Each push makes one
 more call into Python, which was not measured.
+
+**Attacked.** A second reader found that a pass could be taken for the wrong thread's, which is
+[261](261-a-pass-of-the-wrong-thread.md). Threads are known by their objects, so an ID that is used again hides no failure.

@@ -14,3 +14,6 @@ would hang, because the threads of a pool are told to end only afterwards.
 on Python 3.11. Planted: `worker-forgets-client`.
 
 **Cost.** Nothing.
+
+**Attacked.** Pools, executors, a worker that raises and a child of a daemon thread all saved their pushes. The last was taken to be
+ending while it ran: [262](262-a-worker-that-seemed-to-be-ending.md).

@@ -19,3 +19,8 @@ gradient that is not finite and has no number, that ends the matter, as it did b
 
 **Cost.** A push that waits holds up the client's later ones, also those to other shards. A writer whose gradient was not finite
 in the background must `resume`, and push that batch again or give it up.
+
+**Attacked.** Behind a push that waited for a paused or dead node, for room or to set a rate, each call kept its timeout, and `close`
+ended at its own and reported the push. A gradient that is not finite and has no number is raised once, in its own thread, before any
+flush of that thread returns. That is as where `backward()` raises it, and was left so. A failed prefetch was mended only in part:
+[263](263-a-prefetch-that-cannot-deliver.md).

@@ -12,3 +12,6 @@ numbers, the push is refused.
 **Tests.** `test_threads_that_share_a_writer_keep_their_own_batch_numbers`.
 
 **Cost.** A block no longer numbers what other threads push. They get a `ValueError` that says so.
+
+**Attacked.** Tasks and generators of one thread still took each other's numbers ([260](260-tasks-shared-one-batch-number.md)), and so
+could threads with a GPU ([261](261-a-pass-of-the-wrong-thread.md)).

@@ -12,3 +12,5 @@ which fences its process aloud.
 Planted: `look-tells-key`.
 
 **Cost.** The answer has another meaning, so the wire format is of version 8. Logs and checkpoints hold the key as before.
+
+**Attacked.** A second reader found no other answer to a train token that holds the key, by reading.

@@ -14,3 +14,5 @@ that is as hard to guess as the key.
 `zeros-are-a-secret`.
 
 **Cost.** A secret of raw bytes that has one of these must be replaced before an upgrade.
+
+**Attacked.** Every way of making a secret that the documents give makes text, which has neither byte.

@@ -13,3 +13,6 @@ soon as there is one.
 **Tests.** `test_running_nodes_keep_their_certificates_when_a_peer_restarts_with_a_bad_one`. Planted: `certificate-unchecked`.
 
 **Cost.** Nothing.
+
+**Attacked.** With one node restarted on a misnamed certificate, the other two led all shards, and no push took over half a second in
+25 s. `status` named the fault, files of zeros changed nothing, and a sound certificate healed the cluster without a restart.

@@ -176,6 +176,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
 - [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
 - [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
+- [260: Tasks of one thread shared a batch number](260-tasks-shared-one-batch-number.md)
+- [261: A backward pass was taken for another thread's](261-a-pass-of-the-wrong-thread.md)
+- [262: A worker of a daemon thread seemed to be ending](262-a-worker-that-seemed-to-be-ending.md)
+- [263: A prefetch that could not deliver blocked its batch](263-a-prefetch-that-cannot-deliver.md)
 - [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
 - [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
 - [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)

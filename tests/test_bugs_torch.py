@@ -109,25 +109,6 @@ def paused(cluster: Cluster) -> Iterator[None]:
 
 
 @pytest.mark.open_bug(
-    "A prefetch that has failed, or was inherited by a fork, blocks its batch for good", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "prefetch"])
-def test_a_lookup_works_again_when_the_outage_is_over(start_cluster: StartCluster, way: str) -> None:
-    """The pull of `prefetch` times out during an outage, and the batch's lookup raises `ShardUnavailable`.
-    Once the shard serves again, another try of that lookup must get its rows."""
-    cluster = start_cluster(1, shards=1, replicas=1)
-    with cluster.connect() as client:
-        module = Embedding(client.table("t", 1), timeout=2)
-        cluster.nodes[0].pause()
-        for batch in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
-            with pytest.raises(embedps.ShardUnavailable):
-                module(batch)
-            cluster.nodes[0].resume()
-            assert saved(client, module) == 0
-            assert module(batch).item() == 0
-
-
-@pytest.mark.open_bug(
     "A restarted writer is stuck if its `GradScaler` skips the batch that it died in", but=["control"]
 )
 @pytest.mark.parametrize("scale", [1.0, 65536.0], ids=["control", "a first step that overflows"])
@@ -523,29 +504,6 @@ def test_lookups_after_training_are_fresh(client: embedps.Client, counter: Embed
     time.sleep(5 * STALENESS_S)
     with torch.no_grad():
         assert counter.eval()(IDS).item() == -3
-
-
-@pytest.mark.open_bug(
-    "A prefetch that has failed, or was inherited by a fork, blocks its batch for good", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "prefetch"])
-def test_a_child_that_is_forked_in_a_prefetch_loop_can_look_up(start_cluster: StartCluster, way: str) -> None:
-    """A child, such as a `DataLoader`'s worker, is forked while the batch's pull is under way.
-    It is promised to work on as a new worker, so its lookup must return."""
-    cluster = start_cluster(1, shards=1, replicas=1)
-    with cluster.connect() as client:
-        module = Embedding(client.table("t", 1))
-        child = torch.multiprocessing.get_context("fork").Process(target=module, args=[IDS])
-        cluster.nodes[0].pause()
-        for _ in [IDS] if way == "control" else prefetch([IDS], lambda batch: {module: batch}):
-            time.sleep(0.5)
-            child.start()
-            cluster.nodes[0].resume()
-            module(IDS)
-        child.join(40)
-        code = child.exitcode
-        child.kill()
-        assert code == 0, "the child still waits"
 
 
 @pytest.mark.open_bug(

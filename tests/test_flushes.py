@@ -166,6 +166,22 @@ def test_a_worker_says_what_it_could_not_save(
     assert "refused on shards [0]" in run_script(cluster, tmp_path, main).stderr
 
 
+def test_a_worker_that_a_daemon_thread_has_forked_is_not_taken_to_be_ending(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """So a `Pool` replaces its workers. One that is ending waits out no outage in the background."""
+    main = """
+        def fork():
+            context = multiprocessing.get_context("fork")
+            process = context.Process(target=lambda: print(embedps._ending.has_begun()))
+            process.start()
+            process.join()
+        (thread := threading.Thread(target=fork, daemon=True)).start()
+        thread.join()
+    """
+    assert run_script(start_cluster(1, replicas=1), tmp_path, main).stdout == "False\n"
+
+
 @pytest.mark.parametrize("others", ["flush", "close", "resume"])
 @pytest.mark.parametrize("own", ["flush", "close"])
 def test_a_thread_is_told_of_its_failed_push_after_another_has_been(

@@ -1,12 +1,16 @@
 """A push that another thread sends stays its maker's. It keeps its number, and is saved or fails aloud."""
 
 import _thread
+import asyncio
+import gc
 import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from threading import Event
 from typing import Any
 
 import pytest
@@ -23,6 +27,7 @@ import torch
 from torch.optim import SGD
 
 from embedps.torch import Embedding, _link, accumulate, attach, prefetch
+from test_torch import device as device
 from test_torch_background import one_step
 
 IDS = torch.tensor([7])
@@ -63,13 +68,13 @@ def test_a_batch_that_was_never_sent_is_not_passed_over(start_cluster: StartClus
 
 @pytest.mark.parametrize("overlap", [False, True], ids=["control", "overlapping"])
 def test_threads_that_share_a_writer_keep_their_own_batch_numbers(
-    cluster: Cluster, name: str, overlap: bool
+    cluster: Cluster, name: str, device: str, overlap: bool
 ) -> None:
     """Two threads train a table each, in blocks of `client.batch`. The first ends while the second runs.
     After a restart both go on from `resume`, and each batch must count once."""
     for _ in range(2):
         with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-            modules = [Embedding(client.table(f"{name}-{nth}", 1)) for nth in range(2)]
+            modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(2)]
             entered, left = threading.Event(), threading.Event()
 
             def second(client: Any = client, rows: Any = modules[1], events: Any = (entered, left)) -> None:
@@ -101,12 +106,14 @@ def row(module: Embedding) -> float:
 
 
 @pytest.mark.parametrize("way", ["control", "attach", "accumulate"])
-def test_a_batch_whose_backward_is_in_the_block_counts_once(cluster: Cluster, name: str, way: str) -> None:
+def test_a_batch_whose_backward_is_in_the_block_counts_once(
+    cluster: Cluster, name: str, device: str, way: str
+) -> None:
     """`backward()` is inside `client.batch`, and the push comes just after the block. The writer runs twice.
     Each of its three batches must count once, or the first push must be refused."""
     for _ in range(2):
         with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
-            module = Embedding(client.table(name, 1))
+            module = Embedding(client.table(name, 1)).to(device)
             optimizer = SGD(module.parameters(), 1.0)
             if way == "attach":
                 attach(optimizer)
@@ -135,9 +142,9 @@ def test_a_push_to_a_table_that_was_resumed_needs_a_number_from_the_first(
         assert row(module) == 0
 
 
-def test_no_batch_overtakes_one_that_could_not_be_sent(cluster: Cluster, name: str) -> None:
+def test_no_batch_overtakes_one_that_could_not_be_sent(cluster: Cluster, name: str, device: str) -> None:
     with writer(cluster, name) as client:
-        module = Embedding(client.table(name, 1))
+        module = Embedding(client.table(name, 1)).to(device)
         for batch, gradient in enumerate([1, torch.nan]):
             with client.batch(batch):
                 one_step(module, IDS, gradient)
@@ -174,25 +181,29 @@ def test_a_push_that_could_not_be_sent_is_told_to_its_thread_and_to_a_flush(
             client.flush()
 
 
+def elsewhere(job: Callable[..., Any], *arguments: Any) -> Any:
+    """On a thread that Python has not started, while this one waits."""
+    ended: Future[Any] = Future()
+    _thread.start_new_thread(_run, (lambda: job(*arguments), ended))
+    return ended.result(PATIENCE_S)
+
+
 @pytest.fixture
-def passes_end_elsewhere(monkeypatch: pytest.MonkeyPatch) -> None:
-    """As with a GPU: on a thread that Python has not started, while the caller of `backward()` waits."""
-    end = _link._BackwardPass._end
-
-    def end_elsewhere(backward_pass: Any) -> None:
-        ended: Future[None] = Future()
-        _thread.start_new_thread(_run, (lambda: end(backward_pass), ended))
-        ended.result(PATIENCE_S)
-
-    monkeypatch.setattr(_link._BackwardPass, "_end", end_elsewhere)
+def as_on_a_gpu(device: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    """There a pass ends on a thread of autograd's."""
+    if device == "cpu":
+        end = _link._BackwardPass._end
+        monkeypatch.setattr(_link._BackwardPass, "_end", lambda it: elsewhere(end, it))
 
 
-@pytest.mark.usefixtures("passes_end_elsewhere")
+@pytest.mark.usefixtures("as_on_a_gpu")
 @pytest.mark.parametrize("way", ["backward", "prefetch", "lookup-elsewhere"])
-def test_a_refused_push_is_of_the_thread_that_called_backward(start_cluster: StartCluster, way: str) -> None:
+def test_a_refused_push_is_of_the_thread_that_called_backward(
+    start_cluster: StartCluster, device: str, way: str
+) -> None:
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "128MiB"])
     with writer(cluster, "w") as client, ThreadPoolExecutor(1) as pool:
-        module, ids = Embedding(client.table("t", 1024)), torch.arange(8000)
+        module, ids = Embedding(client.table("t", 1024)).to(device), torch.arange(8000)
 
         def look_up() -> Any:
             """The pulls are small, and the one push is too large for the node."""
@@ -205,6 +216,128 @@ def test_a_refused_push_is_of_the_thread_that_called_backward(start_cluster: Sta
         assert isinstance(pool.submit(client.flush, PATIENCE_S).exception(), embedps.PushError)
         with pytest.raises(embedps.PushError, match="batch 5"):
             client.flush()
+
+
+@pytest.mark.usefixtures("as_on_a_gpu")
+@pytest.mark.parametrize("looker", ["own", "other"])
+def test_a_pass_takes_no_number_from_another_thread_that_is_in_backward(
+    cluster: Cluster, name: str, device: str, looker: str
+) -> None:
+    """Not even if that one has made its lookups, as where a pool's threads take whatever comes next."""
+    with writer(cluster, name) as client, ThreadPoolExecutor(1) as other:
+        module, is_inside, is_over = Embedding(client.table(name, 1)).to(device), Event(), Event()
+        loss = module(IDS) if looker == "own" else other.submit(module, IDS).result()
+
+        def wait(_: object) -> None:
+            is_inside.set()
+            is_over.wait(PATIENCE_S)
+
+        def stay_in_backward() -> None:
+            dense = torch.ones(1, requires_grad=True)
+            dense.register_hook(wait)
+            with client.batch(9):
+                dense.sum().backward()
+
+        other.submit(stay_in_backward)
+        try:
+            assert is_inside.wait(PATIENCE_S)
+            with client.batch(3):
+                loss.backward()
+        finally:
+            is_over.set()
+        assert client.resume(module.table) == 4, "it has another's number"
+
+
+def test_a_pass_within_a_pass_has_the_number_of_the_outer(cluster: Cluster, name: str, device: str) -> None:
+    """A reentrant checkpoint looks up and calls `backward()` on a thread of autograd's, if there is a GPU or
+    it lies over 60 deep. That takes a process of its own, whose children can then run no pass."""
+    script = f"""if True:
+        import _thread, queue, torch, embedps, embedps.torch
+        from torch.utils.checkpoint import checkpoint
+        client = embedps.connect({cluster.address!r}, {PATIENCE_S}, writer={name!r})
+        module, errors = embedps.torch.Embedding(client.table({name!r}, 1)).to({device!r}), queue.Queue()
+
+        def nest(dense, depth):
+            if depth == 0:
+                return dense * module(torch.tensor([7]))
+            return checkpoint(nest, dense, depth - 1, use_reentrant=True)
+
+        def train(batch):
+            try:
+                with client.batch(batch):
+                    dense = torch.ones(1, device={device!r}, requires_grad=True)
+                    nest(dense, {70 if device == "cpu" else 1}).backward()
+            except Exception as error:
+                return errors.put(error)
+            errors.put(None)
+
+        train(3)
+        print(errors.get(), client.resume(module.table))
+        _thread.start_new_thread(train, (5,))
+        print(errors.get(), client.resume(module.table))
+    """
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.stdout.splitlines() == ["None 4", "None 6"], done.stderr
+
+
+@pytest.mark.usefixtures("as_on_a_gpu")
+def test_no_collection_begins_while_the_threads_are_listed(
+    client: embedps.Client, name: str, device: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Before 3.11.9, Python would hang for good if another thread began or ended during it."""
+    could_collect, list_frames = [], sys._current_frames
+    monkeypatch.setattr(sys, "_current_frames", lambda: could_collect.append(gc.isenabled()) or list_frames())  # type: ignore[func-returns-value]
+    Embedding(client.table(name, 1)).to(device)(IDS).backward()
+    assert not any(could_collect) and gc.isenabled()
+
+
+@pytest.mark.parametrize("ends", ["by-itself", "as_on_a_gpu"])
+def test_tasks_that_share_a_thread_keep_their_own_batch_numbers(
+    cluster: Cluster, name: str, device: str, ends: str, request: pytest.FixtureRequest
+) -> None:
+    """Two tasks of asyncio wait in their blocks, and a third has none."""
+    if ends == "as_on_a_gpu":
+        request.getfixturevalue(ends)
+    with writer(cluster, name) as client:
+        modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(3)]
+
+        async def train(module: Embedding, batch: int) -> None:
+            with client.batch(batch):
+                for _ in range(2):
+                    await asyncio.sleep(0)
+                module(IDS).backward()
+
+        async def forget_the_block() -> None:
+            with pytest.raises(ValueError, match="without a number"):
+                modules[2](IDS).backward()
+
+        async def train_all() -> None:
+            await asyncio.gather(train(modules[0], 3), train(modules[1], 9), forget_the_block())
+
+        asyncio.run(train_all())
+        assert [client.resume(module.table) for module in modules] == [4, 10, 0], "it has another's number"
+
+
+def test_blocks_may_be_nested_and_those_that_take_turns_are_refused(
+    cluster: Cluster, name: str, device: str
+) -> None:
+    with writer(cluster, name) as client:
+        modules = [Embedding(client.table(f"{name}-{nth}", 1)).to(device) for nth in range(3)]
+
+        def train(module: Embedding, batch: int) -> Iterator[None]:
+            with client.batch(batch):
+                yield
+                module(IDS).backward()
+
+        with client.batch(1):
+            list(train(modules[0], 3))
+            modules[1](IDS).backward()
+        first, second = train(modules[2], 5), train(modules[1], 7)
+        next(first), next(second)
+        with pytest.raises(ValueError, match="any of several"):
+            list(first)
+        list(second)
+        assert [client.resume(module.table) for module in modules] == [4, 8, 0]
 
 
 def test_a_push_waits_out_an_outage_while_later_calls_keep_their_timeouts(

@@ -1,22 +1,44 @@
 """Which number a push of `embedps.torch` gets. Once a client numbers them, none goes without."""
 
+import asyncio
+import contextlib
 import os
+import sys
 import threading
+import traceback
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import contextmanager
 from threading import Thread
+
+# The modules whose frames lie between a `with` statement and its block.
+_ON_THE_WAY = ("contextlib", "embedps._client", __name__)
+
+
+class _Block:
+    """It belongs to the thread that enters it, and there to the task of asyncio, if one runs."""
+
+    def __init__(self, number: int | None, others: Iterable["_Block"]) -> None:
+        self.number, self._thread, self._task = number, threading.current_thread(), None
+        with contextlib.suppress(RuntimeError):
+            self._task = asyncio.current_task()
+        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
+        self._frame = next(it for it in frames if it.f_globals.get("__name__") not in _ON_THE_WAY)
+        # Those that it is nested in, unlike those of generators that take turns with it.
+        self.outer = [other for other in others if other._frame in frames]
+
+    def is_for(self, thread: Thread) -> bool:
+        task = self._task
+        return thread is self._thread and (task is None or asyncio.current_task(task.get_loop()) is task)
 
 
 class Batches:
-    """The blocks of `Client.batch`. Each thread has its own."""
+    """The blocks of `Client.batch`."""
 
     def __init__(self) -> None:
         # How often the client has resumed, and which tables.
         self.resumes = 0
         self._resumed: set[str] = set()
         self._has_had_block = False
-        # Those that are open, the outermost first.
-        self._blocks: dict[object, tuple[Thread, int | None]] = {}
+        self._open: set[_Block] = set()
         # A forked child is no writer.
         self._process = os.getpid()
 
@@ -24,30 +46,34 @@ class Batches:
         self.resumes += 1
         self._resumed.update(tables)
 
-    @contextmanager
+    @contextlib.contextmanager
     def block(self, number: int | None) -> Iterator[None]:
         self._has_had_block = True
-        self._blocks[key := object()] = threading.current_thread(), number
+        self._open.add(block := _Block(number, self._open.copy()))
         try:
             yield
         finally:
-            del self._blocks[key]
+            self._open.remove(block)
 
     def number(self, threads: Collection[Thread], tables: Iterable[str]) -> int | None:
         """For a push to these tables, which one of these threads makes."""
-        innermost = dict(self._blocks.copy().values())
-        numbers = {innermost.get(thread) for thread in threads}
+        numbers = {number for thread in threads for number in self._innermost(thread)}
         if len(numbers) > 1:
             raise ValueError(
-                "nothing was pushed, because several threads are in backward() and the batch could be any "
-                "one's; have each thread run the backward() of its own lookups"
+                "nothing was pushed, because it could be any of several batches; leave one block of "
+                "client.batch before another generator or coroutine enters one, and give threads that are "
+                "in backward() at once graphs of their own, with no lookup in a reentrant checkpoint"
             )
         number = numbers.pop()
         is_due = self._has_had_block or not self._resumed.isdisjoint(tables)
         if number is None and is_due and self._process == os.getpid():
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "
-                "put `with client.batch(n):` around what pushes, in the thread that calls it: backward(), "
-                "an attached optimizer's step(), or the whole block of accumulate"
+                "put `with client.batch(n):` around what pushes, in the thread and task that call it: "
+                "backward(), an attached optimizer's step(), or the whole block of accumulate"
             )
         return number
+
+    def _innermost(self, thread: Thread) -> set[int | None]:
+        blocks = {block for block in self._open.copy() if block.is_for(thread)}
+        return {block.number for block in blocks.difference(*(block.outer for block in blocks))} or {None}

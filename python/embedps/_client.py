@@ -228,7 +228,8 @@ class Client:
         """Gives this number to what `embedps.torch` pushes through this client for this thread, in the block.
 
         That is the push of `backward()`, of an attached optimizer's `step()`, or at the end of `accumulate`.
-        A table can take one push in the block. Calls of `push` are not affected.
+        A table can take one push in the block. Calls of `push` are not affected. With asyncio, the block is
+        for the task that enters it.
 
         From the first block on, such a push outside a block raises `ValueError` and sends nothing. So does
         one to a table that was given to `resume`.

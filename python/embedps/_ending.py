@@ -38,9 +38,14 @@ def has_begun() -> bool:
 
 def _users() -> list[threading.Thread]:
     """The threads that keep the process alive, apart from the package's."""
-    others = (it for it in threading.enumerate() if not (it.daemon or isinstance(it, OwnThread)))
-    # The main thread stays listed. One that was made before a fork never counts as alive after it.
-    return [it for it in others if (it.is_alive() if it is threading.main_thread() else it.ident is not None)]
+    main = threading.main_thread()
+    # In a child of a daemon thread, the main one is a daemon too. It stays listed when it has ended.
+    users = [main] if main.is_alive() else []
+    others = (
+        it for it in threading.enumerate() if not (it is main or it.daemon or isinstance(it, OwnThread))
+    )
+    # One that was made before a fork never counts as alive after it.
+    return users + [it for it in others if it.ident is not None]
 
 
 def _arm(_: object = None) -> None:

@@ -67,6 +67,20 @@ BUGS = [
         PythonTest(FLUSHES, "test_a_batch_whose_backward_is_in_the_block_counts_once", r"\(-6.0, 0\)"),
     ),
     Bug(
+        "number-of-another-task",
+        "A block of `client.batch` numbers the pushes of all tasks of its thread.",
+        [Edit("python/embedps/_batches.py", "self._task = asyncio.current_task()", "pass")],
+        PythonTest(FLUSHES, "test_tasks_that_share_a_thread_keep_their_own_batch_numbers", "any of several"),
+    ),
+    Bug(
+        "number-of-another-thread",
+        "A pass that ends on a thread of autograd's is taken for that of another thread in `backward()`.",
+        [Edit("python/embedps/torch/_makers.py", "if _reaches(calls", "if not _reaches(calls")],
+        PythonTest(
+            FLUSHES, "test_a_pass_takes_no_number_from_another_thread_that_is_in_backward", "another's number"
+        ),
+    ),
+    Bug(
         "unsent-batch-passed",
         "A client forgets the number of a batch that it could not send from the background.",
         [Edit(PUSHING, "give_up(keys, batch,", "give_up(keys, None,")],

@@ -9,7 +9,6 @@ import warnings
 import weakref
 from collections import defaultdict
 from collections.abc import Iterable, MutableMapping, Sequence
-from threading import Thread, current_thread
 from typing import Any, ClassVar, NoReturn
 
 import torch
@@ -17,7 +16,6 @@ from torch import Tensor
 
 from embedps._arguments import as_seconds
 from embedps._callers import on_behalf_of
-from embedps._errors import ShardUnavailable
 from embedps._table import Table
 from embedps.torch import _makers
 from embedps.torch._devices import Download, adopt, has_streams, stream_of
@@ -73,13 +71,8 @@ class Link:
 
     def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
         ids = Download([lookup.ids for lookup in lookups]).wait()
-        if self.prefetched is not None:
-            try:
-                early = self.prefetched.find(lookups, ids)
-            except ShardUnavailable:
-                # So that a lookup that is tried again pulls anew.
-                self.prefetched = None
-                raise
+        if self.prefetched is not None and self.prefetched.is_of_use():
+            early = self.prefetched.find(lookups, ids)
             missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
             if not missed:
                 return [each for each in early if each is not None]
@@ -125,14 +118,14 @@ class _Rows(torch.autograd.Function):
     ) -> tuple[Tensor, ...]:
         context.set_materialize_grads(False)
         context.stand_in, context.link, context.scale = stand_in, link, link.scale()
-        context.was_prefetched, context.thread = link.prefetched is not None, current_thread()
+        context.was_prefetched = link.prefetched is not None
         context.keys = [(lookup.table, each.ids) for lookup, each in zip(lookups, found, strict=True)]
         return tuple(each.rows.detach() for each in found)
 
     @staticmethod
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
         link, backward_pass = context.link, _BackwardPass.current()
-        backward_pass.looked_up.add(context.thread)
+        backward_pass.node = context
         if link.held is not None:
             link.held.before_pass(context.stand_in.grad)
         for (table, ids), grad in zip(context.keys, grads, strict=True):
@@ -152,7 +145,8 @@ class _BackwardPass:
     def __init__(self) -> None:
         self._computed: dict[Link, list[tuple[Gradient, torch.cuda.Stream | None]]] = defaultdict(list)
         self._reached: dict[Link, Tensor] = {}
-        self.looked_up: set[Thread] = set()
+        # Any of its graph's.
+        self.node: object = None
 
     @classmethod
     def current(cls) -> "_BackwardPass":
@@ -196,5 +190,5 @@ class _BackwardPass:
         for link, stand_in in due.items():
             link.habits.on_push(stand_in.grad)
         if due:
-            with on_behalf_of(_makers.of_backward_pass(self.looked_up)):
+            with on_behalf_of(_makers.of_backward_pass(self.node)):
                 push(gradient for link in due for gradient in self._take(link))

@@ -1,26 +1,60 @@
 """Which thread has called `backward()`. PyTorch does not say, and with a GPU the pass ends on another."""
 
+import gc
 import sys
 import threading
 import traceback
 from threading import Thread
+from types import FrameType
+from typing import Any
 
 import torch
 
 _BACKWARD = torch.autograd.backward.__code__
 
 
-def of_backward_pass(looked_up: set[Thread]) -> set[Thread]:
-    """Given the threads that made its lookups. It returns several only if it cannot tell them apart."""
+def of_backward_pass(node: object) -> set[Thread]:
+    """Given a node of the pass's graph. It returns several only if it cannot tell them apart."""
     own = threading.current_thread()
     # Python has no other word for a thread that it did not start.
     if not isinstance(own, threading._DummyThread):
         return {own}
-    frames = sys._current_frames()
-    stacks = {
-        it: traceback.walk_stack(frames[it.ident]) for it in threading.enumerate() if it.ident in frames
-    }
-    waiting = {it for it, stack in stacks.items() if any(frame.f_code is _BACKWARD for frame, _ in stack)}
-    # They include this one, which would keep a step's tensors alive until the next collection.
-    del frames, stacks
-    return waiting & looked_up or waiting or looked_up
+    waiting = {ident: calls for ident, top in _tops().items() if (calls := _calls_of_backward(top))}
+    if len(waiting) > 1:
+        # None has the node if it was made during the pass, as by a reentrant checkpoint.
+        waiting = {ident: calls for ident, calls in waiting.items() if _reaches(calls, node)} or waiting
+    threads = {it.ident: it for it in threading.enumerate()}
+    return {threads.get(ident, own) for ident in waiting} or {own}
+
+
+def _tops() -> dict[int, FrameType]:
+    # Before Python 3.11.9, a collection in this call can hang the process.
+    could_collect = gc.isenabled()
+    gc.disable()
+    try:
+        return sys._current_frames()
+    finally:
+        if could_collect:
+            gc.enable()
+
+
+def _calls_of_backward(top: FrameType) -> list[FrameType]:
+    """A thread of autograd's own has none that count, since it makes them for another's pass."""
+    stack = [frame for frame, _ in traceback.walk_stack(top)]
+    if stack[-1].f_globals.get("__name__") == torch.autograd.function.__name__:
+        return []
+    return [frame for frame in stack if frame.f_code is _BACKWARD]
+
+
+def _reaches(calls: list[FrameType], node: object) -> bool:
+    # A call that has yet to make a tuple of them has not begun its pass.
+    roots = [it for call in calls if type(given := call.f_locals.get("tensors")) is tuple for it in given]
+    ahead: list[Any] = [getattr(root, "grad_fn", None) or getattr(root, "node", None) for root in roots]
+    seen = {None}
+    while ahead:
+        if (reached := ahead.pop()) is node:
+            return True
+        if reached not in seen:
+            seen.add(reached)
+            ahead += (following for following, _ in reached.next_functions)
+    return False

@@ -4,6 +4,7 @@ The client finds the distinct IDs anyway, to ask for each once, so nothing here 
 stay in the form in which they crossed the network until they are on the device.
 """
 
+import os
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -105,7 +106,7 @@ class Prefetched:
     """One client's rows for a batch. Another thread brings them all the way to their devices."""
 
     def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
-        self._background = connection.background
+        self._background, self._process = connection.background, os.getpid()
         download = Download([lookup.ids for lookup in lookups])
 
         def job() -> dict[Table, list[_Answer]]:
@@ -116,6 +117,10 @@ class Prefetched:
             return answers
 
         self._pull = self._background.pull(job, timeout)
+
+    def is_of_use(self) -> bool:
+        """A forked child lacks the thread that pulls, and a lookup may succeed where that has failed."""
+        return self._process == os.getpid() and not (self._pull.done() and self._pull.exception())
 
     def find(self, lookups: Sequence[Lookup], ids: Sequence[SignedIds]) -> list[Found | None]:
         """Gives nothing for a lookup unless all its IDs were prefetched."""

@@ -26,6 +26,8 @@ These stories assumed the bug, and were changed:
 - `a_sole_voter_holds_pushes_back_until_it_has_company` requires that none is saved before.
 - `rebooted_disks_from_a_forgotten_recover_do_no_harm` needs workers with claims from the forgotten history, which halt the next one. Two voters
   give none any more, so the shard rightly served. That history now grows to three voters, and the third is wiped.
+- `two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody` took for granted that the catalog gets its fourth voter no later than the shard.
+  In about one seed of fifty it does not, two of its three voters reboot together, and it rightly refuses. The story then runs `recover` for it.
 
 **Cost.** After `recover`, pushes wait for the first copy, or the first two of five: about 2 s for 0.5 GB, and at least 25 s for each 10 GB that a node
 receives. They wait for a machine if too few are left. Three voters of five save nothing while one is down. One new decline, and one changed answer.

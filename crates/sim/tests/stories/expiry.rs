@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embedps_protocol::{Answer, Claims, Op, PushTag, Refusal, SessionId};
-use embedps_sim::{DiskHealth, World};
+use embedps_sim::{DiskHealth, Host, World};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
 use crate::{SHARD, cast, tell};
@@ -142,6 +142,8 @@ fn a_row_outlives_the_wait_for_a_second_replica() {
         |plan| plan.settings.shards = 1,
         |world| {
             let (pusher, [_, followers @ ..]) = (Pusher::new(world), cast(world));
+            // The workers' pushes would hold up the age by themselves.
+            world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2].map(Host::Node), true, None);
             followers.into_iter().for_each(|node| world.wipe(node));
             world.expect_refusal();
             world.recover();

@@ -144,8 +144,18 @@ fn two_stale_marks_of_five_from_just_before_the_fourth_voter_elect_nobody() {
         world.start(3);
         assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 4));
         world.set_disk(leader, DiskHealth::Hung);
+        // The catalog grows at the same time, and may be a tick behind. Then two of its three voters reboot together.
+        let is_catalog_behind = world.voters(ShardId::CATALOG).len() == 3;
         let second = world.move_away(leader);
         world.set_disk(leader, DiskHealth::Sound);
+        if is_catalog_behind {
+            [leader, follower].into_iter().for_each(|node| world.start(node));
+            world.run_for(ms(5000));
+            if world.leader(ShardId::CATALOG).is_none() {
+                world.expect_refusal_of(ShardId::CATALOG);
+                world.recover_without_loss();
+            }
+        }
         grow_to_five(world);
 
         world.isolate(&[leader, follower]);

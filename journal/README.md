@@ -194,3 +194,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [241: One of several parts, killed while it renamed its files, kept the folder for good](241-a-killed-part-kept-its-folder.md)
 - [242: A second attempt with the same metadata finished the first](242-a-second-attempt-with-the-same-metadata.md)
 - [243: A snapshot in an `atexit` handler was not waited for](243-a-snapshot-on-the-way-out.md)
+- [215: A client that was closed during the interpreter's last steps raised `ImportError`](215-closing-while-modules-are-torn-down.md)

@@ -200,3 +200,22 @@ def test_a_thread_is_told_of_its_failed_push_after_another_has_been(
         with pytest.raises(embedps.PushError, match=r"refused on shards \[0\]"):
             getattr(client, own)()
         client.flush()
+
+
+def test_a_client_that_is_closed_while_the_modules_are_torn_down_raises_no_false_alarm(
+    cluster: Cluster, name: str
+) -> None:
+    """By then nothing can be imported."""
+    script = f"""
+        import numpy as np, embedps
+        class Job:
+            def __del__(self):
+                self.client.close()
+                print("closed")
+        job = Job()
+        job.client = embedps.connect()
+        job.client.table("{name}", 1).push([7], np.ones((1, 1), np.float32))
+    """
+    command = [sys.executable, "-c", textwrap.dedent(script)]
+    done = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "closed\n", "")

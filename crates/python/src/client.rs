@@ -54,6 +54,7 @@ impl Client {
 impl Client {
     #[new]
     fn new(py: Python, addresses: Vec<String>, timeout: f64, max_unacknowledged: usize) -> PyResult<Self> {
+        crate::callers::current(py)?;
         let mut config = Config::new(addresses.iter().map(|text| text.as_str().into()).collect());
         config.limits.max_unacknowledged = max_unacknowledged;
         Self::connect(py, config, timeout)

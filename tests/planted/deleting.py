@@ -1,6 +1,6 @@
 """Data that is deleted though it may be the last copy."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 TESTS = "tests/test_deleting.py"
 
@@ -22,5 +22,11 @@ BUGS = [
         "`init` takes a node that has lost its log for an empty one.",
         [Edit(f"{REPLICA}/node/init.rs", "with_checkpoints(&self.cx).first()", "@.filter(|_| false)")],
         PythonTest(TESTS, "test_init_refuses_a_node_that_has_checkpoints_and_no_map", "has overwritten"),
+    ),
+    Bug(
+        "damaged-entry-costs-the-rows",
+        "A replica drops its sound rows because it cannot read an old entry for another.",
+        [Edit(f"{GROUP}/journal.rs", "Err(Damaged) if ", "@false && ")],
+        story("damage", "a_damaged_entry_does_not_cost_the_rows_that_have_it", "given up|does not catch up"),
     ),
 ]

@@ -65,8 +65,8 @@ impl Replica {
     pub(super) fn secure(&mut self, cx: &mut Context) -> bool {
         let secured =
             (!self.durable && self.meta.members.is_voter(self.meta.id)) || self.checkpoints.covered() > 0;
-        if !secured && !self.is_checkpointing() && !self.checkpoints.is_backing_off(cx.now) {
-            self.begin_checkpoint(cx, false);
+        if !secured {
+            self.begin_urgent_checkpoint(cx);
         }
         secured
     }
@@ -75,6 +75,13 @@ impl Replica {
     pub(super) fn hurry_checkpoint(&mut self, cx: &mut Context) {
         if !self.checkpoints.is_hurrying_from(self.applied) && !self.checkpoints.is_backing_off(cx.now) {
             self.disown_checkpoints(cx);
+            self.begin_checkpoint(cx, false);
+        }
+    }
+
+    /// Unless one is under way.
+    pub(super) fn begin_urgent_checkpoint(&mut self, cx: &mut Context) {
+        if !self.is_checkpointing() && !self.checkpoints.is_backing_off(cx.now) {
             self.begin_checkpoint(cx, false);
         }
     }

@@ -30,11 +30,11 @@ impl GivenUp {
     }
 
     /// The shards that this node should hold, and whose log or checkpoint may be readable at the next start.
-    pub(crate) fn unreadable(&self, cx: &Context) -> Vec<ShardId> {
+    pub(crate) fn unreadable(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
         let is_member = |shard| {
             cx.placement(shard).is_some_and(|it| it.members.members().any(|member| member.node == cx.address))
         };
-        self.unreadable.iter().copied().filter(|it| self.records.contains_key(it) || is_member(*it)).collect()
+        self.unreadable.iter().copied().filter(move |it| self.records.contains_key(it) || is_member(*it))
     }
 
     /// The shard's record is being cleared. Returns whether that is one of these.

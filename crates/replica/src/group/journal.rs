@@ -171,6 +171,7 @@ impl Replica {
     pub(super) fn read_back_wanted(&mut self, cx: &mut Context) {
         if let Some(from) = self.log().wanted.take()
             && !self.journal.is_reading()
+            && self.damage_on_disk().is_none()
             && from > self.log().base().index
         {
             self.read_back(cx, from, cx.queue_bound(cx.limits.replication_bytes / 2 * self.windows(cx)));
@@ -198,8 +199,31 @@ impl Replica {
                     cx.cover("entries read back from the disk");
                     self.engine.log_mut().add_read_back(entries);
                 }
+                // The rows have that entry, and may be its last copy.
+                Err(Damaged) if matches!(self.stage, Stage::Whole | Stage::Joined { .. }) => {
+                    tracing::warn!(shard = %self.shard, "writing a checkpoint in place of a damaged part of the log");
+                    cx.cover("damaged entry replaced by a checkpoint");
+                    self.journal.note_damage(self.log().cached_from() - 1);
+                    if self.is_checkpointing() {
+                        self.disown_checkpoints(cx);
+                    }
+                }
                 Err(Damaged) => self.give_up(cx, "an entry of its log is damaged"),
             }
+        }
+    }
+
+    /// The index through which the disk must give up its entries to be rid of a damaged one.
+    fn damage_on_disk(&self) -> Option<u64> {
+        Some(self.journal.damaged_through()).filter(|through| *through > self.base_on_disk())
+    }
+
+    /// Drops the entries up to a damaged one, as soon as a checkpoint covers them. Whoever lacks them then takes a copy.
+    pub(super) fn outgrow_damage(&mut self, cx: &mut Context) {
+        match self.damage_on_disk().filter(|_| self.is_established()) {
+            Some(through) if self.checkpoints.covered() >= through => self.trim_disk(cx, through),
+            Some(_) => self.begin_urgent_checkpoint(cx),
+            None => {}
         }
     }
 

@@ -316,6 +316,7 @@ impl Replica {
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
         self.serve_fetches(cx);
+        self.outgrow_damage(cx);
         self.continue_checkpoint(cx);
         self.read_back_wanted(cx);
     }

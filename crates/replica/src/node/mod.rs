@@ -483,7 +483,11 @@ impl Node {
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
-            unreadable: cx.given_up.unreadable(cx),
+            unreadable: cx
+                .given_up
+                .unreadable(cx)
+                .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
+                .collect(),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

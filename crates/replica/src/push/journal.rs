@@ -31,6 +31,8 @@ pub(crate) struct Journal {
     reading: Option<Ticket>,
     /// The disk has given up the entries to here. Those that the log still has are all in memory.
     trimmed: u64,
+    /// Some entry up to here could not be read back.
+    damaged_through: u64,
 }
 
 impl Journal {
@@ -145,6 +147,14 @@ impl Journal {
     /// All entries are about to be written again.
     pub(crate) fn forget_offsets(&mut self) {
         self.offsets.clear();
+    }
+
+    pub(crate) fn note_damage(&mut self, through: u64) {
+        self.damaged_through = through;
+    }
+
+    pub(crate) fn damaged_through(&self) -> u64 {
+        self.damaged_through
     }
 
     pub(crate) fn trimmed(&self) -> u64 {

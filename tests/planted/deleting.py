@@ -2,6 +2,7 @@
 
 from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
+MAPS = f"{REPLICA}/node/maps.rs"
 TESTS = "tests/test_deleting.py"
 
 BUGS = [
@@ -28,5 +29,11 @@ BUGS = [
         "A replica drops its sound rows because it cannot read an old entry for another.",
         [Edit(f"{GROUP}/journal.rs", "Err(Damaged) if ", "@false && ")],
         story("damage", "a_damaged_entry_does_not_cost_the_rows_that_have_it", "given up|does not catch up"),
+    ),
+    Bug(
+        "rival-checkpoint-deleted",
+        "A checkpoint is deleted for a history that has never heard of its own.",
+        [Edit(MAPS, "!is_rival(**shard)", "@ || true")],
+        RustTest(MAPS, "a_checkpoint_of_a_history_that_the_group_does_not_know_is_kept", "wrong checkpoint"),
     ),
 ]

@@ -173,9 +173,72 @@ impl Node {
                     && nodes.all(|node| *node != self.cx.address)
             })
         };
+        // No operator has accepted the loss of a history that the group does not know of.
+        let is_rival = |shard: ShardId| {
+            let relic_and_group = self.relic(shard).zip(map.placement(shard));
+            relic_and_group.is_some_and(|(relic, it)| !it.members.history.includes(relic.history.id))
+        };
         let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
+        let relics = relics.filter(|(shard, _)| !is_rival(**shard));
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
         useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{
+        ClusterId, Durability, History, HistoryId, Lineage, Member, Membership, Position, ReplicaId, Settings,
+    };
+
+    use super::*;
+    use crate::disk::{CheckpointHead, Found};
+    use crate::{Config, Limits};
+
+    #[test]
+    fn a_checkpoint_of_a_history_that_the_group_does_not_know_is_kept() {
+        let members = |id, above, earlier: &[u64]| {
+            let history = History::after(HistoryId(id), above, earlier.iter().copied().map(HistoryId));
+            let voters = vec![Member { id: ReplicaId(id), node: "b".into() }];
+            Membership { index: history.first_index, history, voters, ..Membership::default() }
+        };
+        let ours = members(1, 10, &[0]);
+        let head = CheckpointHead {
+            replica: ReplicaId(1),
+            position: Position { index: ours.index + 5, ..Position::default() },
+            state: postcard::to_stdvec(&(ours, Lineage::default(), 5u64)).unwrap().into(),
+            cluster: None,
+        };
+        for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
+            let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };
+            let map = ClusterMap {
+                cluster: ClusterId(1),
+                version: 1,
+                lineage: Lineage::default(),
+                seed: 0,
+                settings: Settings {
+                    shards: 1,
+                    replicas: 1,
+                    durability: Durability::Memory,
+                    grace: Default::default(),
+                },
+                repairs_paused: false,
+                nodes: Default::default(),
+                shards: vec![placement.clone()],
+                catalog: placement,
+                tables: Default::default(),
+            };
+            let config = Config {
+                address: "a".into(),
+                zone: String::new(),
+                join: Vec::new(),
+                limits: Limits::default(),
+            };
+            let found = Found { checkpoints: [(ShardId(0), head.clone())].into(), ..Found::default() };
+            let mut node = Node::new(config, found, 1, Time::default());
+            node.adopt_map(map.into());
+            assert_eq!(node.report(Time::default()).relics.len(), relics, "the wrong checkpoint is kept");
+        }
     }
 }

@@ -244,5 +244,5 @@ def test_init_refuses_a_node_that_has_checkpoints_and_no_map(start_cluster: Star
     cluster = lose_the_log(start_cluster)
     (cluster.nodes[0].data / "checkpoints" / "catalog.checkpoint").unlink()
     cluster.start()
-    refused = cluster.run("init", "--nodes", "1", "--replicas", "1", check=False)
-    assert refused.returncode and "holds checkpoints" in refused.stderr, "init has overwritten them"
+    refused = cluster.run("init", "--nodes", "1", "--replicas", "1", "--timeout", "20", check=False)
+    assert refused.returncode and "holds checkpoints" in refused.stderr, "init takes it for an empty node"

@@ -22,7 +22,7 @@ BUGS = [
         "init-over-checkpoints",
         "`init` takes a node that has lost its log for an empty one.",
         [Edit(f"{REPLICA}/node/init.rs", "with_checkpoints(&self.cx).first()", "@.filter(|_| false)")],
-        PythonTest(TESTS, "test_init_refuses_a_node_that_has_checkpoints_and_no_map", "has overwritten"),
+        PythonTest(TESTS, "test_init_refuses_a_node_that_has_checkpoints_and_no_map", "for an empty node"),
     ),
     Bug(
         "damaged-entry-costs-the-rows",

@@ -360,6 +360,7 @@ impl ClusterMap {
                     self.tables.tables.push(Table::new(id, name.clone(), *spec));
                 }
             }
+            // An owner has named this very table. IDs are not used again, so a late request drops no other.
             Change::DropTable(id) => {
                 if self.tables.get(*id).is_some() {
                     self.tables.version = self.tables.version.saturating_add(1);

@@ -65,8 +65,10 @@ impl RestoreStep {
                         set.tables[at] = Table { origin, staged: None, version: set.version, ..new.clone() };
                     }
                 }
+                // The restore was ordered to replace these, and has seen every shard save the rows of the new ones.
                 set.tables.retain(|table| !replaced.contains(&table.id));
             }
+            // A staged table has only rows from the snapshot, and its restore has reported no success.
             Self::Abandon { key } if set.staged_by(key).next().is_some() => {
                 set.version = set.version.saturating_add(1);
                 set.tables.retain(|table| table.staged != Some(key));

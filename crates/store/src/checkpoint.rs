@@ -86,7 +86,7 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Deletes the drafts, and reads the heads of the others.
+    /// Deletes the drafts, on which nobody has relied, and reads the heads of the others. One that cannot be read stays.
     pub(crate) fn open(disk: &Disk, data: &Path) -> Result<(Self, BTreeMap<ShardId, CheckpointHead>)> {
         let folder = data.join("checkpoints");
         disk.create_folder(&folder)?;

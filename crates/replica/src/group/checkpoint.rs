@@ -105,6 +105,8 @@ impl Replica {
                 let max_bytes = cx.limits.piece_bytes;
                 cx.rows(self.shard, RowJob::Cut { ticket, from, stamp: self.applied, max_bytes });
             }
+            // It replaces the one before. That is this replica's older one, or was left by a replica whose place a
+            // majority or the operator has given to this one.
             Some(CheckpointStep::Finish { ticket }) => {
                 cx.checkpoint(self.shard, CheckpointOp::Finish { ticket })
             }

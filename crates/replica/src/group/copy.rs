@@ -27,7 +27,8 @@ impl Replica {
     /// Drops the log and the rows, to copy them anew from `committed` or later.
     ///
     /// A voter may do so because its log lacks that committed entry: a majority without it hold the entry,
-    /// and so everything before it.
+    /// and so everything before it. A new member may, because a majority has committed that it is one. The checkpoint
+    /// stays until that of the whole copy replaces it.
     pub(super) fn hollow_out(&mut self, cx: &mut Context, committed: Position) {
         tracing::info!(shard = %self.shard, "copying the shard from another replica");
         self.leave_group(cx);

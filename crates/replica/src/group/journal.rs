@@ -30,7 +30,7 @@ impl Replica {
         cx.is_synced(self.journal.last_meta_write())
     }
 
-    /// Adds the entry to the log, in place of any from its index on.
+    /// Adds the entry to the log, in place of any from its index on. Those are uncommitted, since a later leader lacks them.
     pub(super) fn append(&mut self, cx: &mut Context, entry: Entry) {
         let index = entry.position.index;
         cx.links.count_logged(entry.cost_bytes());
@@ -59,6 +59,9 @@ impl Replica {
     }
 
     /// Starts the replica's log on the disk afresh. Unless it starts from a copy, with the entries after the origin.
+    ///
+    /// The record that this erases is of no more use: a checkpoint that the operator has ordered covers it, or the replica
+    /// is about to [copy](Self::hollow_out), or it holds no entry yet.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
         // In memory mode too, it takes the place of a replica that was given up.
@@ -84,7 +87,8 @@ impl Replica {
         cx.write(Record::Clear(self.shard))
     }
 
-    /// Clears the replica from the disk. From now on its log is what it has in memory.
+    /// Clears the replica from the disk. From now on its log is what it has in memory. That is all that memory mode
+    /// promises once a majority is there, and the checkpoint of its stop stays.
     pub(super) fn close_journal(&mut self, cx: &mut Context) {
         let cleared = self.clear_record(cx);
         self.journal = Journal::closed(cleared);
@@ -298,6 +302,7 @@ impl Replica {
         log.compact(self.journal.trimmed().min(answering_have.max(log.cached_from() - 1)));
     }
 
+    /// Only for entries that this replica's finished checkpoint covers.
     fn trim_disk(&mut self, cx: &mut Context, through: u64) {
         if through <= self.base_on_disk() {
             return;

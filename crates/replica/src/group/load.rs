@@ -66,6 +66,7 @@ impl Replica {
                     replica.journal = Journal::reopened();
                     replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
                     replica.meta.commit = replica.meta.commit.min(log.last().index);
+                    // The checkpoint may yet prove damaged, but without the one before it these entries would not help.
                     cx.log(LogOp::Trim { shard, through: head.position.index });
                     replica.start_loading(cx, head, log);
                 }
@@ -80,6 +81,7 @@ impl Replica {
                 };
                 replica.give_up(cx, why)
             }
+            // It has confirmed nothing since its copy began, so its log holds only what it had from others.
             None => {
                 cx.cover("restart in the middle of a copy");
                 replica.hollow_out(cx, origin.position());

@@ -78,7 +78,8 @@ impl Replica {
         }
     }
 
-    /// Another replica takes this one's place, and in memory mode will write nothing over its record.
+    /// Another replica takes this one's place, and in memory mode will write nothing over its record. It is not whole,
+    /// so that record holds no entry.
     pub(crate) fn make_way(&mut self, cx: &mut Context) {
         if self.durable && is_in_memory(cx, self.shard) {
             self.end(cx, Fate::Abandoned);

@@ -51,6 +51,8 @@ pub(super) struct Shelf {
 
 impl Shelf {
     /// Deletes all files but the live ones. A spare may hold a torn batch, whose number will be used again.
+    ///
+    /// The last sound batch says that the files before are not needed, and the chain has found no later batch in those after.
     pub(super) fn open(
         disk: &Disk,
         folder: PathBuf,

@@ -198,3 +198,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
 - [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
 - [158: What justifies each deletion](158-what-justifies-each-deletion.md)
+- [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)

@@ -92,6 +92,7 @@ LIFE = [
     *push(2, 3, "delete", "life"),
 ]
 SERVES = {"shards": [0, 1], "pullers": ["b/0"], "pushers": ["a/0"], "promises": [12], "after": "a fault"}
+GIVEN_UP = [event("may_lose", 4, began=2.5, shards=[0, 1]), event("warned", 4, who="a")]
 RESTORES = [
     event("restore", 1, began=0.5, generation=1, result="done"),
     event("restore", 3, began=2, generation=2, result="done"),
@@ -186,6 +187,21 @@ CASES = {
     "a pull is from before a restore": ([34], [*record(), *RESTORES, restored(3.5, [1])]),
     "a failed restore shows": ([35], [*record(), *RESTORES, restored(6, [3])]),
     "an old push lands in a restored table": ([35], [*record(), *RESTORES, restored(3.5, [2], stray=True)]),
+    "recover loses what its plan gave up": (
+        [],
+        [*record(), *GIVEN_UP, read(3.1, [0, 1, 2]), read(5, [0, 1]), final(0, 1)],
+    ),
+    "recover loses more than that": ([1, 5], [*record(), *GIVEN_UP, final(0)]),
+    "recover loses a later push": ([1, 5], [*record(), *GIVEN_UP, *push(3, 5), final(0, 1)]),
+    "recover loses a push of another shard": (
+        [1, 5],
+        [*record(), {**GIVEN_UP[0], "shards": [0]}, GIVEN_UP[1], final(0, 1)],
+    ),
+    "recover loses a push in silence": ([25], [*record(), GIVEN_UP[0], final(0, 1)]),
+    "a push that was given up shows later": (
+        [2, 5, 8],
+        [*record(), *GIVEN_UP, read(5, [0, 1, 2]), final(0, 1)],
+    ),
     "a node exits": ([18], [*record(), event("fact", 4, promises=[18], holds=False, text="exited")]),
 }
 

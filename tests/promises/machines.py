@@ -21,6 +21,8 @@ import time
 from pathlib import Path
 from typing import ClassVar
 
+import numpy as np
+
 from record import Writer, now
 
 PROGRAM = os.path.abspath(os.environ.get("EMBEDPS_PROGRAM", "target/release/embedps"))
@@ -68,6 +70,7 @@ class Network:
         "no calls": "tcp dport 7400 drop",
         "lossy": "numgen random mod 100 < 15 drop",
         "narrow": "limit rate over 200 kbytes/second drop",
+        "slow": "limit rate over 2 mbytes/second drop",
         "small only": "meta length > 1000 drop",
     }
 
@@ -109,10 +112,54 @@ class Network:
         )
 
 
+class Switches:
+    """The switches of switches.c in one node. They outlast its restarts."""
+
+    FIELDS = ("sync_ms", "hung", "failing_read", "struck")
+
+    def __init__(self, folder: Path, node: "Node"):
+        library, control = folder / "disks" / "switches.so", node.disk.with_suffix(".control")
+        if not library.exists():
+            sh("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("switches.c"))
+        self.node, self.values = node, np.memmap(control, np.int64, "w+", shape=512)
+        self.environment = {
+            "LD_PRELOAD": str(library),
+            "SWITCHES_CONTROL": str(control),
+            "SWITCHES_DATA": str(node.data),
+        }
+
+    def set(self, **switches) -> None:
+        """Without any, the disk is sound again."""
+        self.values[:4] = [switches.get(field, 0) for field in self.FIELDS]
+        if switches:
+            self.node.fault(f"has a bad disk: {switches}")
+
+    def stick(self, peers) -> None:
+        """Its present connections to these carry nothing, for good. New ones work."""
+        ips = {peer.machine.ip for peer in peers}
+        lines = subprocess.check_output(
+            [*self.node.machine.inside, "ss", "-Hetn", "state", "established"], text=True
+        )
+        found = [
+            int(re.search(r"ino:(\d+)", line)[1])
+            for line in lines.splitlines()
+            if line.split()[3].split(":")[0] in ips
+        ]
+        inodes = [*filter(None, found), *filter(None, self.values[4:].tolist())]
+        self.values[4 : 4 + len(inodes)] = inodes
+        self.node.fault(f"has {len(found)} stuck connections to {peers}")
+
+    @property
+    def struck(self) -> bool:
+        return bool(self.values[3])
+
+
 class Node:
     numbers = itertools.count()
 
-    def __init__(self, folder: Path, record: Writer, memory=None, threads=None, log="128MiB", ext4=None):
+    def __init__(
+        self, folder: Path, record: Writer, memory=None, threads=None, log="128MiB", ext4=None, switches=False
+    ):
         self.name, self.record, self.machine = f"n{next(Node.numbers)}", record, Machine()
         self.address, self.join = f"{self.machine.ip}:7400", None
         self.disk, self.marks, self.log = (
@@ -131,6 +178,7 @@ class Node:
             f"{self.machine.ip}:7480",
         ]
         self.disk.mkdir(parents=True)
+        self.switches = Switches(folder, self) if switches else None
         if ext4:  # a real file system of so many MiB, which can fill up and lose power
             sh("truncate", "-s", f"{ext4}M", self.image)
             sh("mkfs.ext4", "-q", "-m", "0", self.image)
@@ -167,7 +215,11 @@ class Node:
                 ],
                 stdout=log,
                 stderr=log,
-                env={**os.environ, "EMBEDPS_MARK_DIR": str(self.marks)},
+                env={
+                    **os.environ,
+                    "EMBEDPS_MARK_DIR": str(self.marks),
+                    **(self.switches.environment if self.switches else {}),
+                },
             )
 
     def examine(self) -> bool:
@@ -317,7 +369,9 @@ class Node:
             path.write_bytes(data[:place] if how == "lost its tail" else data)
         self.fault(f"has a damaged disk: {path.name}, {how} at {place}")
 
-    def fill_disk(self) -> None:
+    def fill_disk(self, leave_mib=0) -> None:
+        if leave_mib:
+            sh("fallocate", "-l", f"{leave_mib}M", self.disk / "room")
         for step in (16 * MIB, MIB // 4, 4096):
             with open(self.disk / f"filler-{step}", "ab") as filler:
                 try:
@@ -325,7 +379,8 @@ class Node:
                         os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
                 except OSError:
                     pass
-        self.fault("has a full disk")
+        (self.disk / "room").unlink(missing_ok=True)
+        self.fault("has a full disk" + f", but for {leave_mib} MiB" * bool(leave_mib))
 
     def free_disk(self) -> None:
         for filler in self.disk.glob("filler-*"):

@@ -61,7 +61,8 @@ class Oracle:
             self.of[event["kind"]].append(event)
         self.start = self.of["start"][0]  # names the promises that the scenario is about, and what it allows
         self.safe = [*self.start["safe"], *([5] if self.of["fault"] else [])]
-        self.outcomes = defaultdict(list)
+        self.outcomes, self.given_up = defaultdict(list), {}
+        self.sent_at = {(e["column"], e["number"]): e["t"] for e in self.of["sent"]}
         for outcome in self.of["outcome"]:
             self.outcomes[outcome["column"], outcome["number"]].append(outcome)
 
@@ -76,6 +77,7 @@ class Oracle:
             self.writers,
             self.copies,
             self.restores,
+            self.warnings,
         ):
             rule()
         for fact in self.of["fact"]:
@@ -150,7 +152,8 @@ class Oracle:
                 continue
             pushes = [pushes[number] for number in sorted(pushes)]
             extra = [26] if pushes[0]["batch"] else []
-            h = History(self, pushes, every, self.receipts(pushes, column, final, [*also, *extra]))
+            absent = self.receipts(pushes, column, final, [*also, *extra])
+            h = History(self, pushes, every, absent)
             seen = h.position_of(rank, value, h.position(h.sent, rank, ended))
             unsure = np.isin(
                 shards,
@@ -162,6 +165,9 @@ class Oracle:
                     for shard in outcome["in_doubt"]
                 ],
             )
+            unsure |= self.undone(pushes, absent, shards, began, ended)
+            if self.of["may_lose"] and final is None:  # nothing tells what was given up
+                unsure |= ended >= self.micros(min(window["began"] for window in self.of["may_lose"]))
             known = (seen >= 0) & ~unsure
             judge(
                 [2, 8, *extra],
@@ -234,13 +240,49 @@ class Oracle:
                     ]
 
                 self.verdict.judge([2, *also], 1, count not in (0, 1) and say(f"was applied {count:g} times"))
-                if shard in saved:
+                if shard in saved and count == 0 and self.may_lose(shard, outcomes):
+                    absent[-1].add(shard)
+                    self.given_up.setdefault(push["who"].split("/")[0], say("was given up by recover"))
+                    self.verdict.figures["given_up"] += 1
+                elif shard in saved:
                     self.verdict.judge([1, *also], 1, count == 0 and say("was acknowledged, and is LOST"))
                 elif shard in refused:
                     self.verdict.judge([9], 1, count != 0 and say("was refused or not sent, and yet applied"))
                 elif count == 0:
                     absent[-1].add(shard)
         return absent
+
+    def may_lose(self, shard: int, outcomes: list[dict]) -> bool:
+        """Whether the push, which was sent before its outcome was noted, may have been saved in such a
+        time."""
+        return any(
+            shard in window["shards"]
+            and window["began"] <= outcome["t"]
+            and self.sent_at[outcome["column"], outcome["number"]] <= window["t"]
+            for window in self.of["may_lose"]
+            for outcome in outcomes
+        )
+
+    def undone(self, pushes: list[dict], absent: list[set], shards, began, ended) -> np.ndarray:
+        """The rows that were read while their shard may still have shown a history that `recover` has given
+        up."""
+        undone = np.zeros(len(shards), bool)
+        for window in self.of["may_lose"]:
+            for shard in window["shards"]:
+                lost = [
+                    push["t"]
+                    for push, gone in zip(pushes, absent, strict=True)
+                    if shard in gone
+                    and all(o["t"] >= window["began"] for o in self.outcomes[push["column"], push["number"]])
+                ]
+                since = self.micros(min([window["began"], *lost]))
+                undone |= (shards == shard) & (ended >= since) & (began <= self.micros(window["t"]))
+        return undone
+
+    def warnings(self) -> None:
+        for who, (text,) in self.given_up.items():
+            warned = any(e["who"] == who for e in self.of["warned"])
+            self.verdict.judge([25], 1, not warned and [f"{text}, and its worker got no warning"])
 
     def failures(self) -> None:
         """A push may fail only for a reason that the scenario has given it."""

@@ -12,6 +12,8 @@ resumed   who, column, table, began, position
 serves    began, shards, pullers, pushers, promises    these had to be served between `began` and `t`
 refuses   began, shards                      these had no majority between `began` and `t`
 excused   who, began, until                       the process was frozen or dead meanwhile
+may_lose  began, shards                      `recover` gave up the pushes saved between `began` and `t`
+warned    who                                the process got the warning PushesLost
 restore   began, generation, result          "done", "nothing" or "unknown"
 restored  who, began, values, stray          the distinct values in one pull of the restored tables
 fact      promises, holds, text              what needs no history to be judged

@@ -214,6 +214,8 @@ class Run:
             worker.resume()
         for node in self.cluster.nodes:
             node.free_disk()
+            if node.switches:
+                node.switches.set()
             if node.process and node.examine():
                 node.resume(quietly=True)
             node.start()

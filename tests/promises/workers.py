@@ -17,6 +17,7 @@ import sys
 import threading
 import time
 import urllib.request
+import warnings
 from pathlib import Path
 
 import numpy as np
@@ -530,7 +531,14 @@ def side_by_side(functions) -> None:
 
 def main(folder: Path, settings: dict) -> None:
     name = settings.pop("name")
-    record = Writer(folder, name)
+    record, show = Writer(folder, name), warnings.showwarning
+
+    def warn(message, category, *rest) -> None:
+        if category is embedps.PushesLost:
+            record.note("warned", who=name)
+        show(message, category, *rest)
+
+    warnings.showwarning = warn
 
     def one(index: int) -> None:
         worker = Worker(folder, record, f"{name}/{index}", **settings)

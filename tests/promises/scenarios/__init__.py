@@ -5,7 +5,7 @@ rest.
 `may_fail` has words from the errors that it gives pushes a cause for.
 """
 
-from . import faults, life, loads, old_disks, recovering  # noqa: F401
+from . import checkpoints, faults, lasting, life, loads, old_disks, recovering, refusals, transfers  # noqa: F401
 from .common import SCENARIOS
 
 __all__ = ["SCENARIOS"]

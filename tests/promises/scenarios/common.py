@@ -6,6 +6,7 @@ import embedps
 from machines import terminate
 from record import now
 from run import SERVE_S
+from workers import ended
 
 SCENARIOS = {}
 FULL, HALTED = "memory limit", "rolled back"
@@ -79,8 +80,54 @@ def ballast(run, full_enough) -> tuple[embedps.Table, int]:
     have."""
     table = embedps.connect(run.cluster.address).table("ballast", dim=256)
     for count in range(1000, 2_000_000, 1000):
-        if table.push(np.arange(count - 1000, count), np.ones((1000, 256), np.float32)).exception(SERVE_S):
+        handle = table.push(np.arange(count - 1000, count), np.ones((1000, 256), np.float32))
+        if (
+            not run.fact([12], ended(handle, SERVE_S), f"a push got no answer in {SERVE_S} s")
+            or handle.exception()
+        ):
             break
         if count % 3000 == 0 and full_enough(run.cluster.status()):
             break
     return table, count
+
+
+class Ledger:
+    """A table of its own, in which every push adds 1 to every row. So a row says how many pushes it has
+    kept."""
+
+    def __init__(self, run, name="ledger", rows=20_000, dim=16, **definition):
+        self.run, self.name, self.keys, self.sent, self.saved = run, name, np.arange(rows), 0, 0
+        with embedps.connect(run.cluster.address) as client:
+            client.table(name, dim=dim, **definition)
+
+    def push(self, times=1) -> int:
+        """Returns how many are saved in all. No client outlives this, so none can show a loss to the
+        shards."""
+        with embedps.connect(self.run.cluster.address, timeout=SERVE_S) as client:
+            table = client.table(self.name)
+            for _ in range(times):
+                self.sent += 1
+                table.push(self.keys, -np.ones((len(self.keys), table.dim), np.float32)).result(SERVE_S)
+                self.saved += 1
+        return self.saved
+
+    def must_have(self, after: str, promises, least=None, shards=None) -> bool:
+        """Every row, or those of these shards, must have that many pushes: by default all that were saved."""
+        least = self.saved if least is None else least
+        try:
+            with embedps.connect(self.run.cluster.address, timeout=SERVE_S) as client:
+                table = client.table(self.name, timeout=SERVE_S)
+                keys = self.keys[np.isin(table.shard_of(self.keys), shards or self.run.cluster.shards)]
+                rows = table.pull(keys, timeout=SERVE_S)
+        except embedps.TableNotFound:
+            return self.run.fact(promises, False, f"after {after}, the table {self.name} is LOST")
+        except (embedps.Error, TimeoutError) as error:
+            return self.run.fact([12], False, f"after {after}, {self.name} cannot be read: {error!r}")
+        wrong = ((rows < least) | (rows > self.sent)).any(axis=1)
+        return self.run.fact(
+            promises,
+            not wrong.any(),
+            f"after {after}, {wrong.sum()} of {len(keys)} rows of {self.name}, on shards "
+            f"{np.unique(table.shard_of(keys[wrong]))}, have {np.unique(rows[wrong])[:8]} pushes, not "
+            f"{least} to {self.sent}",
+        )

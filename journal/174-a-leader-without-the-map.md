@@ -10,3 +10,5 @@ to that voter. A client that names newer tables makes `status` tell of it too, b
 **Tests.** `test_a_leader_that_cannot_get_the_map_gives_way`, and the story `a_leader_that_lacks_the_map_hands_over_though_a_follower_is_dead`.
 
 **Cost.** That of 170.
+
+**Attacked.** A client could [make `status` unhealthy](252-a-client-made-status-unhealthy.md) by its word alone.

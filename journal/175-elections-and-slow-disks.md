@@ -10,3 +10,5 @@ Voters count too, or a quick one would end the election that a slow one is about
 **Tests.** `test_a_leader_is_elected_though_one_disk_is_slow`, and the story `a_leader_is_elected_though_every_sync_outlasts_the_timeout`.
 
 **Cost.** After three or more terms in vain, for whatever reason, the next election comes later, by about as long as those took together.
+
+**Attacked.** The runs of [250](250-a-minority-that-keeps-its-faults.md) give a minority syncs of up to 8 s, and found no long election. After 400 s of such syncs on all nodes, service was back within 11 s of their end.

@@ -199,3 +199,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
 - [158: What justifies each deletion](158-what-justifies-each-deletion.md)
 - [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
+- [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
+- [251: Shards that waited their turn for the reserve were kept electing](251-waiting-for-the-reserve.md)
+- [252: One client could make `status` say that a shard refuses pushes](252-a-client-made-status-unhealthy.md)
+- [253: A follower that caught up passed its log's limit](253-a-follower-passed-its-log-limit.md)
+- [254: A slow leader stayed while one follower was cut off from it](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)

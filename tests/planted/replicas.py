@@ -14,6 +14,10 @@ def second_hand_copy(loss: str) -> Edit:
 
 KEPT = "replaced_replicas_that_come_back_keep_their_rows_until_the_shard_has_a_majority"
 RESTARTED = "replaced_replicas_that_restart_before_their_last_checkpoint_keep_their_rows_and_serve_nothing"
+NO_COMPLAINTS = Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false")
+NO_GIVING_WAY = Edit(
+    f"{GROUP}/impasses.rs", "Some(impasse) = due else", "Some(impasse) = due.filter(|_| false) else"
+)
 
 BUGS = [
     Bug(
@@ -96,19 +100,28 @@ BUGS = [
     Bug(
         "hung-leader-stays",
         "A leader whose disk hangs goes on sending heartbeats.",
-        [
-            Edit(f"{GROUP}/handover.rs", "|_| can_vote", "|_| can_vote && false"),
-            Edit(
-                f"{GROUP}/impasses.rs",
-                "Some(impasse) = due else",
-                "Some(impasse) = due.filter(|_| false) else",
-            ),
-        ],
+        [NO_COMPLAINTS, NO_GIVING_WAY],
         story(
             "failover",
             "a_leader_whose_disk_hangs_gives_way_though_it_follows_no_shard",
             "gives the workers no service",
         ),
+    ),
+    Bug(
+        "slow-leader-stays",
+        "No follower complains of its leader, which stays until it gives way by itself.",
+        [NO_COMPLAINTS],
+        story(
+            "failover",
+            "a_leader_that_gave_way_gets_the_lead_back_late_and_one_that_was_stopped_soon",
+            "assertion failed",
+        ),
+    ),
+    Bug(
+        "stuck-leader-stays",
+        "A leader that gets nothing done stays, unless its followers vote it out.",
+        [NO_GIVING_WAY],
+        Seeds("a sound majority does not serve", mode="--lasting"),
     ),
     Bug(
         "copy-replays-twice",

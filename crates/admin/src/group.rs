@@ -23,6 +23,8 @@ pub(crate) struct Group<'a> {
     /// Every replica of it that was reported, whether or not it is still a member.
     pub(crate) replicas: Vec<(&'a Address, &'a ReplicaReport)>,
     pub(crate) relics: Vec<(&'a Address, &'a Relic)>,
+    /// The nodes of those replicas that lack the newest map.
+    outdated: Vec<&'a Address>,
 }
 
 pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<ShardId, Group<'a>> {
@@ -35,15 +37,14 @@ pub(crate) fn groups<'a>(map: &'a ClusterMap, reports: &'a Reports) -> BTreeMap<
         let wanted = if id == ShardId::CATALOG { catalog_voters } else { replicas };
         let (members, target) = (&placement.members, &placement.target[..]);
         let settings = map.settings;
-        groups.insert(
-            id,
-            Group { id, members, target, wanted, settings, replicas: Vec::new(), relics: Vec::new() },
-        );
+        let (replicas, relics, outdated) = Default::default();
+        groups.insert(id, Group { id, members, target, wanted, settings, replicas, relics, outdated });
     }
     for (node, report) in reports {
         for replica in &report.replicas {
             if let Some(group) = groups.get_mut(&replica.shard) {
                 group.replicas.push((node, replica));
+                group.outdated.extend((report.map_version < map.version).then_some(node));
                 if replica.members.is_newer_than(group.members) {
                     group.members = &replica.members;
                 }
@@ -141,7 +142,9 @@ impl<'a> Group<'a> {
     /// The leader, if it gets nothing done, and why.
     pub(crate) fn impasse(&self) -> Option<(&'a Address, Impasse)> {
         let leader = self.leader()?;
-        Some((leader, self.voters().filter(|(node, _)| *node == leader).find_map(|(_, it)| it.impasse)?))
+        let impasse = self.voters().filter(|(node, _)| *node == leader).find_map(|(_, it)| it.impasse)?;
+        // It may have only a client's word for a newer map.
+        (impasse != Impasse::Map || self.outdated.contains(&leader)).then_some((leader, impasse))
     }
 
     pub(crate) fn has_majority(&self) -> bool {

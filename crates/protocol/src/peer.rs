@@ -314,6 +314,8 @@ pub struct Complaint {
     pub leader: ReplicaId,
     pub term: u64,
     pub delay: Duration,
+    /// How many voters the sender hears that have no leader. They cannot complain of this one, and would vote for another.
+    pub unled: u8,
 }
 
 /// How a replica is, as of the moment when the frame left.
@@ -344,6 +346,8 @@ pub struct Prospects {
     pub wants_lead: bool,
     /// Whether it is among such a majority without its leader.
     pub needs_no_leader: bool,
+    /// Whether it hears no leader, and could help to elect one.
+    pub is_unled: bool,
     /// How often the time has doubled for which the group's leader may get nothing done.
     pub doublings: u8,
 }

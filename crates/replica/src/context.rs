@@ -51,6 +51,8 @@ pub(crate) struct Context {
     pub(crate) process_is_full: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
     pub(crate) log_full: bool,
+    /// The offset at which it would be well past that. A follower that catches up can get there before the next tick.
+    pub(crate) log_overrun_at: u64,
     pub(crate) given_up: GivenUp,
     pub(crate) congestion: Congestion,
     pub(crate) delays: Delays,
@@ -108,6 +110,7 @@ impl Context {
             overdrawn: false,
             process_is_full: false,
             log_full: false,
+            log_overrun_at: u64::MAX,
             given_up: GivenUp::default(),
             congestion: Congestion::default(),
             delays: Delays::default(),

@@ -4,19 +4,30 @@
 //! node with many would have no bound. So they borrow from one reserve. Any other request costs a comparison.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 pub(crate) struct Reserve {
-    lent_bytes: Arc<AtomicUsize>,
+    account: Arc<Account>,
     bound_bytes: usize,
 }
 
+#[derive(Default)]
+struct Account {
+    lent_bytes: AtomicUsize,
+    repayments: AtomicU64,
+}
+
 /// Is paid back when it is dropped, however its request or its replica ends.
-pub(crate) struct Loan(Option<(Arc<AtomicUsize>, usize)>);
+pub(crate) struct Loan(Option<(Arc<Account>, usize)>);
 
 impl Reserve {
     pub(crate) fn new(bound_bytes: usize) -> Self {
-        Self { lent_bytes: Arc::default(), bound_bytes }
+        Self { account: Arc::default(), bound_bytes }
+    }
+
+    /// While this grows, those who wait for a loan are in a line that moves.
+    pub(crate) fn repayments(&self) -> u64 {
+        self.account.repayments.load(Relaxed)
     }
 
     /// What a request of `bytes` needs to enter a queue of `queue_bytes`, unless too much is lent. An idle reserve
@@ -25,10 +36,10 @@ impl Reserve {
         if bytes <= queue_bytes {
             return Some(Loan(None));
         }
-        let lent_bytes = self.lent_bytes.load(Relaxed);
+        let lent_bytes = self.account.lent_bytes.load(Relaxed);
         (lent_bytes == 0 || lent_bytes + bytes <= self.bound_bytes).then(|| {
-            self.lent_bytes.fetch_add(bytes, Relaxed);
-            Loan(Some((self.lent_bytes.clone(), bytes)))
+            self.account.lent_bytes.fetch_add(bytes, Relaxed);
+            Loan(Some((self.account.clone(), bytes)))
         })
     }
 }
@@ -36,18 +47,19 @@ impl Reserve {
 impl Loan {
     /// Makes a loan of its own of up to so many of its bytes.
     pub(crate) fn split_off(&mut self, bytes: usize) -> Self {
-        Self(self.0.as_mut().map(|(lent_bytes, left_bytes)| {
+        Self(self.0.as_mut().map(|(account, left_bytes)| {
             let bytes = bytes.min(*left_bytes);
             *left_bytes -= bytes;
-            (lent_bytes.clone(), bytes)
+            (account.clone(), bytes)
         }))
     }
 }
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        if let Some((lent_bytes, bytes)) = &self.0 {
-            lent_bytes.fetch_sub(*bytes, Relaxed);
+        if let Some((account, bytes)) = &self.0 {
+            account.lent_bytes.fetch_sub(*bytes, Relaxed);
+            account.repayments.fetch_add(1, Relaxed);
         }
     }
 }

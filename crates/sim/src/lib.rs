@@ -17,7 +17,7 @@
 //! | `plan` | what a seed draws |
 //! | `world`, `time`, `network`, `names`, `disk`, `cpu` | the events, and the things that they happen to |
 //! | `machine`, `worker`, `operator` | the drivers of the real node, client and admin logic |
-//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers` | what can go wrong, who chooses, and within which bounds |
+//! | `faults`, `nemesis`, `fault_model`, `disaster`, `regrowth`, `turnover`, `rollbacks`, `writers`, `lasting` | what can go wrong, who chooses, and within which bounds |
 //! | `referee`, `agreement`, `ledger`, `worker::trials`, `healing` | the oracles: on the wire, on the history, on lifetimes, and on the end state |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -31,6 +31,7 @@ mod disk;
 mod fault_model;
 mod faults;
 mod healing;
+mod lasting;
 mod ledger;
 mod machine;
 mod names;
@@ -58,6 +59,6 @@ pub use nemesis::Fault;
 pub use network::{Cut, Host, Weather};
 pub use plan::{Plan, Workload};
 pub use referee::Moment;
-pub use run::{Failure, Success, run, run_rollbacks, run_turnover, run_writers};
+pub use run::{Failure, Success, run, run_lasting, run_rollbacks, run_turnover, run_writers};
 pub use trace::Trace;
 pub use world::{Coverage, World};

@@ -362,7 +362,8 @@ impl World {
             let count = self.machines[node].disk.ready(stream);
             if count > 0 {
                 self.process(node).disk_is_busy[stream as usize] = true;
-                let due = self.now + self.dice.latency(self.weather.disk_delay);
+                let due =
+                    self.now + self.dice.latency(self.weather.disk_delay) + self.machines[node].disk.delay;
                 self.agenda.add(due, Event::Disk(pid, stream, count));
             }
         }

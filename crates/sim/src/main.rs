@@ -8,7 +8,9 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use embedps_sim::{Coverage, Failure, Success, Trace, run, run_rollbacks, run_turnover, run_writers};
+use embedps_sim::{
+    Coverage, Failure, Success, Trace, run, run_lasting, run_rollbacks, run_turnover, run_writers,
+};
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
 const REQUIRED_PATHS: &str = include_str!("../required-paths.txt");
@@ -40,6 +42,9 @@ struct Args {
     /// Add named writers that are killed and resume
     #[arg(long, conflicts_with_all = ["turnover", "rollbacks"])]
     writers: bool,
+    /// Leave a minority with its faults, and require the others to serve
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers"])]
+    lasting: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -67,6 +72,7 @@ impl Args {
             Self { turnover: true, .. } => (" --turnover", run_turnover),
             Self { rollbacks: true, .. } => (" --rollbacks", run_rollbacks),
             Self { writers: true, .. } => (" --writers", run_writers),
+            Self { lasting: true, .. } => (" --lasting", run_lasting),
             _ => ("", run),
         }
     }

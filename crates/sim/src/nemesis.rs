@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{NodeState, Op, ShardId};
-use tracing::info;
+use embedps_protocol::ShardId;
 
 use crate::dice::{ms, us};
 use crate::fault_model::{FaultModel, Harm};
@@ -408,12 +407,7 @@ impl<'a> Nemesis<'a> {
         let Some(leader) = self.world.leader(ShardId::CATALOG).filter(|_| self.can_spare(node)) else {
             return;
         };
-        info!("DRAINS n{node}");
-        self.world.count("fault: drain");
-        self.world.machines[node].draining = true;
-        let op =
-            Op::SetNodeState { node: self.world.machines[node].address.clone(), state: NodeState::Draining };
-        self.world.tell(leader, op);
+        self.world.begin_drain(leader, node);
         self.world.replenish();
         if self.world.dice.chance(0.5) {
             self.sequels.add(self.world.now + ms(3000), Sequel::Retire(node));

@@ -180,6 +180,15 @@ impl World {
         }
     }
 
+    /// Tells the catalog's leader once to drain the node, which may come to nothing.
+    pub(crate) fn begin_drain(&mut self, leader: usize, node: usize) {
+        tracing::info!("DRAINS n{node}");
+        self.count("fault: drain");
+        self.machines[node].draining = true;
+        let op = Op::SetNodeState { node: self.machines[node].address.clone(), state: NodeState::Draining };
+        self.tell(leader, op);
+    }
+
     /// As `embedps repairs`.
     pub fn set_repairs(&mut self, paused: Option<bool>, grace: Option<Duration>) {
         self.insist(

@@ -5,6 +5,7 @@ use std::panic;
 use std::sync::Once;
 use std::time::Duration;
 
+use crate::lasting::suffer_lasting_faults;
 use crate::nemesis::Nemesis;
 use crate::rollbacks::suffer_rollbacks;
 use crate::turnover::suffer_turnover;
@@ -74,6 +75,11 @@ pub fn run_rollbacks(seed: u64) -> Result<Success, Failure> {
 /// As [`run`], with named writers that are killed and resume.
 pub fn run_writers(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_restarts(seed))
+}
+
+/// As [`run`], with a minority that keeps its faults while the others must serve.
+pub fn run_lasting(seed: u64) -> Result<Success, Failure> {
+    judge(|| suffer_lasting_faults(seed))
 }
 
 fn judge(suffer: impl FnOnce() -> World + panic::UnwindSafe) -> Result<Success, Failure> {

@@ -2,7 +2,8 @@
 //!
 //! The leader may be unable to act, or its word to get through. So each follower that finds it slow tells all the
 //! voters, at every tick. Whoever hears that from a majority takes the leader for gone, and does not listen to it
-//! until there has been time for an election. One follower alone achieves nothing. Only timers are changed and
+//! until there has been time for an election. Voters that do not hear the leader at all count towards that
+//! majority. One follower alone achieves nothing. Only timers are changed and
 //! messages dropped, so nothing here bears on safety.
 
 use std::collections::BTreeMap;
@@ -44,8 +45,9 @@ impl Complaints {
             let (theirs, _) = self.heard.get(&id)?;
             ((theirs.leader, theirs.term) == (complaint.leader, complaint.term)).then_some(theirs.delay)
         };
-        let delay = members.voters.iter().filter_map(|voter| delay_of(voter.id)).min();
-        let delay = delay.filter(|_| members.is_majority(|id| delay_of(id).is_some()))?;
+        let delays = members.voters.iter().filter_map(|voter| delay_of(voter.id));
+        let count = delays.clone().count() + usize::from(complaint.unled);
+        let delay = delays.min().filter(|_| count >= members.majority())?;
         self.uphold(now, complaint.term);
         Some(delay)
     }
@@ -74,7 +76,8 @@ mod tests {
         let (members, mut complaints) =
             (Membership { voters, ..Membership::default() }, Complaints::default());
         let mut hear = |at_ms, from: u64, term| {
-            let complaint = Complaint { leader: ReplicaId(1), term, delay: Duration::from_secs(from) };
+            let complaint =
+                Complaint { leader: ReplicaId(1), term, delay: Duration::from_secs(from), unled: 0 };
             let now = Time::default() + Duration::from_millis(at_ms);
             complaints.hear(now, &Limits::default(), &members, (ReplicaId(from), complaint))
         };

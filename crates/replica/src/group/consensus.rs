@@ -423,7 +423,8 @@ impl Replica {
     pub(super) fn is_backlogged(&self, cx: &Context) -> bool {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
-        (stalled && waiting_bytes > cx.backlog_bytes()) || (self.journal.is_open() && cx.log_full)
+        (stalled && waiting_bytes > cx.backlog_bytes())
+            || (self.journal.is_open() && (cx.log_full || cx.log_offset >= cx.log_overrun_at))
     }
 
     pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {

@@ -81,7 +81,9 @@ impl Replica {
         else {
             return;
         };
-        let complaint = Complaint { leader, term: self.meta.term, delay };
+        let is_unled = |voter: &&Member| voter.id != leader && self.prospects_of(cx, voter.id).is_unled;
+        let unled = self.state.members.voters.iter().filter(is_unled).count() as u8;
+        let complaint = Complaint { leader, term: self.meta.term, delay, unled };
         for voter in self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id) {
             self.send(cx, voter.id, Body::Complaint(complaint));
         }

@@ -25,12 +25,13 @@ impl Replica {
             can_write,
             wants_lead: can_write && members.is_majority(writes) && !self.retreat.declines_lead(cx.now),
             needs_no_leader: can_write && members.is_majority(|id| Some(id) != leader && writes(id)),
+            is_unled: can_write && leader.is_none() && self.is_eligible(cx),
             doublings: self.patience.doublings(),
         }
     }
 
     /// One that is silent, or out of the group, has none.
-    fn prospects_of(&self, cx: &Context, id: ReplicaId) -> Prospects {
+    pub(super) fn prospects_of(&self, cx: &Context, id: ReplicaId) -> Prospects {
         self.peers.get(id).filter(|_| self.is_present(cx, id)).map(|it| it.prospects).unwrap_or_default()
     }
 
@@ -87,7 +88,7 @@ impl Replica {
         [
             (self.durable && cx.disk_trouble()).then(|| obstacle(Impasse::Disk, (0, 0))),
             (self.durable && cx.log_full).then(|| obstacle(Impasse::Log, (0, 0))),
-            self.oldest_work().map(|reached| Obstacle {
+            self.oldest_work(cx).map(|reached| Obstacle {
                 allowance: self.allowance(cx, voters),
                 ..obstacle(Impasse::Entries, reached)
             }),
@@ -100,14 +101,17 @@ impl Replica {
 
     /// The first entry that is still to be applied or answered, and how far a majority have got towards committing it.
     /// With an empty log, the work is whatever waits to get in.
-    fn oldest_work(&self) -> Option<(u64, u64)> {
+    fn oldest_work(&self, cx: &Context) -> Option<(u64, u64)> {
         let leader = self.leader.as_ref()?;
-        let has_work = self.applied < self.log().last().index || !leader.is_idle() || !self.is_in_office();
         let index = leader.oldest_index().unwrap_or(u64::MAX).min(self.applied + 1);
+        if index > self.log().last().index && self.is_in_office() && !leader.inbox.has_requests() {
+            // Only offers can be left. They take turns at the reserve with those of the node's other shards.
+            return (!leader.is_idle()).then(|| (index, cx.push_reserve.repayments()));
+        }
         let members = &self.state.members;
         let matched = members.voters.iter().map(|voter| self.engine.matched(voter.id));
         let held = matched.filter(|it| members.is_majority(|id| self.engine.matched(id) >= *it)).max();
-        has_work.then_some((index, held?.min(index.max(leader.first_index))))
+        Some((index, held?.min(index.max(leader.first_index))))
     }
 
     fn allowance(&self, cx: &Context, voters: &Voters) -> Duration {

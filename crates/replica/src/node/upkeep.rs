@@ -137,7 +137,12 @@ impl Node {
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();
-        self.cx.log_full = self.log_bytes().saturating_sub(uncommitted_bytes) >= self.cx.limits.log_bytes;
+        let free_bytes =
+            self.cx.limits.log_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
+        self.cx.log_full = free_bytes == 0;
+        // Without the slack, a small log would drop appends that the next tick's trimming has room for.
+        self.cx.log_overrun_at =
+            self.cx.log_offset.saturating_add(free_bytes).saturating_add(self.cx.limits.log_bytes / 4);
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }

@@ -6,6 +6,7 @@
 mod image;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use embedps_protocol::ShardId;
 use embedps_replica::disk::{CheckpointOp, Damaged, DiskEvent, Found, LogOp, Record, Trust};
@@ -39,6 +40,8 @@ pub(crate) enum Stream {
 pub(crate) struct Disk {
     pub(crate) image: Image,
     pub(crate) health: DiskHealth,
+    /// What each of its steps takes on top of the weather's.
+    pub(crate) delay: Duration,
     /// The serial of the last write that the node was told of. It lives in the machine's memory.
     pub(crate) mark: Option<u64>,
     serials_used: u64,

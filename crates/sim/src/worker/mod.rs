@@ -147,7 +147,8 @@ impl World {
         }
     }
 
-    pub(crate) fn drop_scratch_table(&mut self) {
+    /// The workers then make it anew.
+    pub fn drop_scratch_table(&mut self) {
         self.run_worker(0, WorkerEvent::DropScratch);
     }
 

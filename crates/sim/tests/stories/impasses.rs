@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use embedps_protocol::ShardId;
 use embedps_protocol::peer::Lane;
+use embedps_protocol::{Answer, Decline, Op, PushTag, ShardId};
 use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
 use crate::{
@@ -116,6 +116,19 @@ fn the_lead_is_not_handed_to_a_node_that_hears_no_majority_that_can_write() {
     });
 }
 
+/// It saves a few pushes, so it is at no impasse. And only one follower can see that it is slow.
+#[test]
+fn a_slow_leader_is_voted_out_though_a_follower_is_cut_off_from_it() {
+    tell(one_shard, |world| {
+        let [leader, cut_off, _] = cast(world);
+        world.cut(&[Host::Node(leader)], &[Host::Node(cut_off)], true, None);
+        world.slow_disk(leader, ms(500));
+        assert!(world.run_until(ms(5000), |world| world.leader(SHARD).is_some_and(|it| it != leader)));
+        world.await_service(&[SHARD]);
+        assert!(!world.run_until(ms(40_000), |world| world.leader(SHARD) == Some(leader)));
+    });
+}
+
 #[test]
 fn a_group_whose_disks_are_all_full_is_not_kept_electing_and_status_says_so() {
     for health in [DiskHealth::Cramped, DiskHealth::Full] {
@@ -150,6 +163,63 @@ fn a_group_that_is_overloaded_everywhere_keeps_its_leaders() {
         world.weather.disk_delay = ms(100);
         world.run_for(ms(30_000));
         assert!(!world.coverage().contains_key("stuck leader gives way"));
+    });
+}
+
+/// Each push is too large for its shard's queue, and a node's reserve has room for one at a time.
+fn pushes_that_need_the_reserve(plan: &mut Plan) {
+    (plan.workload.workers, plan.workload.heavy_workers) = (6, 6);
+    (plan.workload.step, plan.workload.model_rows) = (ms(300), 5000);
+    (plan.limits.pending_push_bytes, plan.limits.reserve_bytes) = (4000, 1000);
+    plan.client_limits.max_unacknowledged = 16;
+}
+
+#[test]
+fn shards_that_wait_their_turn_for_the_reserve_keep_their_leaders() {
+    let stage = |plan: &mut Plan| {
+        pushes_that_need_the_reserve(plan);
+        plan.settings.shards = 12;
+    };
+    tell(stage, |world| {
+        world.running().into_iter().for_each(|node| world.narrow_uplink(node, 60e3));
+        world.run_for(ms(40_000));
+        assert_eq!(world.coverage().get("stuck leader gives way"), None);
+    });
+}
+
+#[test]
+fn a_client_that_names_tables_which_do_not_exist_leaves_status_healthy() {
+    tell(one_shard, |world| {
+        let [leader, ..] = cast(world);
+        let opened = world.ask(leader, Op::OpenSession { shard: SHARD, key: 1 });
+        let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
+        let tag = PushTag { session, sequence: 0, answered_below: 0 };
+        let (claims, batch) = Default::default();
+        let push = Op::Push { shard: SHARD, tag, writer: None, claims, tables_version: u64::MAX, batch };
+        for _ in 0..10 {
+            assert_eq!(world.ask(leader, push.clone()), Some(Err(Decline::Behind)));
+            world.run_for(ms(1000));
+        }
+        let status = world.status().unwrap();
+        assert!(status.healthy && status.shards[0].takes_pushes, "{status}");
+    });
+}
+
+/// Only the workers can tell it that there are newer tables.
+#[test]
+fn status_tells_of_a_lone_replica_that_cannot_get_the_map() {
+    let stage = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.replicas, plan.settings.shards) = (4, 1, 4);
+        plan.workload.scratch = true;
+    };
+    tell(stage, |world| {
+        let catalog = world.voters(ShardId::CATALOG);
+        let cut = world.isolate(&[(0..4).find(|node| !catalog.contains(node)).unwrap()]);
+        world.drop_scratch_table();
+        world.run_for(ms(10_000));
+        let status = world.status().unwrap();
+        assert!(status.problems.iter().any(|problem| problem.contains("newest map")), "{status}");
+        world.mend(cut);
     });
 }
 
@@ -209,4 +279,33 @@ fn a_leader_that_waits_for_its_second_replica_after_recover_stays() {
         world.run_for(ms(40_000));
         assert_still_leads(world, leader, &before);
     });
+}
+
+/// Open bug: If one node is stuck and another reboots, their shards refuse.
+#[test]
+#[should_panic = "gives the workers no service"]
+fn two_replicas_serve_though_one_has_rebooted_since_the_leaders_disk_hung() {
+    tell(one_shard, |world| {
+        let [leader, rebooted, _] = cast(world);
+        world.power_off(rebooted);
+        world.set_disk(leader, DiskHealth::Hung);
+        world.run_for(ms(100));
+        world.start(rebooted);
+        world.await_service(&[SHARD]);
+    });
+}
+
+/// Open bug: A leader that workers reach neither directly nor through its followers stays.
+#[test]
+#[should_panic = "gives the workers no service"]
+fn a_leader_that_no_push_reaches_gives_way() {
+    tell(
+        |plan| (plan.settings.shards, plan.timeouts) = (1, true),
+        |world| {
+            let [leader, followers @ ..] = cast(world);
+            world.cut(&[0, 1].map(Host::Worker), &[Host::Node(leader)], true, None);
+            followers.into_iter().for_each(|node| world.cut_lane(node, leader, Lane::Log));
+            world.await_service(&[SHARD]);
+        },
+    );
 }

@@ -1,0 +1,211 @@
+//! Runs in which a minority keeps its fault, and the others must serve all the same.
+//!
+//! The other runs end every fault before they ask for service, so they miss a group that waits for its worst member.
+//! Here fewer than half as many nodes as a group has voters get faults that last. The others suffer passing ones, which
+//! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
+//!
+//! Four kinds of fault are left out, because the README's known issues list them as open bugs:
+//! - No node reboots or loses data beside the minority ("If one node is dead and another reboots", or "is stuck").
+//! - The nodes' memory is unequal, but ample ("A follower with less room than its leader").
+//! - No link or lane stays cut between two sound nodes, or between one and a worker. And a worker's connection across a cut
+//!   always times out (the connections that "carry nothing").
+//! - A node that is cut off from a worker has no other fault ("A leader that workers reach neither directly nor through").
+
+use std::time::Duration;
+
+use embedps_protocol::ShardId;
+use embedps_protocol::peer::Lane;
+use tracing::info;
+
+use crate::dice::{Dice, ms};
+use crate::ledger::MAX_WORKERS;
+use crate::{DiskHealth, Host, Moment, Plan, Weather, World};
+
+/// The longest that a shard may keep a worker waiting. Two stuck leaders in a row take 6 s and 12 s to give way.
+const MAX_OUTAGE: Duration = ms(30_000);
+/// That a group may go through while it is watched.
+const MAX_TERMS: u64 = 16;
+/// Some faults show only once a log has filled, or the lead has returned to a node that gave way.
+const WATCHES: [Duration; 4] = [ms(10_000), ms(10_000), ms(20_000), ms(50_000)];
+const LOOK_PERIOD: Duration = ms(500);
+
+struct Lasting {
+    world: World,
+    dice: Dice,
+    minority: Vec<usize>,
+}
+
+/// Returns the world with the minority's faults still in place.
+pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
+    let mut dice = Dice::new(!seed);
+    let mut plan = Plan::draw(seed);
+    if plan.settings.replicas == 1 {
+        (plan.settings.replicas, plan.nodes) = (3, plan.nodes + 2);
+    }
+    // A short grace has the catalog replace a node, and so hides how the group does with it.
+    plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
+    (plan.workload.scratch, plan.timeouts) = (true, true);
+    let mut lasting = Lasting { world: World::found(plan), dice, minority: Vec::new() };
+    for _ in 0..lasting.world.plan.settings.replicas / 2 {
+        lasting.disturb();
+        lasting.afflict();
+    }
+    lasting.disturb();
+    lasting.watch();
+    lasting.world
+}
+
+impl Lasting {
+    /// Mostly a leader.
+    fn aim(&mut self) -> usize {
+        let (groups, Self { world, dice, .. }) = (self.groups(), self);
+        if dice.chance(0.3) {
+            world.await_moment(dice.pick(&Moment::ALL), ms(600));
+        }
+        let group = dice.pick(&groups);
+        world.leader(group).filter(|_| dice.chance(0.6)).unwrap_or(dice.below(world.machines.len()))
+    }
+
+    /// Adds a node to the minority, with one fault or several.
+    fn afflict(&mut self) {
+        let node = self.aim();
+        if self.minority.contains(&node) {
+            return;
+        }
+        self.minority.push(node);
+        if self.dice.chance(0.1) {
+            let mut sides = [[Host::Node(node)], [Host::Worker(self.dice.below(self.world.workers.len()))]];
+            sides.rotate_left(self.dice.below(2));
+            self.world.cut(&sides[0], &sides[1], self.dice.chance(0.5), None);
+            return;
+        }
+        // It may first have to recover, or to be replaced.
+        if self.dice.chance(0.15) {
+            self.dice.pick(&[World::power_off, World::wipe])(&mut self.world, node);
+            self.world.start(node);
+            self.world.run_for(self.dice.span(ms(1)..=ms(1000)));
+        }
+        for _ in 0..self.dice.pick(&[1, 1, 1, 2, 3]) {
+            self.deal_lasting_fault(node);
+        }
+    }
+
+    fn deal_lasting_fault(&mut self, node: usize) {
+        let Self { world, dice, .. } = self;
+        let share = dice.pick(&[0.4, 0.7, 1.0]);
+        let others: Vec<_> =
+            (0..world.machines.len()).filter(|it| *it != node && dice.chance(share)).collect();
+        let (outward, inward) = dice.pick(&[(true, false), (false, true), (true, true)]);
+        let ways = |other| [outward.then_some((node, other)), inward.then_some((other, node))];
+        let links = others.into_iter().flat_map(ways).flatten();
+        match dice.below(13) {
+            0 => world.crash(node),
+            1 => world.power_off(node),
+            2 => world.pause(node),
+            3 => world.slow_down(node, dice.scale(2..=100) as u32),
+            4 => world.slow_disk(node, dice.span(ms(50)..=ms(8000))),
+            5 => world.set_disk(node, DiskHealth::Hung),
+            6 => world.set_disk(node, DiskHealth::Full),
+            7 => world.set_disk(node, DiskHealth::Cramped),
+            8 | 9 => links
+                .for_each(|(from, to)| _ = world.cut(&[Host::Node(from)], &[Host::Node(to)], false, None)),
+            _ => {
+                let lanes: [&[Lane]; 4] =
+                    [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
+                let lanes = dice.pick(&lanes);
+                links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
+            }
+        }
+    }
+
+    /// Deals a few faults that pass, and has mended them all when it returns.
+    fn disturb(&mut self) {
+        for _ in 0..self.dice.below(4) {
+            let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
+            let Self { world, dice, minority } = self;
+            match dice.below(10) {
+                9 if world.workers.len() < MAX_WORKERS => _ = world.add_worker(),
+                8 if !world.machines.iter().any(|it| it.draining) => {
+                    world.add_node();
+                    world.run_for(outage);
+                    if let Some(leader) = world.leader(ShardId::CATALOG) {
+                        world.begin_drain(leader, node);
+                    }
+                }
+                _ if minority.contains(&node) => world.run_for(outage),
+                0 | 1 if world.is_on_disk(ShardId(0)) => {
+                    world.crash(node);
+                    world.run_for(outage);
+                    world.start(node);
+                }
+                5 if world.is_on_disk(ShardId(0)) => {
+                    world.stop(node);
+                    world.run_until(MAX_OUTAGE, |world| world.pid(node).is_none());
+                    world.start(node);
+                }
+                2 => {
+                    world.pause(node);
+                    world.run_for(outage);
+                    world.resume(node);
+                }
+                3 => {
+                    let cut = world.isolate(&[node]);
+                    world.run_for(outage);
+                    world.mend(cut);
+                }
+                4 => {
+                    world.set_disk(node, DiskHealth::Hung);
+                    world.run_for(outage);
+                    world.set_disk(node, DiskHealth::Sound);
+                }
+                _ => world.drop_scratch_table(),
+            }
+            world.run_for(dice.span(ms(10)..=ms(2000)));
+        }
+    }
+
+    fn watch(&mut self) {
+        info!("ONLY THE FAULTS OF {:?} LAST", self.minority);
+        self.world.weather = Weather::CALM;
+        let end = self.world.now + self.dice.pick(&WATCHES);
+        self.demand_service();
+        let before = self.terms();
+        while self.world.now < end {
+            self.demand_service();
+        }
+        let after = self.terms();
+        let is_steady = before.iter().zip(&after).all(|(before, after)| *after <= before + MAX_TERMS);
+        assert!(is_steady, "a minority keeps a group electing: from terms {before:?} to {after:?}");
+    }
+
+    fn groups(&self) -> Vec<ShardId> {
+        self.world.shards().into_iter().chain([ShardId::CATALOG]).collect()
+    }
+
+    /// Of each group.
+    fn terms(&self) -> Vec<u64> {
+        let replicas: Vec<_> = self.world.reports().into_values().flat_map(|it| it.replicas).collect();
+        let term = |group| replicas.iter().filter(|it| it.shard == group).map(|it| it.term).max();
+        self.groups().into_iter().map(|group| term(group).unwrap_or(0)).collect()
+    }
+
+    /// Every push that is open must be answered, and every shard must serve a new pull and save a new push.
+    fn demand_service(&mut self) {
+        let Self { world, minority, .. } = self;
+        let since = world.now;
+        loop {
+            world.run_for(LOOK_PERIOD);
+            let is_out = |shard: &ShardId| {
+                let service = world.service(*shard, since);
+                service.pulls_served == 0 || service.pushes_saved == 0 || world.owes_answer(*shard, since)
+            };
+            let Some(shard) = world.shards().into_iter().find(is_out) else { return };
+            assert!(
+                world.now < since + MAX_OUTAGE,
+                "a sound majority does not serve: shard {shard}, beside {minority:?}, {:?}\n{}",
+                world.service(shard, since),
+                world.picture()
+            );
+        }
+    }
+}

@@ -10,3 +10,6 @@ a driver that is killed. One that exits also waits for its nodes, by `atexit`, s
 **Test.** `test_the_data_stays_when_the_driver_ends`, with a driver that just ends, that leaves Ray, and that is killed.
 
 **Cost.** A driver's exit waits for the rows to be written. After a driver was killed its nodes hold their ports for that long, and a `start` in that time fails and says so.
+
+**Attacked.** A second reader used a local `ray.init()`, and ended the driver by SIGTERM, SIGKILL, and Ctrl-C or SIGTERM to its whole group, with up to 3 million rows of 64 floats in memory, and with a snapshot under way. All rows came back.
+But pushes that were under way at the exit were lost: see [270](270-the-last-pushes-of-a-driver.md).

@@ -31,6 +31,22 @@ elif way == "it leaves Ray":
 elif way == "it is killed":
     os.kill(os.getpid(), 9)
 """
+# It ends with its client open, and with pushes that cannot have been saved: its node is paused for a while.
+HASTY_DRIVER = """
+import os, signal, sys, threading, numpy as np, ray, embedps, embedps.ray
+from test_ray import pid_of
+address, data, port = sys.argv[1:]
+ray.init(address=address, _node_ip_address="127.0.0.2")
+cluster = embedps.ray.start(data, nodes=1, port=int(port), init_arguments=["--replicas", "1"])
+table = embedps.connect(cluster.address, 90).table("t", dim=1)
+node = pid_of(cluster.address, data)
+waking = threading.Timer(3, os.kill, (node, signal.SIGCONT))
+waking.daemon = True
+os.kill(node, signal.SIGSTOP)
+waking.start()
+for _ in range(3):
+    table.push(np.arange(1000), np.full((1000, 1), -1, np.float32))
+"""
 
 
 @pytest.fixture
@@ -175,6 +191,23 @@ def test_the_data_stays_when_the_driver_ends(machines: Any, tmp_path: Path, way:
             embedps.connect(cluster.address, PATIENCE_S) as client,
         ):
             assert (client.table("t", dim=1, timeout=PATIENCE_S).pull(IDS, timeout=PATIENCE_S) == 1).all()
+
+
+def test_a_driver_that_ends_saves_its_last_pushes_first(machines: Any, tmp_path: Path) -> None:
+    from embedps.ray import start
+
+    with reserve_port() as reservation:
+        port = reservation.getsockname()[1]
+        command = [sys.executable, "-c", HASTY_DRIVER, machines.address, str(tmp_path), str(port)]
+        done = subprocess.run(
+            command, cwd=Path(__file__).parent, timeout=2 * PATIENCE_S, stderr=subprocess.PIPE, text=True
+        )
+        assert done.returncode == 0 and "pushes may be lost" not in done.stderr, done.stderr
+        with (
+            start(str(tmp_path), nodes=1, port=port) as cluster,
+            embedps.connect(cluster.address, PATIENCE_S) as client,
+        ):
+            assert (client.table("t", timeout=PATIENCE_S).pull(IDS, timeout=PATIENCE_S) == 3).all()
 
 
 def machine_of(machines: Any, address: str) -> Any:

@@ -60,7 +60,7 @@ def _at_exit() -> None:
     if not any(process == os.getpid() for process, _ in _open.copy().values()):
         return
     if set(_users()) <= {threading.current_thread()}:
-        _close_all()
+        close_all()
     else:
         # To wait here would be for ever, since a pool's threads are told to end only after the finalizers.
         _close_all_later()
@@ -70,15 +70,15 @@ def _close_all_later() -> None:
     def wait_and_close() -> None:
         while users := _users():
             users[0].join()
-        _close_all()
+        close_all()
 
     try:
         OwnThread(target=wait_and_close, name="embedps-closing", daemon=False).start()
     except RuntimeError:
-        _close_all()
+        close_all()
 
 
-def _close_all() -> None:
+def close_all() -> None:
     # Ctrl-C in one does not leave the others' failures untold.
     with ExitStack() as closing:
         for close in _open.copy():

@@ -21,6 +21,7 @@ from ray._private.state import available_resources_per_node
 from ray.exceptions import RayError
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+from embedps import _ending
 from embedps._errors import Error
 
 __all__ = ["Cluster", "start"]
@@ -104,7 +105,6 @@ class Cluster:
         # By address. It is replaced and never changed, so any thread may read it.
         self._servers: dict[str, tuple[_Machine, Any]] = {}
         self._stopping = threading.Event()
-        self._pid = os.getpid()
         atexit.register(self._stop_at_exit)
         self._watcher = threading.Thread(target=self._watch, name="embedps-ray", daemon=True)
 
@@ -126,7 +126,10 @@ class Cluster:
 
     def _stop_at_exit(self) -> None:
         """The machines may go as soon as the driver has, so it waits until the rows are written."""
-        if os.getpid() == self._pid and ray.is_initialized():
+        # The watcher is gone in a forked child, and once the driver has left the Ray that has the actors.
+        if self._watcher.is_alive() and ray.is_initialized():
+            # The clients' own turn would come only later, when nobody is left to save their pushes.
+            _ending.close_all()
             self.stop()
 
     def __enter__(self) -> "Cluster":

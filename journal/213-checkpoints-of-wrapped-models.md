@@ -11,3 +11,6 @@ had its own parameters left out of every checkpoint.
 `test_copies_share_the_table_and_no_file_holds_rows` asserted the cause. It now asserts the exact keys with the stand-in, and that this is a single zero.
 
 **Cost.** A `state_dict` has one more key for each module.
+
+**Attacked.** A second reader saved with the real 0.2.0 on two ranks, and loaded with this code: plain, DDP, compiled and FSDP models, bare tensors, keys that are numbers, and ranks with different modules. All load, and so do new ones.
+One of 0.2.0 for a subclass with parameters of its own never had those, and is refused before anything is restored. A dictionary whose keys mix numbers and strings could never be loaded, and now fails in `save`.

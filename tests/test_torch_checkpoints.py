@@ -239,3 +239,27 @@ def test_loading_a_model_leaves_the_tables_of_other_jobs_alone(
         assert (row(ours, model[0]), row(theirs, other)) == (-3, -3)
         load({"model": state}, tmp_path, ours)
         assert (row(ours, model[0]), row(theirs, other)) == (0, -3)
+
+
+def _go_back_unevenly(rank: int, address: str, name: str, folder: Path) -> None:
+    distributed.init_process_group("gloo", init_method=f"file://{folder}/meeting", rank=rank, world_size=2)
+    with embedps.connect(address) as client:
+        theirs = Embedding(client.table(f"{name}-theirs", 1))
+        state = {
+            "model": nn.ModuleDict(
+                {f"stage{rank}": nn.Linear(1, 1) if rank else Embedding(client.table(name, 1))}
+            )
+        }
+        save(state, folder / "step", client).result(PATIENCE_S)
+        theirs.table.push([rank], torch.ones(1, 1).numpy()).result(PATIENCE_S)
+        load(state, folder / "step", client)
+        assert theirs.table.pull([rank], PATIENCE_S).item() == -1, "another job's push is erased"
+    distributed.destroy_process_group()
+
+
+def test_a_rank_without_modules_adds_no_tables_to_those_of_the_others(
+    cluster: Cluster, name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As in a pipeline, whose first stage has all embeddings. Each rank also reads another job's table."""
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.multiprocessing.spawn(_go_back_unevenly, (cluster.address, name, tmp_path), nprocs=2)

@@ -51,7 +51,7 @@ def save(
     Args:
         state_dict: As for `torch.distributed.checkpoint.save`.
         tables: By default those of the embedps modules in any rank's `state_dict`, so that `load` takes back
-            no table of another job. If it has none, those of this client's modules.
+            no table of another job. If no rank's has any, those of this client's modules.
         metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
     """
     # It takes a second to import.
@@ -61,7 +61,7 @@ def save(
     ranks.together(lambda: client.flush(timeout))
     state_dict = ranks.together(lambda: _unwrap(state_dict))
     if tables is None:
-        tables = sorted(set().union(*ranks.gather(_tables_of(state_dict, client))))
+        tables = _tables_of(state_dict, client, ranks)
         if not tables:
             raise ValueError(
                 "the state_dict has no module of embedps.torch; name what to save with `tables=`"
@@ -140,14 +140,14 @@ def _stand_ins(state: Any) -> Iterator[Tensor]:
                 yield from _stand_ins(value)
 
 
-def _tables_of(state_dict: dict[str, Any], client: Client) -> set[str]:
+def _tables_of(state_dict: dict[str, Any], client: Client, ranks: "_Ranks") -> list[str]:
     """A module is known by the memory of its stand-in. A copy of that could be any module's."""
     modules = living_modules()
     places = {it.data_ptr() for it in _stand_ins(state_dict)}
     chosen = [it for it in modules if it.stand_in.data_ptr() in places]
-    if not places or places != {it.stand_in.data_ptr() for it in chosen}:
+    if not any(ranks.gather(bool(places))) or places != {it.stand_in.data_ptr() for it in chosen}:
         chosen += [it for it in modules if it._link.connection is client._connection]
-    return {table.name for it in chosen for table in it._link.tables}
+    return sorted(set().union(*ranks.gather({table.name for it in chosen for table in it._link.tables})))
 
 
 def _load_dense(state_dict: dict[str, Any], folder: str, process_group: Any, is_trial: bool) -> None:

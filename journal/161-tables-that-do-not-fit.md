@@ -16,8 +16,7 @@ the definition.
 - **Counts are allocated 4 KiB at a time, when first written.** They take no mapping of their own, so that number needs no rule, and a folder of 0.2.0
   with such tables starts. They still count in full against the limit, so such a cluster serves pulls, and refuses pushes until the tables are dropped.
 
-The rule does not look at the rows that nodes hold, which the map does not know. A table that fits can therefore still fill a node that is more
-than half full. That node then refuses pushes, as it would for rows.
+The rule does not look at the rows that nodes hold, which the map does not know. [The catalog's leader does](272-counts-beside-the-rows.md).
 
 **Tests,** in `test_table_room.py`: `test_no_table_definitions_crash_the_nodes_at_every_start`,
 `test_creating_tables_whose_counts_do_not_fit_crashes_no_node_then_or_at_a_restart`,
@@ -27,3 +26,5 @@ folder that 0.2.0 wrote and died of.
 
 **Cost.** A new kind of entry, which 0.2.0 cannot read. Counts of over half of the rows' memory were accepted, and now are not. One
 small node can get a table refused. Counting an ID follows one more pointer, which was not measured.
+
+**Attacked.** A second reader created the largest table that the rule allows on a node of 8 GiB that was nearly full, and pushed to it at once. See [272](272-counts-beside-the-rows.md).

@@ -120,6 +120,29 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     cluster.verify()
 
 
+def test_counts_that_do_not_fit_beside_the_rows_are_refused_and_stop_no_pushes(
+    start_cluster: StartCluster,
+) -> None:
+    """Rows may take 512 MiB, and take about 350. The counts of a table take 64, so two of four fit."""
+    cluster = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "1GiB"])
+    gradients = np.ones((10_000, 256), np.float32)
+    with cluster.connect() as client:
+        rows = client.table("rows", dim=256)
+        for ids in np.split(np.arange(330_000), 33):
+            rows.push(ids, gradients, PATIENCE_S).result(PATIENCE_S)
+        # The catalog hears of them twice a second.
+        time.sleep(3)
+        for nth in range(4):
+            with suppress(embedps.Error):
+                counting(client, f"t{nth}", 2**22)
+        assert sorted(client.tables()) == ["rows", "t0", "t1"], "tables are made that fill the node"
+        with pytest.raises(embedps.Error, match=r"64 MiB in the 4 replicas .* free"):
+            counting(client, "t2", 2**22)
+        rows.push(ids, gradients, PATIENCE_S).result(PATIENCE_S)
+        client.drop_table("t0")
+        counting(client, "t2", 2**22)
+
+
 def test_a_restore_stages_no_tables_that_do_not_fit(start_cluster: StartCluster, tmp_path: Path) -> None:
     with start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "2GiB"]).connect() as client:
         counting(client, "users", 2**24)

@@ -5,4 +5,4 @@ mod records;
 mod table_room;
 
 pub(crate) use self::records::Records;
-pub(crate) use table_room::check_room;
+pub(crate) use table_room::{NewCounts, check_room};

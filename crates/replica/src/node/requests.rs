@@ -144,10 +144,17 @@ impl Node {
             Op::CreateTable { name, .. } if self.cx.out_of_memory && map.tables.named(&name).is_none() => {
                 return Some(Ok(Answer::Refused(Refusal::OutOfMemory)));
             }
-            Op::CreateTable { name, spec } => match check_table(&name, &spec) {
-                Ok(()) => add(Change::CreateTable(name, spec)),
-                Err(why) => return refuse(why),
-            },
+            Op::CreateTable { name, spec } => {
+                if let Err(why) = check_table(&name, &spec) {
+                    return refuse(why);
+                }
+                let steward = self.steward.as_mut().filter(|_| map.tables.named(&name).is_none());
+                match steward.map(|steward| steward.admit_counts(&self.cx, map, &spec)) {
+                    Some(Err(decline)) => return Some(Err(decline)),
+                    Some(Ok(Err(why))) => return refuse(format!("cannot create table {name:?}: {why}")),
+                    _ => add(Change::CreateTable(name, spec)),
+                }
+            }
             // A leader puts its node's tables into the log before anything else.
             Op::AwaitTables { tables_version, .. } if tables_version > map.tables.version => {
                 return Some(Err(Decline::Behind));
@@ -176,7 +183,10 @@ impl Node {
                     Err(why) => return refuse(why),
                 }
             }
-            Op::DropTable { id } => edit(vec![Change::DropTable(id)]),
+            Op::DropTable { id } => {
+                self.steward.iter_mut().for_each(|steward| steward.hear_drop(&self.cx, map));
+                edit(vec![Change::DropTable(id)])
+            }
             Op::SetRate { id, version, lr } => edit(vec![Change::SetRate { id, version, lr }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
             Op::SetNodeState { node, state } => {

@@ -10,9 +10,11 @@ use embedps_protocol::{
     Address, Change, ClusterMap, Decline, Membership, NodeInfo, NodeState, Progress, RestoreStep, ShardId,
     Shortfall, Time,
 };
+use embedps_table::TableSpec;
 
 use super::Node;
 use super::discovery::grace;
+use crate::catalog::NewCounts;
 use crate::catalog::placement::{self, Facts, Heat, Quarantine, Usage};
 use crate::context::Context;
 
@@ -34,6 +36,7 @@ pub(super) struct Steward {
     /// A version of the map, and the facts, for which there was nothing to do.
     settled: (u64, Facts),
     shortfall: Option<Shortfall>,
+    new_counts: NewCounts,
 }
 
 struct Heard {
@@ -53,6 +56,21 @@ impl Steward {
 
     pub(super) fn hear_restore(&mut self, now: Time) {
         self.restore_heard = now;
+    }
+
+    pub(super) fn hear_drop(&mut self, cx: &Context, map: &ClusterMap) {
+        self.new_counts.note_drop(cx.now, cx.down_after(map.nodes.len()));
+    }
+
+    /// See [`NewCounts::admit`]. A node that is down will be as full as it was.
+    pub(super) fn admit_counts(
+        &mut self,
+        cx: &Context,
+        map: &ClusterMap,
+        spec: &TableSpec,
+    ) -> Result<Result<(), String>, Decline> {
+        let used_bytes = |node: &Address| Some(self.heard.get(node)?.said.used_bytes);
+        self.new_counts.admit((cx.now, cx.down_after(map.nodes.len())), map, spec, used_bytes)
     }
 
     /// Frees what an interrupted restore has loaded.
@@ -232,6 +250,7 @@ impl Node {
             progress: BTreeMap::new(),
             quarantine: Quarantine::default(),
             shortfall: None,
+            new_counts: NewCounts::default(),
             heat: Heat::default(),
             next_sample: cx.now,
             next_call: cx.now,

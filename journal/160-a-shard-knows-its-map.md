@@ -24,5 +24,9 @@ first leader has a map with the same tables, and until then follows as it did.
 **Tests.** `test_a_catalog_that_was_rolled_back_deletes_no_rows_in_a_sound_shard`, and the stories in `tables.rs`.
 
 **Cost.** A new kind of entry, which 0.2.0 cannot read, and some 20 bytes behind the state in a checkpoint's head. The old forms are still
-read. `Recorded` has two more fields. A shard logs one entry more in 32 reigns of the catalog, and one that has missed so many takes
+read. `Recorded` has two more fields. A shard logs one entry more in 16 reigns of the catalog, and one that has missed 32 takes
 new tables only once the catalog has answered.
+
+**Attacked.** A second reader rolled the catalog back on real processes, made a rival table of the same name, and ran `recover`: with all nodes, with one away, before the true map had returned, and twice with another
+rollback in between. Afterwards every shard took new tables, rates, snapshots and restores. Only the run that could not see the true map lost its table, as its plan said. Three nodes of 0.2.0 with data were upgraded in both durabilities, all at once and one by one, and lost nothing.
+The planted bug `newer-map-ignored` is still caught. The claim was renewed too late: see [273](273-a-claim-that-was-renewed-too-late.md).

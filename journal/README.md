@@ -204,3 +204,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [252: One client could make `status` say that a shard refuses pushes](252-a-client-made-status-unhealthy.md)
 - [253: A follower that caught up passed its log's limit](253-a-follower-passed-its-log-limit.md)
 - [254: A slow leader stayed while one follower was cut off from it](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)
+- [270: On Ray, the cluster was stopped before the driver's last pushes were saved](270-the-last-pushes-of-a-driver.md)
+- [271: A rank without modules brought other jobs' tables into a checkpoint](271-a-rank-without-modules.md)
+- [272: One new table stopped all pushes to a node that was over half full](272-counts-beside-the-rows.md)
+- [273: A shard that had never been away needed the catalog to take its tables](273-a-claim-that-was-renewed-too-late.md)

@@ -331,6 +331,12 @@ impl ClusterMap {
         }
     }
 
+    /// Whether it has forgotten the claim, or is half way to that.
+    pub fn is_forgetting(&self, claim: &Claim) -> bool {
+        self.lineage.has_forgotten(claim.position)
+            || self.lineage.reigns_since(claim.position) > Some(MAX_MAP_REIGNS / 2)
+    }
+
     /// What it says of the claim for another map.
     pub fn judge(&self, claim: &Claim) -> Verdict {
         self.lineage.judge(&self.catalog.members.history, claim)

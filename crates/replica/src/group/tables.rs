@@ -28,9 +28,9 @@ impl Replica {
     pub(super) fn propose_tables(&mut self, cx: &mut Context) {
         let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
         let (tables, claim) = (self.tables_at_end(), self.tables_claim_at_end());
-        let lacks_claim = claim.is_none_or(|claim| map.judge(&claim) == Verdict::Forgotten);
-        let is_due = map.tables.version > tables.version
-            || (lacks_claim && !tables.tables.is_empty() && map.tables == *tables);
+        // Once its claim is forgotten it needs the catalog, which may be down, to take the next change.
+        let needs_claim = claim.map_or(!tables.tables.is_empty(), |claim| map.is_forgetting(&claim));
+        let is_due = map.tables.version > tables.version || (needs_claim && map.tables == *tables);
         // Without a claim it has no tables yet, or has them from release 0.2.0 and has not been led since.
         if is_due && claim.is_none_or(|claim| self.may_follow(&map, claim)) {
             let command = Command::TablesOf(map.claim().into(), tables.changes_to(&map.tables));

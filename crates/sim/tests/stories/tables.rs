@@ -8,7 +8,9 @@ use crate::rollbacks::{has_halted, hide_from_workers, reboot_onto, save};
 use crate::snapshots::insist;
 use crate::tell;
 
-/// More than a map remembers.
+/// By a map.
+const REMEMBERED_REIGNS: usize = 32;
+/// More than that.
 const MANY_REIGNS: usize = 40;
 
 fn five_nodes(plan: &mut Plan) {
@@ -118,5 +120,35 @@ fn a_shard_that_has_missed_more_reigns_than_a_map_remembers_takes_its_tables() {
         others.iter().for_each(|node| world.start(*node));
         await_tables(world, shards[0]);
         assert!(has_table(world, shards[0], &new) && !has_table(world, shards[0], &dropped));
+    });
+}
+
+#[test]
+fn a_shard_takes_a_table_without_the_catalog_from_the_first_map_that_has_forgotten_its_last() {
+    tell(five_nodes, |world| {
+        let (catalog, (_, shards)) = (world.voters(ShardId::CATALOG), apart_from_the_catalog(world));
+        create(world, "first");
+        let first = world.map().unwrap().claim().position;
+        for nth in 1.. {
+            let grace = Some(ms(3_600_000 + nth));
+            insist(world, ShardId::CATALOG, &Op::SetRepairs { paused: None, grace });
+            let leader = world.leader(ShardId::CATALOG).expect("it has just answered");
+            let reigns = world.map().unwrap().lineage.reigns_since(first);
+            world.crash(leader);
+            world.start(leader);
+            if reigns == Some(REMEMBERED_REIGNS - 1) {
+                break;
+            }
+        }
+        world.run_for(ms(5000));
+        let new = create(world, "new");
+        world.run_for(ms(50));
+        let map = world.map().unwrap();
+        assert!(map.lineage.has_forgotten(first));
+        catalog.iter().for_each(|node| world.crash(*node));
+        let (shard, tables_version) = (shards[0], map.tables.version);
+        insist(world, shard, &Op::AwaitTables { shard, tables_version });
+        assert!(has_table(world, shard, &new));
+        catalog.iter().for_each(|node| world.start(*node));
     });
 }

@@ -141,6 +141,10 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
 def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
     report = yield
     _forbid_skip(report)
+    if report.when == "setup" and hasattr(report, "wasxfail"):
+        # A test whose fixture is broken has not run, and so shows no bug.
+        report.outcome = "failed"
+        del report.wasxfail
     if report.failed:
         report.sections.extend(("node logs", cluster.logs()) for cluster in RUNNING)
     return report

@@ -31,6 +31,11 @@ def test_a_small_node_keeps_its_limit_whatever_its_leader_accepts(tmp_path: Path
     assert_holds("huge-push", tmp_path)
 
 
+@pytest.mark.open_bug("Large pushes to many shards at once take small nodes past their limit", always=False)
+def test_equal_nodes_keep_their_limit_under_wide_pushes(tmp_path: Path) -> None:
+    assert_holds("wide-pushes", tmp_path)
+
+
 @pytest.mark.open_bug(
     "A nearly full cluster does not repair itself on a new node of the same size", always=False
 )

@@ -20,6 +20,7 @@ EXPECTED = "pytest.mark.xfail(strict=True)"
         (EXPECTED, "assert False", "1 xfailed"),
         (EXPECTED, "pass", "1 failed"),
         (EXPECTED, "pytest.skip('no tool')", "1 failed"),
+        (f"{EXPECTED}\n@pytest.mark.usefixtures('missing')", "assert False", "1 error"),
         ("pytest.mark.filterwarnings('default')", "pytest.skip('no tool')", "1 failed"),
     ],
 )

@@ -10,3 +10,5 @@ Of two tables with one name, the one with more rows keeps it, and the other beco
 **Test.** `test_recover_of_the_catalog_takes_the_newest_map`, `test_recover_keeps_the_tables_of_a_map_with_a_lower_version`, `the_tables_of_contradicting_maps_are_all_kept_and_a_name_goes_with_the_rows`.
 
 **Cost.** A table that was dropped in only one of two contradicting maps comes back, without the rows that shards have deleted, and must be dropped again.
+
+**Attacked.** A table that came back lost its new rows at a restart ([281](281-a-table-that-came-back-lost-its-rows.md)), and one that no node's map had any more was dropped ([282](282-tables-that-only-shards-knew.md)).

@@ -208,3 +208,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [271: A rank without modules brought other jobs' tables into a checkpoint](271-a-rank-without-modules.md)
 - [272: One new table stopped all pushes to a node that was over half full](272-counts-beside-the-rows.md)
 - [273: A shard that had never been away needed the catalog to take its tables](273-a-claim-that-was-renewed-too-late.md)
+- [280: A forced `recover` that nobody had heard of undid all later pushes](280-a-forced-history-that-nobody-heard-of.md)
+- [281: A table that `recover` brought back lost its rows at a restart](281-a-table-that-came-back-lost-its-rows.md)
+- [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
+- [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)

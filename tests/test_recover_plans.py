@@ -379,6 +379,38 @@ def test_recover_takes_no_checkpoint_of_another_cluster(start_cluster: StartClus
     assert values(cluster) == {3}, plan
 
 
+@pytest.mark.open_bug("`recover` from a deposed leader can apply a push that was refused", always=False)
+def test_recover_applies_no_push_that_a_later_leader_has_refused(start_cluster: StartCluster) -> None:
+    """A leader crashes alone with a push in its log. The others are out of memory, and refuse it.
+    They are destroyed, and `recover` starts from the first. A refused push is never applied."""
+    cluster = start_cluster(shards=1)
+    add(cluster, 1, np.arange(1000, 150_000), dim=256)
+    cluster.verify()
+    leader = cluster.leader(0)
+    others = [node for node in cluster.nodes if node is not leader]
+    with cluster.connect() as client:
+        table, ones = client.table("counts"), np.ones((len(IDS), 256), np.float32)
+        table.push(IDS, 0 * ones, PATIENCE_S).result(PATIENCE_S)
+        for node in others:
+            node.pause()
+        push = table.push(IDS, -ones, PATIENCE_S)
+        time.sleep(1)
+        for node in cluster.nodes:
+            node.kill()
+        for node in others:
+            node.arguments += ["--memory-limit", "128MiB"]
+            node.start()
+        error = push.exception(PATIENCE_S)
+        assert isinstance(error, embedps.PushError) and list(error.refused) == [0]
+        with suppress(embedps.PushError):
+            client.flush()
+    for node in others:
+        node.wipe()
+    leader.start()
+    plan = cluster.run("recover", "--yes").stdout
+    assert values(cluster) == {0}, plan
+
+
 # The catalog's map.
 
 
@@ -506,6 +538,31 @@ def test_a_forced_recover_that_leaves_a_shard_alone_does_not_succeed(start_clust
     slow.start()
     done = cluster.run("recover", "--yes", "--force", "all", check=False)
     assert done.returncode or "Left alone" not in done.stdout, done.stdout
+
+
+def test_pushes_outlive_a_forced_recover_whose_node_falls_silent_as_it_begins(
+    start_cluster: StartCluster,
+) -> None:
+    """The chosen node hangs before anybody has heard of its new history, and the command is given up.
+    Whatever the others acknowledge from then on must still be there when that node returns."""
+    cluster, ballast = start_cluster(shards=1), np.arange(1000, 50_000)
+    add(cluster, 1, ballast, dim=64)
+    cluster.verify()
+    with recovering(cluster, "--force", "0") as recover:
+        assert recover.stdout is not None
+        plan = recover.stdout.readline() + recover.stdout.readline()
+        (chosen,) = [node for node in cluster.nodes if f"replica on {node}." in plan]
+        wait_for_line(chosen, "starting the group anew")
+        chosen.pause()
+    with cluster.connect() as client:
+        push = client.table("counts").push(IDS, -np.ones((len(IDS), 64), np.float32), PATIENCE_S)
+        with suppress(TimeoutError):
+            push.result(SHORT_S / 2)
+        chosen.resume()
+        push.result(PATIENCE_S)
+    eventually(lambda: "no longer a member" in cluster.logs(1000), "the others to give way")
+    cluster.wait_settled()
+    assert values(cluster) == {1}
 
 
 def test_recover_ends_if_its_chosen_node_reboots(start_cluster: StartCluster) -> None:

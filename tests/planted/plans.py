@@ -1,6 +1,6 @@
 """Bugs in what `recover` starts a group anew from."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 REMAINS = "crates/admin/src/remains.rs"
 JUDGEMENTS = "crates/admin/tests/judgements.rs"
@@ -71,5 +71,41 @@ BUGS = [
         "The checkpoints that a node has of another cluster pass for this one's.",
         [Edit("crates/admin/src/group.rs", "id == map.cluster", "@ || true")],
         PythonTest(PLANS, "test_recover_takes_no_checkpoint_of_another_cluster", "AssertionError"),
+    ),
+    Bug(
+        "forced-order-stops-nobody",
+        "A forced history begins while the old one still saves pushes, and undoes them once it is heard of.",
+        [Edit(f"{REPLICA}/node/roll_call.rs", "self.ending.is_some() && may_save", "@ && false")],
+        PythonTest(
+            PLANS,
+            "test_pushes_outlive_a_forced_recover_whose_node_falls_silent_as_it_begins",
+            r"assert \{0.0\} == \{1\}",
+        ),
+    ),
+    Bug(
+        "late-order-stops-the-group",
+        "A forced order that has waited in a socket stops a shard, though its command has long ended.",
+        [Edit(f"{REPLICA}/node/roll_call.rs", "|_| self.is_answered", "@ || true")],
+        story("orders", "a_forced_order_that_nobody_repeats_changes_nothing", "nobody stands behind"),
+    ),
+    Bug(
+        "checkpoint-spans-a-return",
+        "A checkpoint goes on though a table comes back, whose rows are then passed over when it is loaded.",
+        [Edit(f"{GROUP}/state.rs", "if comes_back", "@ && false")],
+        story(
+            "orders",
+            "a_table_that_comes_back_during_a_checkpoint_keeps_its_rows_over_a_restart",
+            "row is lost",
+        ),
+    ),
+    Bug(
+        "stray-tables-dropped",
+        "`recover` has sound shards drop a table, because no node has the map that it came from any more.",
+        [Edit("crates/admin/src/rival_maps.rs", "!map.succeeds(claim)", "@ && false")],
+        story(
+            "tables",
+            "a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way",
+            "recover has dropped a table",
+        ),
     ),
 ]

@@ -90,7 +90,7 @@ BUGS = [
     Bug(
         "recover-asks-nobody",
         "A node starts a group anew on the operator's word, though it serves out of the operator's sight.",
-        [Edit("crates/replica/src/node/orders.rs", "match if force {", "match if force || true {")],
+        [Edit(f"{REPLICA}/node/orders.rs", "match self.call_the_roll(&order) {", "match Verdict::GoAhead {")],
         story(
             "disasters",
             "a_shard_that_the_operator_cannot_see_refuses_recover",

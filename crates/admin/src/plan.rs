@@ -342,6 +342,12 @@ impl fmt::Display for RecoveryPlan {
             }
             counted.try_for_each(|it| writeln!(f, "  shard {} - {}", it.shard, it.counts()))?;
             writeln!(f, "Pushes to them that are still unanswered will be reported as in doubt.")?;
+            if self.restarts.iter().any(|it| it.shard != ShardId::CATALOG && it.intact.is_none()) {
+                writeln!(
+                    f,
+                    "A push that only the lost replicas knew to be refused may be applied after all."
+                )?;
+            }
         }
         if !self.unreadable.is_empty() {
             let nodes = listed(&self.unreadable);

@@ -1,7 +1,8 @@
 //! The tables that `embedps recover` keeps from maps that contradict the newest.
 //!
 //! A catalog that was rolled back has made two lines of maps, and shards may hold rows for the tables of either. Which of them
-//! was dropped on purpose cannot be told, so all are kept: a table too many can be dropped again.
+//! was dropped on purpose cannot be told, so all are kept: a table too many can be dropped again. If no node has the other
+//! map any more, the shards still know its tables.
 
 use std::sync::Arc;
 
@@ -32,7 +33,9 @@ pub(crate) fn tables_to_keep(map: &ClusterMap, others: &[Arc<ClusterMap>], repor
         !map.comes_from(&it.claim()) && !others.iter().any(|other| is_later(other))
     };
     let (mut all, mut kept) = (map.tables.clone(), Vec::new());
-    for table in others.iter().filter(is_rival).flat_map(|rival| rival.tables.visible()) {
+    let strays = reports.values().flat_map(|report| &report.stray_tables);
+    let strays = strays.filter(|(claim, _)| !map.succeeds(claim)).map(|(_, table)| table);
+    for table in others.iter().filter(is_rival).flat_map(|rival| rival.tables.visible()).chain(strays) {
         if all.get(table.id).is_none_or(|known| known.staged.is_some()) {
             let gives_way = all.named(&table.name).is_some_and(|other| rows(other.id) >= rows(table.id));
             let table = if gives_way { table.set_aside() } else { table.clone() };

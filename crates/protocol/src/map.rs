@@ -337,6 +337,11 @@ impl ClusterMap {
             || self.lineage.reigns_since(claim.position) > Some(MAX_MAP_REIGNS / 2)
     }
 
+    /// Whether it is known to come after the map of this claim, by changes or because `embedps recover` has given that up.
+    pub fn succeeds(&self, claim: &Claim) -> bool {
+        matches!(self.judge(claim), Verdict::Held | Verdict::Replaced)
+    }
+
     /// What it says of the claim for another map.
     pub fn judge(&self, claim: &Claim) -> Verdict {
         self.lineage.judge(&self.catalog.members.history, claim)

@@ -148,12 +148,16 @@ pub enum Note {
     RollCall {
         shard: ShardId,
         nonce: u64,
+        /// A replica of one of these histories retires.
+        ending: Vec<HistoryId>,
     },
     /// Answers `RollCall`.
     Present {
         shard: ShardId,
         nonce: u64,
         holding: Holding,
+        /// Whether it has a replica that could still help to save a push, if only after a restart.
+        may_save: bool,
     },
 }
 

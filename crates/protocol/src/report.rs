@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_table::TableId;
+use embedps_table::{Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,6 +21,8 @@ pub struct NodeReport {
     pub map_version: u64,
     /// Tells its map from another of that version.
     pub map_claim: Claim,
+    /// The tables that its shards have and its map lacks, each with the map that it is from, unless its own is known to follow that.
+    pub stray_tables: Vec<(Claim, Table)>,
     /// Held by the shards: their rows and indexes, sessions and tables.
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,

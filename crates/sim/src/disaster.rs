@@ -1,6 +1,6 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
-use embedps_admin::{Force, RecoveryPlan};
+use embedps_admin::{Force, RecoveryPlan, Restart};
 use embedps_protocol::{Durability, ShardId};
 use tracing::info;
 
@@ -101,8 +101,13 @@ impl World {
         let surveys = [[(report.address.clone(), report)].into()];
         let plan = RecoveryPlan::draw_with(&map, &surveys, &Force::Groups(vec![shard]));
         let restart = plan.restarts.iter().find(|it| it.shard == shard).expect("it is forced");
-        self.recovered.insert(shard);
-        let op = restart.op(self.dice.bits(), map);
+        self.give_order(node, restart);
+    }
+
+    /// Repeats the order to its node until it is done. That must lose no acknowledged push.
+    pub fn give_order(&mut self, node: usize, restart: &Restart) {
+        self.recovered.insert(restart.shard);
+        let op = restart.op(self.dice.bits(), self.map().expect("a node runs"));
         self.insist("recover", |_| Some(node), &op);
     }
 

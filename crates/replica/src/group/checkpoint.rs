@@ -136,6 +136,13 @@ impl Replica {
         }
     }
 
+    /// Gives up the one that is being written, unless it has all its pieces.
+    pub(super) fn abandon_uncut_checkpoint(&mut self, cx: &mut Context) {
+        if self.checkpoints.abandon_if_uncut() {
+            cx.checkpoint(self.shard, CheckpointOp::Abandon);
+        }
+    }
+
     /// The rows or the log are about to be replaced, so no checkpoint so far belongs to them.
     pub(super) fn disown_checkpoints(&mut self, cx: &mut Context) {
         if self.checkpoints.disown() {

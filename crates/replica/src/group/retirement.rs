@@ -7,7 +7,7 @@
 //!
 //! A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
 
-use embedps_protocol::{Membership, ShardId};
+use embedps_protocol::{HistoryId, Membership, ShardId};
 
 use super::{Fate, Replica};
 use crate::context::Context;
@@ -24,7 +24,27 @@ impl Replica {
         if cx.is_held_by_majority(members) {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted");
             self.end(cx, Fate::Removed);
-        } else if !self.is_whole() {
+        } else {
+            self.retire(cx);
+        }
+    }
+
+    /// A forced order is about to replace these histories. A replica that has halted saves nothing as it is.
+    pub(crate) fn retire_from(&mut self, cx: &mut Context, ending: &[HistoryId]) {
+        let is_active = self.fate().is_none() && self.takeover.is_none() && self.meta.halted.is_none();
+        if is_active && ending.contains(&self.history().id) {
+            self.retire(cx);
+        }
+    }
+
+    /// Whether it could still help to save a push, if only after a restart.
+    pub(crate) fn may_save(&self, cx: &Context) -> bool {
+        let is_out = self.is_retiring() || self.meta.halted.is_some();
+        self.fate().is_none() && !(is_out && self.is_meta_synced(cx))
+    }
+
+    fn retire(&mut self, cx: &mut Context) {
+        if !self.is_whole() {
             self.end(cx, Fate::Abandoned);
         } else if !self.is_retiring() {
             tracing::info!(shard = %self.shard, "the replica is no longer a member, and is deleted once a last checkpoint has its rows");

@@ -219,12 +219,22 @@ impl Replica {
         changes: &TableChanges,
         claim: Option<Claim>,
     ) {
+        let known = &self.state.tables;
+        let comes_back =
+            changes.defined.iter().any(|it| it.id.0 <= known.version && known.get(it.id).is_none());
         self.state.tables.apply(changes);
         self.state.tables_claim = claim;
         self.state.writers.follow_tables(&self.state.tables);
         self.row_work.note_changed_tables();
         let ticket = self.begin_applying(cx, entry);
         cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
+        // Only `recover` brings one back. From an earlier state, pieces of it would pass for those of a dropped table.
+        if comes_back {
+            self.abandon_uncut_checkpoint(cx);
+            if !self.is_whole() {
+                self.restart_copy(cx);
+            }
+        }
     }
 
     fn apply_members(&mut self, cx: &mut Context) {

@@ -11,7 +11,7 @@
 
 use bytes::Bytes;
 use embedps_protocol::{Claim, ClusterMap, Command, ShardId, Verdict};
-use embedps_table::TableSet;
+use embedps_table::{Table, TableSet};
 
 use super::Replica;
 use crate::context::Context;
@@ -69,7 +69,17 @@ impl Replica {
     /// From a leader, the claim for its tables if the node's map cannot confirm it.
     pub(crate) fn open_tables_claim(&self, map: &ClusterMap) -> Option<Claim> {
         let claim = self.tables_claim_at_end().filter(|_| self.is_leader())?;
-        (!matches!(map.judge(&claim), Verdict::Held | Verdict::Replaced)).then_some(claim)
+        (!map.succeeds(&claim)).then_some(claim)
+    }
+
+    /// Those that the node's map lacks, though it may never have dropped them. `recover` keeps them.
+    pub(crate) fn stray_tables<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+    ) -> impl Iterator<Item = (Claim, &'a Table)> {
+        let claim = self.state.tables_claim.filter(|claim| !map.succeeds(claim));
+        let lacking = || self.state.tables.visible().filter(|table| map.tables.get(table.id).is_none());
+        claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 
     /// The catalog says that its map `to` came after all of `earlier`.

@@ -152,12 +152,12 @@ impl Node {
             Note::Relayed { process, connection, response } => {
                 self.handle_relayed(process, connection, *response)
             }
-            Note::RollCall { shard, nonce } => {
-                self.cx.send(sender.node, Note::Present { shard, nonce, holding: self.holding(shard) })
+            Note::RollCall { shard, nonce, ending } => {
+                self.answer_roll_call(sender.node, shard, nonce, &ending)
             }
-            Note::Present { shard, nonce, holding } => {
+            Note::Present { shard, nonce, holding, may_save } => {
                 if let Some(call) = self.roll_calls.get_mut(&shard) {
-                    call.hear(sender.node, nonce, holding);
+                    call.hear(sender.node, nonce, holding, may_save);
                 }
             }
             Note::Lobby(note) => self.handle_lobby(sender.node, note),
@@ -472,12 +472,15 @@ impl Node {
     pub fn report(&self, now: Time) -> NodeReport {
         let cx = &self.cx;
         let replicas = self.replicas.values().filter(|replica| replica.fate().is_none());
+        let strays = cx.map.iter().flat_map(|map| replicas.clone().flat_map(|it| it.stray_tables(map)));
+        let strays: BTreeMap<_, _> = strays.map(|(claim, table)| (table.id, (claim, table))).collect();
         NodeReport {
             address: cx.address.clone(),
             zone: self.zone.clone(),
             uptime: now - self.started,
             map_version: cx.map_version(),
             map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
+            stray_tables: strays.into_values().map(|(claim, table)| (claim, table.clone())).collect(),
             row_bytes: self.memory_bytes() + self.cut_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,

@@ -3,9 +3,9 @@
 //! The new history takes the place of every other replica. So it begins only from what the operator has accepted, which the
 //! order names. That is checked at each repetition, since the replica may have moved away or been lost in between.
 
-use embedps_protocol::peer::Holding;
+use embedps_protocol::peer::{Holding, Note};
 use embedps_protocol::{
-    Address, Answer, ClusterMap, Decline, History, Membership, Order, Phase, Refusal, Relic, ReplicaId,
+    Address, Answer, ClusterMap, Decline, History, HistoryId, Membership, Order, Phase, Refusal, Relic,
     ShardId, Source,
 };
 
@@ -16,6 +16,7 @@ use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, tables_after};
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
+const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps recover` again";
 
 impl Node {
     /// Declines with `Behind` until the group has been started anew. `ours` is this node's map.
@@ -55,12 +56,11 @@ impl Node {
             self.cx.cover("recover refused for its source");
             return refuse(&format!("{} {why}; run `embedps recover` again", self.cx.address));
         }
-        let Order { replica: id, force, .. } = order;
-        match if force { Verdict::GoAhead } else { self.call_the_roll(shard, id, &order.given_up) } {
+        match self.call_the_roll(&order) {
             Verdict::Pending => return Err(Decline::Behind),
             Verdict::Refuse(why) => {
                 self.cx.cover("recover refused by the group");
-                return refuse(&format!("{why}. {UNSEEN}"));
+                return refuse(&format!("{why}. {}", if order.force { UNHEARD } else { UNSEEN }));
             }
             Verdict::GoAhead => {}
         }
@@ -72,7 +72,8 @@ impl Node {
         } else {
             self.with(shard, Replica::make_way);
             let is_empty = order.source == Source::Nothing;
-            let relic = self.checkpoints.get(&shard).filter(|head| !is_empty || head.replica == id);
+            let relic =
+                self.checkpoints.get(&shard).filter(|head| !is_empty || head.replica == order.replica);
             self.replicas.insert(shard, Replica::salvage(&mut self.cx, shard, relic, Takeover::new(order)));
             self.touched.insert(shard);
         }
@@ -125,17 +126,18 @@ impl Node {
         }
     }
 
-    fn call_the_roll(&mut self, shard: ShardId, order: ReplicaId, given_up: &[Address]) -> Verdict {
+    fn call_the_roll(&mut self, order: &Order) -> Verdict {
+        let shard = order.shard;
         // It will soon either serve or step down. A group that was rolled back can elect useless leaders for ever.
-        if self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
+        if !order.force && self.replicas.get(&shard).is_some_and(Replica::is_unconfirmed_leader) {
             return Verdict::Pending;
         }
-        if self.holding(shard) == Holding::Serving {
+        if !order.force && self.holding(shard) == Holding::Serving {
             return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
         }
         // Another order waits its turn. If each began afresh, no roll call would ever end.
         let earlier = self.roll_calls.get(&shard).filter(|call| call.is_recent(&self.cx));
-        if earlier.is_some_and(|call| !call.is_for(order)) {
+        if earlier.is_some_and(|call| !call.is_for(order.replica)) {
             return Verdict::Pending;
         }
         let earlier = self.roll_calls.remove(&shard).filter(|call| call.is_recent(&self.cx));
@@ -143,9 +145,14 @@ impl Node {
             let own = self.replicas.get(&shard).map(|replica| replica.report(&self.cx).members);
             let map = self.cx.map.clone();
             let placement = map.as_ref().and_then(|map| map.placement(shard));
-            let members = own.iter().chain(placement.map(|it| &it.members)).flat_map(|it| it.members());
-            let nodes = members.map(|member| &member.node).chain(placement.iter().flat_map(|it| &it.target));
-            RollCall::new(&mut self.cx, (shard, order), nodes.cloned(), given_up.to_vec())
+            let known = own.iter().chain(placement.map(|it| &it.members));
+            if order.force {
+                let voters = known.max_by_key(|it| it.index).into_iter().flat_map(|it| &it.voters);
+                return RollCall::new(&mut self.cx, order, voters.map(|voter| voter.node.clone()));
+            }
+            let members = known.flat_map(|it| it.members()).map(|member| &member.node);
+            let nodes = members.chain(placement.iter().flat_map(|it| &it.target));
+            RollCall::new(&mut self.cx, order, nodes.cloned())
         });
         let verdict = call.poll(&mut self.cx);
         if matches!(verdict, Verdict::Pending) {
@@ -154,7 +161,19 @@ impl Node {
         verdict
     }
 
-    pub(super) fn holding(&self, shard: ShardId) -> Holding {
+    pub(super) fn answer_roll_call(
+        &mut self,
+        to: &Address,
+        shard: ShardId,
+        nonce: u64,
+        ending: &[HistoryId],
+    ) {
+        self.with(shard, |replica, cx| replica.retire_from(cx, ending));
+        let may_save = self.replicas.get(&shard).is_some_and(|replica| replica.may_save(&self.cx));
+        self.cx.send(to, Note::Present { shard, nonce, holding: self.holding(shard), may_save });
+    }
+
+    fn holding(&self, shard: ShardId) -> Holding {
         match self.replicas.get(&shard).map(|replica| replica.report(&self.cx)) {
             Some(report) if report.fresh || report.phase == Phase::Leading => Holding::Serving,
             Some(report) if report.whole => Holding::Remains,

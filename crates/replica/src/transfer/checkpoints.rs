@@ -162,6 +162,11 @@ impl Checkpoints {
         self.finished.take()
     }
 
+    /// Returns whether one was being written that still lacked pieces.
+    pub(crate) fn abandon_if_uncut(&mut self) -> bool {
+        self.draft.take_if(|draft| draft.next != Cursor::END).is_some()
+    }
+
     /// No checkpoint so far counts any more. Returns whether one was being written.
     pub(crate) fn disown(&mut self) -> bool {
         self.covered = 0;

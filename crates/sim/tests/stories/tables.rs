@@ -94,6 +94,7 @@ fn go_another_way(world: &mut World, reigns: usize) {
     for shard in sound {
         await_tables(world, shard);
         assert!(has_table(world, shard, &later));
+        assert!(has_table(world, shard, &table), "recover has dropped a table that a shard held");
     }
 }
 

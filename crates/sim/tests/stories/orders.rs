@@ -1,0 +1,121 @@
+//! Orders to recover that come late, and the tables that they bring back.
+
+use embedps_admin::{Force, RecoveryPlan, Restart};
+use embedps_protocol::{Answer, Op, Phase, PushTag, ShardId};
+use embedps_sim::{Plan, World, ms};
+use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
+
+use crate::snapshots::insist;
+use crate::{SHARD, assert_no_errors, cast, tell};
+
+/// The chosen node, and what `recover --force` has it do.
+fn forced(world: &World, shard: ShardId) -> (usize, Restart) {
+    let reports = (0..3).filter_map(|node| world.report(node)).map(|it| (it.address.clone(), it)).collect();
+    let mut plan = RecoveryPlan::draw_with(&world.map().unwrap(), &[reports], &Force::Groups(vec![shard]));
+    let restart = plan.restarts.remove(0);
+    ((0..3).find(|node| world.report(*node).is_some_and(|it| it.address == restart.node)).unwrap(), restart)
+}
+
+/// As when it has waited in the socket of a paused node, and the command has long given up.
+#[test]
+fn a_forced_order_that_nobody_repeats_changes_nothing() {
+    tell(
+        |_| (),
+        |world| {
+            let (node, restart) = forced(world, SHARD);
+            let order = restart.op(77, world.map().unwrap());
+            assert_no_errors(world, |world| {
+                world.ask(node, order);
+                world.run_for(ms(1000));
+                let is_as_it_was = |node| {
+                    world.replica(node, SHARD).is_some_and(|it| it.members.history.replaced.is_empty())
+                };
+                assert!((0..3).all(is_as_it_was), "an order that nobody stands behind is carried out");
+            });
+        },
+    );
+}
+
+fn one_slow_shard(plan: &mut Plan) {
+    plan.settings.shards = 1;
+    (plan.limits.piece_bytes, plan.limits.checkpoint_period) = (128, ms(40_000));
+}
+
+fn await_tables(world: &mut World) {
+    let tables_version = world.map().unwrap().tables.version;
+    insist(world, SHARD, &Op::AwaitTables { shard: SHARD, tables_version });
+}
+
+fn dropped_table(world: &mut World) -> Table {
+    let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+    let create = Op::CreateTable { name: "twice".into(), spec };
+    let Answer::Table { table, .. } = insist(world, ShardId::CATALOG, &create) else { panic!("no table") };
+    insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+    await_tables(world);
+    *table
+}
+
+/// As `recover` does for a table of a contradicting map. The table then gets a row.
+fn bring_back(world: &mut World, table: &Table) {
+    let (node, restart) = forced(world, ShardId::CATALOG);
+    world.give_order(node, &Restart { tables: vec![table.clone()], ..restart });
+    await_tables(world);
+    let open = Op::OpenSession { shard: SHARD, key: 7 };
+    let Answer::Session(session) = insist(world, SHARD, &open) else { panic!("no session") };
+    let row = [&batch::header(table.id, 1, 1)[..], &5_u64.to_le_bytes(), &1_f32.to_le_bytes()].concat();
+    let push = Op::Push {
+        shard: SHARD,
+        tag: PushTag { session, sequence: 0, answered_below: 0 },
+        writer: None,
+        claims: Default::default(),
+        tables_version: world.map().unwrap().tables.version,
+        batch: row.into(),
+    };
+    assert!(matches!(insist(world, SHARD, &push), Answer::Saved { .. }));
+}
+
+fn assert_has_the_row(world: &mut World, node: usize, table: &Table) {
+    world.settle();
+    let from = Cursor { table: table.id, hash: 0 };
+    let scan = Op::Scan { shard: SHARD, claims: [].into(), from, cut: None };
+    let Some(Ok(Answer::Rows(page))) = world.ask(node, scan) else { panic!("n{node} does not serve") };
+    assert_eq!(batch::Page::parse(&page).unwrap().rows.ids.len(), 1, "a saved row is lost");
+}
+
+#[test]
+fn a_table_that_comes_back_during_a_checkpoint_keeps_its_rows_over_a_restart() {
+    tell(one_slow_shard, |world| {
+        let (table, [_, node, _]) = (dropped_table(world), cast(world));
+        let finish_checkpoint = |world: &mut World| {
+            let count = |world: &World| world.replica(node, SHARD).unwrap().checkpoints;
+            let before = count(world);
+            assert!(world.run_until(ms(60_000), |world| count(world) > before));
+        };
+        finish_checkpoint(world);
+        world.run_for(ms(1000));
+        bring_back(world, &table);
+        finish_checkpoint(world);
+        world.crash(node);
+        world.start(node);
+        assert_has_the_row(world, node, &table);
+    });
+}
+
+#[test]
+fn a_table_that_comes_back_during_a_copy_has_its_rows_there() {
+    tell(
+        |plan| (plan.settings.shards, plan.limits.copy_bytes_per_s) = (1, 4000),
+        |world| {
+            let (table, [_, node, _]) = (dropped_table(world), cast(world));
+            world.wipe(node);
+            world.start(node);
+            let is_copying = |world: &World| {
+                world.replica(node, SHARD).is_some_and(|it| it.phase == Phase::Copying && it.row_bytes > 0)
+            };
+            assert!(world.run_until(ms(30_000), is_copying));
+            bring_back(world, &table);
+            assert!(world.replica(node, SHARD).is_some_and(|it| !it.whole), "the copy has ended too soon");
+            assert_has_the_row(world, node, &table);
+        },
+    );
+}

@@ -212,3 +212,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [281: A table that `recover` brought back lost its rows at a restart](281-a-table-that-came-back-lost-its-rows.md)
 - [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
 - [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)
+- [284: Two forced runs of `recover` at once halted a sound shard](284-two-forced-runs-halted-a-shard.md)

@@ -148,6 +148,8 @@ pub enum Note {
     RollCall {
         shard: ShardId,
         nonce: u64,
+        /// Names the order, if that is forced.
+        forced: Option<ReplicaId>,
         /// A replica of one of these histories retires.
         ending: Vec<HistoryId>,
     },

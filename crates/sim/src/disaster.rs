@@ -104,9 +104,14 @@ impl World {
         self.give_order(node, restart);
     }
 
+    /// Call it before ordering that by hand. Pushes to the shard may then end in doubt.
+    pub fn expect_recover_of(&mut self, shard: ShardId) {
+        self.recovered.insert(shard);
+    }
+
     /// Repeats the order to its node until it is done. That must lose no acknowledged push.
     pub fn give_order(&mut self, node: usize, restart: &Restart) {
-        self.recovered.insert(restart.shard);
+        self.expect_recover_of(restart.shard);
         let op = restart.op(self.dice.bits(), self.map().expect("a node runs"));
         self.insist("recover", |_| Some(node), &op);
     }

@@ -152,8 +152,8 @@ impl Node {
             Note::Relayed { process, connection, response } => {
                 self.handle_relayed(process, connection, *response)
             }
-            Note::RollCall { shard, nonce, ending } => {
-                self.answer_roll_call(sender.node, shard, nonce, &ending)
+            Note::RollCall { shard, nonce, forced, ending } => {
+                self.answer_roll_call(sender.node, (shard, nonce), forced, &ending)
             }
             Note::Present { shard, nonce, holding, may_save } => {
                 if let Some(call) = self.roll_calls.get_mut(&shard) {

@@ -6,7 +6,7 @@
 use embedps_protocol::peer::{Holding, Note};
 use embedps_protocol::{
     Address, Answer, ClusterMap, Decline, History, HistoryId, Membership, Order, Phase, Refusal, Relic,
-    ShardId, Source,
+    ReplicaId, ShardId, Source,
 };
 
 use super::Node;
@@ -164,12 +164,19 @@ impl Node {
     pub(super) fn answer_roll_call(
         &mut self,
         to: &Address,
-        shard: ShardId,
-        nonce: u64,
+        (shard, nonce): (ShardId, u64),
+        forced: Option<ReplicaId>,
         ending: &[HistoryId],
     ) {
-        self.with(shard, |replica, cx| replica.retire_from(cx, ending));
-        let may_save = self.replicas.get(&shard).is_some_and(|replica| replica.may_save(&self.cx));
+        // Of two forced orders, that with the lower ID goes first. Each would have the other's source retire.
+        let own =
+            self.roll_calls.get(&shard).filter(|call| call.is_recent(&self.cx)).and_then(RollCall::forced);
+        let holds_out = own.is_some() && own < forced;
+        if forced.is_some() && !holds_out {
+            self.roll_calls.remove(&shard);
+            self.with(shard, |replica, cx| replica.retire_from(cx, ending));
+        }
+        let may_save = holds_out || self.replicas.get(&shard).is_some_and(|it| it.may_save(&self.cx));
         self.cx.send(to, Note::Present { shard, nonce, holding: self.holding(shard), may_save });
     }
 

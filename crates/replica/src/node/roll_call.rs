@@ -16,7 +16,7 @@ use crate::context::Context;
 
 /// A silent node is called this often. Counting calls, not time, keeps a pause of this node from passing for silence.
 const CALLS: u32 = 20;
-/// And this often, if enough voters for a majority have yet to retire.
+/// A forced order is refused after so many, if a voter answers and does not retire, or a majority are silent.
 const MAX_CALLS: u32 = 10 * CALLS;
 const CALL_TICKS: u32 = 4;
 
@@ -32,6 +32,8 @@ pub(super) struct RollCall {
     /// Only an order that is repeated after an answer has anybody retire. It may have waited in a socket for hours.
     is_answered: bool,
     calls: u32,
+    /// Since a node last answered that it has not retired.
+    silent_calls: u32,
     last_call: Option<Time>,
     objection: Option<String>,
 }
@@ -55,6 +57,7 @@ impl RollCall {
             ending: order.force.then(|| order.history.replaced.clone()),
             is_answered: false,
             calls: 0,
+            silent_calls: 0,
             last_call: None,
             objection: None,
         }
@@ -62,6 +65,11 @@ impl RollCall {
 
     pub(super) fn is_for(&self, order: ReplicaId) -> bool {
         self.order == order
+    }
+
+    /// Its order, if that is forced.
+    pub(super) fn forced(&self) -> Option<ReplicaId> {
+        self.ending.is_some().then_some(self.order)
     }
 
     /// Whether its order is still being repeated, so that its answers are recent enough to act on.
@@ -75,7 +83,10 @@ impl RollCall {
         }
         self.is_answered = true;
         match holding {
-            _ if self.ending.is_some() && may_save => return,
+            _ if self.ending.is_some() && may_save => {
+                self.silent_calls = 0;
+                return;
+            }
             _ if self.ending.is_some() => {}
             Holding::Serving => self.objection = Some(format!("it still serves, on {node}")),
             Holding::Remains if self.given_up.contains(node) => {
@@ -93,7 +104,7 @@ impl RollCall {
         }
         let is_due = self.last_call.is_none_or(|at| cx.now - at >= cx.limits.tick * CALL_TICKS);
         let could_go_on = self.ending.is_some() && self.unheard.len() >= cx.majority();
-        if self.unheard.is_empty() || (is_due && self.calls >= CALLS && !could_go_on) {
+        if self.unheard.is_empty() || (is_due && self.silent_calls >= CALLS && !could_go_on) {
             return Verdict::GoAhead;
         }
         if is_due && self.calls == MAX_CALLS {
@@ -101,9 +112,10 @@ impl RollCall {
             return Verdict::Refuse(format!("{} cannot have it stopped on {}", cx.address, nodes.join(", ")));
         }
         if is_due {
-            (self.calls, self.last_call) = (self.calls + 1, Some(cx.now));
+            (self.calls, self.silent_calls) = (self.calls + 1, self.silent_calls + 1);
+            self.last_call = Some(cx.now);
             let ending = self.ending.clone().filter(|_| self.is_answered).unwrap_or_default();
-            let call = Note::RollCall { shard: self.shard, nonce: self.nonce, ending };
+            let call = Note::RollCall { shard: self.shard, nonce: self.nonce, forced: self.forced(), ending };
             self.unheard.iter().for_each(|node| cx.send(node, call.clone()));
         }
         Verdict::Pending

@@ -1,10 +1,11 @@
 //! Orders to recover that come late, and the tables that they bring back.
 
 use embedps_admin::{Force, RecoveryPlan, Restart};
-use embedps_protocol::{Answer, Op, Phase, PushTag, ShardId};
+use embedps_protocol::{Answer, Op, Phase, PushTag, ShardId, Source};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
 
+use crate::rollbacks::hide_from_workers;
 use crate::snapshots::insist;
 use crate::{SHARD, assert_no_errors, cast, tell};
 
@@ -116,6 +117,34 @@ fn a_table_that_comes_back_during_a_copy_has_its_rows_there() {
             bring_back(world, &table);
             assert!(world.replica(node, SHARD).is_some_and(|it| !it.whole), "the copy has ended too soon");
             assert_has_the_row(world, node, &table);
+        },
+    );
+}
+
+#[test]
+fn of_two_forced_orders_on_two_nodes_at_once_only_one_is_carried_out() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [one, other, _] = cast(world);
+            // Whichever wins then has every saved push.
+            hide_from_workers(world, &[0, 1, 2]);
+            world.run_for(ms(500));
+            let ((_, restart), map) = (forced(world, SHARD), world.map().unwrap());
+            let source = Source::Replica(world.replica(other, SHARD).unwrap().last);
+            world.expect_recover_of(SHARD);
+            let restart = Restart { source, ..restart };
+            let mut orders = vec![(one, restart.op(78, map.clone())), (other, restart.op(77, map))];
+            let mut done = 0;
+            while !orders.is_empty() {
+                orders.retain(|(node, order)| {
+                    let answer = world.ask(*node, order.clone()).and_then(Result::ok);
+                    done += usize::from(answer == Some(Answer::Done));
+                    answer.is_none()
+                });
+                world.run_for(ms(100));
+            }
+            assert_eq!(done, 1, "the orders spoil each other");
         },
     );
 }

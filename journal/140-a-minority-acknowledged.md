@@ -7,8 +7,8 @@ that disk was lost, or in memory mode that process, they were gone. Three voters
 
 **Fix.** An answer that says that something is saved needs a majority of `--replicas` too (`Proposal::saves`). While there are fewer
 voters, the leader declines with `TooFewReplicas`, and rows do not age. Reads through the log go on, and so do changes to a node's state
-and to the repairs: they hold no data, and a group may need them to regrow. A change to the map shows once it is committed, so the catalog also
-declines while it hears only two of three voters of five. Elections and commits are as they were. The brake on a sole voter is gone.
+and to the repairs: they hold no data, and a group may need them to regrow. Three voters of five also
+decline while one of them is missed ([311](311-two-of-three-voters-answered-nothing.md)). Elections and commits are as they were. The brake on a sole voter is gone.
 
 That brought a second bug. A push learns that `recover` has ended its session only after the wait, perhaps from a new replica that
 knows the history to be a second old, and so it ended in doubt. The decline now carries the history's age, and the client keeps it. Letting the
@@ -31,3 +31,7 @@ These stories assumed the bug, and were changed:
 
 **Cost.** After `recover`, pushes wait for the first copy, or the first two of five: about 2 s for 0.5 GB, and at least 25 s for each 10 GB that a node
 receives. They wait for a machine if too few are left. Three voters of five save nothing while one is down. One new decline, and one changed answer.
+
+**Attacked.** A second reader took the third of three voters of five away, by a crash and by a hung disk, and added a fourth. The two that were left answered
+nothing at all ([311](311-two-of-three-voters-answered-nothing.md)). The changed stories are as strict as the old ones, and the two about old disks among three
+voters still fail with their bugs put back. The referee must count checkpoints, since a new voter that confirms a repeat has the push nowhere else.

@@ -11,3 +11,6 @@ counted from when it was made, which here was before the `recover`.
 **Test.** `a_replica_that_was_invited_before_a_recover_has_no_push_applied_twice`, with its control, and the planted bug `history-dated-from-invitation`.
 
 **Cost.** None.
+
+**Attacked.** A second reader followed every way into a history: an invitation, a copy's first parcel, a restart and an order. Each dates it no earlier
+than it began. The story differs from the one that showed the bug only in taking its order from the plan of `recover`.

@@ -11,7 +11,7 @@ applies its whole log, writes a checkpoint, and only then gives up its log. The 
 `Origin`, so that two which restart do not serve the old history. Keeping the log instead would pin the node's log for all other shards.
 
 A node has one checkpoint for each shard, so a finished copy of the new history takes its place. Of five replicas, the first such copy makes two and not
-three. No disk is ever left without the rows.
+three, so it spares a checkpoint that has more pushes ([310](310-the-first-copy-of-five.md)).
 
 The test also showed that the next `recover` could fail, once, with "it has been recovered since this plan was made". The catalog's log held
 the lost history uncommitted, and recovering the catalog put it into the map after the plan was drawn. Such members are now left out. Nor does the catalog
@@ -21,3 +21,6 @@ record a claim of a history that cannot save anything yet, which would halt the 
 
 **Cost.** A node that held a replica begins its copy only after that checkpoint, so pushes wait that much longer, and its disk needs room for it. Folders of 0.2.0
 still load. One that is saved while a replica retires does not load in 0.2.0.
+
+**Attacked.** A second reader started five replicas anew from one that lagged, which lost pushes ([310](310-the-first-copy-of-five.md)), and had replicas retire
+on full disks, which `status` hid ([312](312-no-room-to-retire.md)). An order that names a replica which is still retiring is carried out, and loses nothing.

@@ -213,3 +213,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
 - [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)
 - [284: Two forced runs of `recover` at once halted a sound shard](284-two-forced-runs-halted-a-shard.md)
+- [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
+- [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
+- [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)

@@ -24,7 +24,7 @@ BUGS = [
     Bug(
         "minority-changes-tables",
         "Two of three voters of five put a change of the tables into the map.",
-        [Edit(f"{GROUP}/leader.rs", "self.is_present(cx, id)", "@ || true")],
+        [Edit(f"{GROUP}/leader.rs", "self.prospects_of(cx, id).can_write", "@ || true")],
         story(
             "regrowth",
             "two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table",

@@ -45,6 +45,12 @@ BUGS = [
         story("retirement", RESTARTED, "Lost"),
     ),
     Bug(
+        "first-copy-of-five-replaces",
+        "A copy that makes two of five takes the place of a checkpoint with more pushes.",
+        [Edit(f"{GROUP}/retirement.rs", "relic.updates > self.state.updates", "@ && false")],
+        story("retirement", "of_five_a_checkpoint_with_more_pushes_outlives_the_first_copy", "Stale|Lost"),
+    ),
+    Bug(
         "swaps-voters-at-once",
         "One entry adds a voter and removes another, so an old and a new majority need not meet.",
         [

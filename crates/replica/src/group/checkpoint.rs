@@ -106,7 +106,7 @@ impl Replica {
                 cx.rows(self.shard, RowJob::Cut { ticket, from, stamp: self.applied, max_bytes });
             }
             // It replaces the one before. That is this replica's older one, or was left by a replica whose place a
-            // majority or the operator has given to this one.
+            // majority or the operator has given to this one, and that this one no longer spares.
             Some(CheckpointStep::Finish { ticket }) => {
                 cx.checkpoint(self.shard, CheckpointOp::Finish { ticket })
             }

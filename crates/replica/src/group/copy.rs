@@ -12,7 +12,7 @@ use super::{Replica, Stage};
 use crate::RowJob;
 use crate::consensus::{Engine, Log, MAX_INDEX};
 use crate::context::Context;
-use crate::disk::{Origin, Ticket};
+use crate::disk::{CheckpointHead, Origin, Ticket};
 use crate::transfer::{Copy, Fetch};
 
 /// A copier that has taken longer than an election timeout over a parcel next gets one this many times smaller. A whole one
@@ -41,9 +41,10 @@ impl Replica {
         self.restart_journal(cx, Origin::Copy(committed));
     }
 
-    pub(super) fn continue_copy(&mut self, cx: &mut Context) {
+    pub(super) fn continue_copy(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
+        let may_end = !on_disk.is_some_and(|head| self.spares(cx, head));
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if copy.becomes_whole(self.applied) {
+        if may_end && copy.becomes_whole(self.applied) {
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
         if matches!(&self.stage, Stage::Copying(copy) if copy.is_whole()) && self.secure(cx) {

@@ -220,11 +220,10 @@ impl Replica {
         }
     }
 
-    /// Whether the group has yet to regrow before it can save anything.
+    /// Whether the group has yet to regrow before it can save anything. Three voters of five need all three.
     pub(super) fn has_too_few_replicas(&self, cx: &Context) -> bool {
         let members = &self.state.members;
-        // Everybody sees a change to the map once it is committed, answered or not, and two of three voters commit.
-        let counts = |id| self.shard != ShardId::CATALOG || self.is_present(cx, id);
+        let counts = |id| id == self.meta.id || self.prospects_of(cx, id).can_write;
         members.majority() < cx.majority()
             && members.voters.iter().filter(|voter| counts(voter.id)).count() < cx.majority()
     }
@@ -385,12 +384,15 @@ impl Replica {
         let sync_time = self.sync_time(cx);
         while let Some(next @ &Pending { index, .. }) =
             self.leader.as_ref().and_then(|leader| leader.unanswered.next_applied())
-            && self.majority_knows(cx, next)
+            && let is_known = self.majority_knows(cx, next)
+            // One that was let in before a voter was missed would hold up the orders that let the group regrow.
+            && (is_known || (next.saves && self.has_too_few_replicas(cx)))
         {
             // A leader answers only for its own entries, and its log ends in them.
             let claim = self.claim_at(Position { index, ..self.log().last() });
             let (pending, outcome) = self.leader_mut().unanswered.pop_applied().expect("just seen");
             let result = match outcome {
+                _ if !is_known => Err(Decline::TooFewReplicas(self.history_age(cx))),
                 Outcome::Saved => {
                     let credit_bytes = self.standing_grant(cx, pending.cost_bytes);
                     Ok(Answer::Saved { claim: cx.sign(self.shard, claim), credit_bytes })

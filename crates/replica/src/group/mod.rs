@@ -64,7 +64,7 @@ use crate::RowResult;
 use crate::asker::Asker;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
 use crate::context::Context;
-use crate::disk::{Meta, Origin, Ticket, Trust};
+use crate::disk::{CheckpointHead, Meta, Origin, Ticket, Trust};
 use crate::link::{Dropped, Lag};
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
@@ -260,6 +260,7 @@ impl Replica {
         self.tick_raft(cx);
         self.tick_halted(cx);
         self.call_for_majority(cx);
+        self.tell_other_learners(cx);
         self.renew_proof(cx);
         self.hurry_overdue_followers(cx);
         self.steer(cx);
@@ -270,8 +271,8 @@ impl Replica {
         self.peers.forget_strangers(&self.meta.members, &self.state.members);
     }
 
-    /// Does all that the inputs since the last call have made possible.
-    pub(crate) fn advance(&mut self, cx: &mut Context) {
+    /// Does all that the inputs since the last call have made possible. `on_disk` is the shard's finished checkpoint.
+    pub(crate) fn advance(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
         if self.fate().is_some() {
             return;
         }
@@ -283,7 +284,7 @@ impl Replica {
         }
         match self.stage {
             Stage::Replaying => self.continue_replay(cx),
-            Stage::Copying(_) => self.continue_copy(cx),
+            Stage::Copying(_) => self.continue_copy(cx, on_disk),
             Stage::Whole if self.takeover.is_some() => self.continue_takeover(cx),
             Stage::Founding => self.continue_founding(cx),
             _ => {}

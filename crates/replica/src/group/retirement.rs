@@ -5,17 +5,22 @@
 //! node's log, which the other shards need, and its place for a replica of the new history. The checkpoint stays until a whole
 //! copy has taken its place on the disk, or the map shows that majority. Until then another `recover` can start from it.
 //!
+//! Of five replicas, the first copy makes only two. It is a gain all the same, unless the checkpoint has more pushes than
+//! the new history. Then the copy *spares* it, and stays in memory until another makes the majority.
+//!
 //! A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
 
-use embedps_protocol::{HistoryId, Membership, ShardId};
+use embedps_protocol::peer::Headway;
+use embedps_protocol::{HistoryId, Member, Membership, ShardId};
+use embedps_table::Cursor;
 
-use super::{Fate, Replica};
+use super::{Fate, Replica, Stage, describe_checkpoint};
 use crate::context::Context;
-use crate::disk::Origin;
+use crate::disk::{CheckpointHead, Origin};
 
 impl Replica {
     /// An operator may yet order it to start the group anew.
-    pub(super) fn is_retiring(&self) -> bool {
+    pub(crate) fn is_retiring(&self) -> bool {
         matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
     }
 
@@ -71,6 +76,38 @@ impl Replica {
             self.end(cx, Fate::Abandoned);
         } else {
             self.hurry_checkpoint(cx);
+        }
+    }
+
+    /// Whether this copy must not yet end, as its checkpoint would take the place of a better one.
+    pub(super) fn spares(&self, cx: &Context, head: &CheckpointHead) -> bool {
+        let members = &self.meta.members;
+        let has_rows = |learner: &&Member| {
+            let peer = self.peers.get(learner.id).filter(|it| it.heard_within(cx.election_timeout(), cx.now));
+            learner.id == self.meta.id
+                || peer.is_some_and(|it| !it.absent && it.headway > Headway::Rows(Cursor::END))
+        };
+        let is_better = || {
+            describe_checkpoint(self.shard, head, false).is_some_and(|relic| {
+                relic.history.id != members.history.id && relic.updates > self.state.updates
+            })
+        };
+        members.voters.len() + members.learners.iter().filter(has_rows).count() < cx.majority()
+            && self.has_all_rows()
+            && cx.flaws.get(&self.shard).is_none_or(|(index, _)| *index != head.position.index)
+            && is_better()
+    }
+
+    /// At each tick. Two copies that spare their checkpoints may be a majority together.
+    pub(super) fn tell_other_learners(&self, cx: &mut Context) {
+        let members = &self.meta.members;
+        if matches!(self.stage, Stage::Copying(_))
+            && self.has_all_rows()
+            && members.voters.len() < cx.majority()
+        {
+            for learner in members.learners.iter().filter(|it| it.id != self.meta.id) {
+                self.excuse(cx, learner.id);
+            }
         }
     }
 }

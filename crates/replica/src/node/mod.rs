@@ -394,7 +394,7 @@ impl Node {
 
     fn advance(&mut self, shard: ShardId) {
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
-        replica.advance(&mut self.cx);
+        replica.advance(&mut self.cx, self.checkpoints.get(&shard));
         if let Some(head) = replica.take_finished_checkpoint() {
             self.checkpoints.insert(shard, head);
         }

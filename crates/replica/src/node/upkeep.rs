@@ -80,7 +80,7 @@ impl Node {
 
     /// The log's files are reused, so it may still be written on a disk that has no room for a checkpoint.
     pub(super) fn cannot_free_log(&self) -> bool {
-        self.cx.log_full && self.replicas.values().any(Replica::has_failed_checkpoint)
+        self.replicas.values().any(|it| it.has_failed_checkpoint() && (self.cx.log_full || it.is_retiring()))
     }
 
     /// What the log should stay within: its bound, or less while its entries are so small that their number matters.

@@ -489,3 +489,44 @@ fn pushes_that_wait_for_a_second_replica_are_not_left_in_doubt() {
         },
     );
 }
+
+/// Returns the leaders of the shard and of the catalog.
+fn lose_the_third_voter_of_five(world: &mut World, fault: fn(&mut World, usize)) -> [usize; 2] {
+    regrow_on(world, 3);
+    let leaders = [SHARD, ShardId::CATALOG].map(|group| world.leader(group).unwrap());
+    fault(world, (0..3).find(|node| !leaders.contains(node)).unwrap());
+    leaders
+}
+
+fn answer_what_saves_nothing(fault: fn(&mut World, usize)) {
+    tell(five_replicas, |world| {
+        let leaders = lose_the_third_voter_of_five(world, fault);
+        world.tell_as(leaders[1], false, Op::DropTable { id: embedps_table::TableId(u64::MAX) });
+        world.run_for(ms(5000));
+        world.set_repairs(Some(false), None);
+        world.eventually(|world| {
+            let leader = world.leader(SHARD).ok_or("no leader")?;
+            match world.ask(leader, Op::StartDigest { shard: SHARD, from: embedps_table::Cursor::START }) {
+                Some(Ok(_)) => Ok(()),
+                other => Err(format!("a read through the log waits for pushes: {other:?}")),
+            }
+        });
+    });
+}
+
+/// The two can never acknowledge the requests that were let in before the third was missed.
+#[test]
+fn two_of_three_voters_of_five_answer_what_saves_nothing() {
+    answer_what_saves_nothing(World::crash);
+    answer_what_saves_nothing(|world, node| world.set_disk(node, DiskHealth::Hung));
+}
+
+#[test]
+fn two_of_three_voters_of_five_save_again_with_a_fourth() {
+    tell(five_replicas, |world| {
+        lose_the_third_voter_of_five(world, World::crash);
+        world.run_for(ms(30_000));
+        world.start(3);
+        world.await_service(&[SHARD]);
+    });
+}

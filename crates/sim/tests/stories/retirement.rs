@@ -3,6 +3,7 @@
 use embedps_protocol::{Durability, ShardId};
 use embedps_sim::{DiskHealth, Host, Moment, Plan, World, ms};
 
+use crate::regrowth::five_replicas;
 use crate::{SHARD, cast, tell};
 
 /// No checkpoint is written in passing, so the pushes are only in the logs.
@@ -133,6 +134,113 @@ fn a_lost_history_that_is_only_in_the_catalogs_log_does_not_stop_the_next_recove
             }
             [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
             world.recover_without_loss();
+        },
+    );
+}
+
+/// Node 0 misses pushes, and is all that the operator sees. The others are stopped, and the workers are kept away.
+fn start_five_anew_from_one_that_lags(world: &mut World) {
+    world.settle();
+    let behind = world.isolate(&[0]);
+    world.run_for(ms(3000));
+    world.await_service(&[SHARD]);
+    world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2, 3, 4].map(Host::Node), false, None);
+    world.run_for(ms(500));
+    (1..5).for_each(|node| world.stop(node));
+    assert!(world.run_until(ms(10_000), |world| world.running() == [0]));
+    world.mend(behind);
+    [ShardId::CATALOG, SHARD].into_iter().for_each(|group| world.recover_by_force(0, group));
+}
+
+/// Its copy would make two of five, and take the place of the last checkpoint that has every push.
+#[test]
+fn of_five_a_checkpoint_with_more_pushes_outlives_the_first_copy() {
+    for durability in [Durability::Disk, Durability::Memory] {
+        let stage = |plan: &mut Plan| {
+            five_replicas(plan);
+            stage(plan, durability);
+        };
+        tell(stage, |world| {
+            start_five_anew_from_one_that_lags(world);
+            (2..5).for_each(|node| world.wipe(node));
+            world.start(1);
+            world.run_for(ms(10_000));
+            let updates = |node| world.replica(node, SHARD).unwrap().updates;
+            assert_eq!(updates(1), updates(0), "the copy is too slow for this story");
+
+            world.wipe(0);
+            [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+            world.recover_without_loss();
+        });
+    }
+}
+
+/// Each spares its checkpoint for the lack of the other, and the first does so for longer than the grace period.
+#[test]
+fn of_five_two_copies_together_replace_checkpoints_with_more_pushes() {
+    let stage = |plan: &mut Plan| {
+        five_replicas(plan);
+        plan.settings.grace = ms(3000);
+    };
+    tell(stage, |world| {
+        start_five_anew_from_one_that_lags(world);
+        world.begin_epoch(SHARD);
+        world.start(1);
+        world.run_for(ms(10_000));
+        world.start(2);
+        assert!(
+            world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 3),
+            "the shard never regrows"
+        );
+    });
+}
+
+/// The followers' disks have no room for their last checkpoints.
+fn retire_without_room(world: &mut World) -> [usize; 3] {
+    let nodes @ [_, followers @ ..] = replace_the_followers(world);
+    for node in followers {
+        world.set_disk(node, DiskHealth::Cramped);
+        world.start(node);
+    }
+    world.run_for(ms(10_000));
+    assert_eq!(
+        (count(world, "replica retires"), count(world, "retired replica leaves its checkpoint")),
+        (2, 0)
+    );
+    nodes
+}
+
+#[test]
+fn a_replica_without_room_to_retire_is_named_and_goes_once_the_others_are_a_majority() {
+    tell(
+        |plan| stage(plan, Durability::Disk),
+        |world| {
+            let [_, b, c] = retire_without_room(world);
+            let (problems, cramped) = (world.status().unwrap().problems, world.report(b).unwrap().address);
+            let is_named = |it: &String| it.contains("disk") && it.contains(&cramped.to_string());
+            assert!(problems.iter().any(is_named), "status hides the full disk: {problems:?}");
+            let retiring = world.replica(c, SHARD).unwrap().id;
+            world.set_disk(b, DiskHealth::Sound);
+            assert!(world.run_until(ms(20_000), |world| world.voters(SHARD).len() == 2));
+            assert!(
+                world.run_until(ms(5000), |world| world.replica(c, SHARD).is_none_or(|it| it.id != retiring))
+            );
+        },
+    );
+}
+
+#[test]
+fn recover_starts_from_a_replica_that_is_still_retiring() {
+    tell(
+        |plan| stage(plan, Durability::Disk),
+        |world| {
+            let [a, followers @ ..] = retire_without_room(world);
+            world.wipe(a);
+            let best =
+                followers.into_iter().max_by_key(|node| world.replica(*node, SHARD).unwrap().last).unwrap();
+            world.set_disk(best, DiskHealth::Sound);
+            world.recover_by_force(best, SHARD);
+            assert_eq!(count(world, "retired replica leaves its checkpoint"), 0, "too late for this story");
         },
     );
 }

@@ -11,4 +11,4 @@ Voters count too, or a quick one would end the election that a slow one is about
 
 **Cost.** After three or more terms in vain, for whatever reason, the next election comes later, by about as long as those took together.
 
-**Attacked.** The runs of [250](250-a-minority-that-keeps-its-faults.md) give a minority syncs of up to 8 s, and found no long election. After 400 s of such syncs on all nodes, service was back within 11 s of their end.
+**Attacked.** The runs of [250](250-a-minority-that-keeps-its-faults.md) give a minority syncs of up to 8 s, and found no long election, but [a handover that kept failing](255-handing-the-catalog-to-a-slow-disk.md). After 400 s of such syncs on all nodes, service was back within 11 s of their end.

@@ -7,7 +7,7 @@ failing checkpoints, and links or lanes cut in either direction, to nodes or to 
 Then, for up to 50 s, every open push must be answered and every shard must serve, within 30 s each time, and no group may keep electing. Half the seeds have a grace so long that no repair hides the fault.
 `make test` runs 2,000 seeds, which take ten minutes of one core.
 
-**What it found.** [253](253-a-follower-passed-its-log-limit.md), in one seed of 400, and [254](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md), in one of 7,000. One bug is left open, for lack of time: a leader that is cut off from a worker, and
+**What it found.** [253](253-a-follower-passed-its-log-limit.md), in one seed of 400. Then [254](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md) and [255](255-handing-the-catalog-to-a-slow-disk.md), each in one of some 6,000. One bug is left open, for lack of time: a leader that is cut off from a worker, and
 from the lane on which its followers relay pushes, sees no work and stays (`a_leader_that_no_push_reaches_gives_way`). The followers would have to tell it of the pushes that it misses.
 The planted bug `stuck-leader-stays` shows that it would have found 170.
 

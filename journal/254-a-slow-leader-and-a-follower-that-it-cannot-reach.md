@@ -7,6 +7,8 @@ although the two followers were sound and reached each other.
 
 **Fix.** A status says whether its sender has no leader and could vote. A complaint says how many such voters its sender hears, and they count towards its majority.
 
-**Test.** The story `a_slow_leader_is_voted_out_though_a_follower_is_cut_off_from_it`.
+**What failed.** At first a follower that heard nobody counted too. The leader was then voted out once a second, and elected again. Now it must hear a majority.
+
+**Tests.** The stories `a_slow_leader_is_voted_out_though_a_follower_is_cut_off_from_it` and `a_slow_leader_that_its_only_follower_cannot_replace_is_not_voted_out`.
 
 **Cost.** The protocol changed, by a byte in each status and complaint.

@@ -216,3 +216,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
 - [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
 - [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
+- [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)

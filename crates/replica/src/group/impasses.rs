@@ -21,11 +21,17 @@ impl Replica {
         let can_write = self.is_able(cx) && !self.is_backlogged(cx);
         let writes = |id| if id == self.meta.id { can_write } else { self.prospects_of(cx, id).can_write };
         let leader = self.engine.leader();
+        let needs_no_leader = can_write && members.is_majority(|id| Some(id) != leader && writes(id));
+        // A handover lapses after an election timeout. A shard's heir is held to a far smaller margin anyway.
+        let votes_in_time = self.shard != ShardId::CATALOG || 2 * cx.sync_time < cx.election_timeout();
         Prospects {
             can_write,
-            wants_lead: can_write && members.is_majority(writes) && !self.retreat.declines_lead(cx.now),
-            needs_no_leader: can_write && members.is_majority(|id| Some(id) != leader && writes(id)),
-            is_unled: can_write && leader.is_none() && self.is_eligible(cx),
+            wants_lead: can_write
+                && votes_in_time
+                && members.is_majority(writes)
+                && !self.retreat.declines_lead(cx.now),
+            needs_no_leader,
+            is_unled: needs_no_leader && leader.is_none() && self.is_eligible(cx),
             doublings: self.patience.doublings(),
         }
     }

@@ -129,6 +129,36 @@ fn a_slow_leader_is_voted_out_though_a_follower_is_cut_off_from_it() {
     });
 }
 
+/// The deaf follower has no leader, but is no help in electing one.
+#[test]
+fn a_slow_leader_that_its_only_follower_cannot_replace_is_not_voted_out() {
+    tell(one_shard, |world| {
+        let ([leader, follower, deaf], before) = (cast(world), term(world));
+        world.cut(&[leader, follower].map(Host::Node), &[Host::Node(deaf)], false, None);
+        world.run_for(ms(1000));
+        world.slow_disk(leader, ms(300));
+        world.run_for(ms(10_000));
+        assert_eq!(term(world), before);
+    });
+}
+
+#[test]
+fn the_catalog_is_not_handed_again_and_again_to_a_node_whose_votes_come_too_late() {
+    let stage = |plan: &mut Plan| (plan.nodes, plan.settings.shards) = (4, 3);
+    tell(stage, |world| {
+        let preferred = world.leader(ShardId::CATALOG).unwrap();
+        world.crash(preferred);
+        world.run_for(ms(2000));
+        world.slow_disk(preferred, ms(450));
+        world.start(preferred);
+        world.run_for(ms(15_000));
+        let term = |world: &World| world.replica(preferred, ShardId::CATALOG).unwrap().term;
+        let before = term(world);
+        world.run_for(ms(30_000));
+        assert!(term(world) <= before + 2, "{} terms", term(world) - before);
+    });
+}
+
 #[test]
 fn a_group_whose_disks_are_all_full_is_not_kept_electing_and_status_says_so() {
     for health in [DiskHealth::Cramped, DiskHealth::Full] {

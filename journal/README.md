@@ -217,3 +217,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
 - [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
 - [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)
+- [300: `recover` lost pushes to a read error that had passed](300-a-read-error-that-had-passed.md)
+- [301: Two forced runs of `recover` halted a sound shard](301-two-forced-runs-halted-a-shard.md)
+- [302: A rebooted replica waited for a voter whose disk hung](302-a-hung-witness.md)

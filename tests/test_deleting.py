@@ -79,6 +79,41 @@ def test_a_read_that_fails_once_at_a_start_deletes_no_log(start_cluster: StartCl
     assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
 
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_recover_loses_nothing_to_a_read_that_failed_once(start_cluster: StartCluster, replicas: int) -> None:
+    """As above, but nobody restarts the nodes."""
+    cluster = start_cluster(replicas, shards=1, replicas=replicas)
+    add(cluster, 3)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes:
+        node.wrapper = failing_reads(node, "1")
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
+
+
+@pytest.mark.parametrize("when", ["1+", "2+"], ids=["head", "piece"])
+def test_a_replica_comes_back_once_its_disk_reads_again(start_cluster: StartCluster, when: str) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1, serve_arguments=["--log-limit", "4MiB"])
+    (node,) = cluster.nodes
+    overrun_the_log(cluster, 0)
+    add(cluster, 3)
+    node.kill()
+    node.wrapper = failing_reads(node, when)
+    node.start()
+    eventually(lambda: node.log.read_text().count("Input/output error") >= 3, "the node to try again")
+    overrun_the_log(cluster, 1)
+
+    assert node.process
+    (tracer,) = re.findall(r"TracerPid:\s*([1-9]\d*)", Path(f"/proc/{node.process.pid}/status").read_text())
+    os.kill(int(tracer), signal.SIGKILL)
+    add(cluster, 1)
+    assert values(cluster) == {4}
+    node.wrapper = []
+    node.restart()
+    assert values(cluster) == {4}
+
+
 def overrun_the_log(cluster: Cluster, shard: int) -> int:
     """Pushes ten times the log's limit to the shard, and returns the size of the only node's log."""
     with cluster.connect() as client:
@@ -95,7 +130,7 @@ def log_bytes(node: Node) -> int:
     return log_bytes(node)
 
 
-@pytest.mark.parametrize("when", ["1", "2+"], ids=["head", "piece"])
+@pytest.mark.parametrize("when", ["1+", "2+"], ids=["head", "piece"])
 def test_the_log_of_an_unreadable_replica_is_kept_while_other_shards_go_on(
     start_cluster: StartCluster, when: str
 ) -> None:

@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -317,6 +318,38 @@ def test_of_two_histories_recover_keeps_the_one_with_the_most_pushes(start_clust
 
     plan = cluster.run("recover", "--yes").stdout
     assert values(cluster) == {103}, plan
+
+
+@pytest.mark.filterwarnings("ignore::embedps.PushesLost")
+def test_two_forced_runs_at_once_halt_nothing(start_cluster: StartCluster) -> None:
+    """Under load two plans start from different nodes, since each takes the replica that is ahead now."""
+    cluster = start_cluster(shards=3)
+    add(cluster, 3)
+    done = threading.Event()
+
+    def train() -> None:
+        with cluster.connect() as client:
+            table = counts(client, "busy")
+            while not done.is_set():
+                with suppress(embedps.Error, TimeoutError):
+                    table.push(IDS, np.ones((len(IDS), 1), np.float32), 1)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(train)
+        try:
+            for _ in range(6):
+                cluster.wait_settled()
+                with (
+                    recovering(cluster, "--force", "all") as one,
+                    recovering(cluster, "--force", "all") as other,
+                ):
+                    said = [it.communicate(timeout=PATIENCE_S)[0] for it in (one, other)]
+                assert 0 in (one.returncode, other.returncode), said
+                assert "halted" not in "".join(said), said
+        finally:
+            done.set()
+    cluster.wait_settled()
+    assert values(cluster) == {3}
 
 
 def test_two_forced_runs_at_once_and_a_third_lose_no_old_rows(start_cluster: StartCluster) -> None:

@@ -20,9 +20,7 @@ BUGS = [
         ["nearly-full-repair"],
     ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
-    ("A leader with a hung disk stays while a follower returns from a reboot", [12], ["hung-disk"]),
     ("Nodes never replace a connection among themselves that carries nothing", [12], ["stuck-nodes"]),
-    ("Two forced runs of `recover` at once halt a sound shard", [9, 25], ["recover-doubled-forced"]),
     ("Pushes of new rows take every replica past `--memory-limit`", [15, 20], ["growth", "growth-int8"]),
     ("The lag does not count what the destination has lost", [37], ["follow-lag"]),
 ]

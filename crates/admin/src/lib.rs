@@ -24,6 +24,7 @@ mod scan;
 mod status;
 mod survey;
 mod text;
+mod turns;
 mod verify;
 
 use std::collections::BTreeMap;

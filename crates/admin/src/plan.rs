@@ -353,7 +353,7 @@ impl fmt::Display for RecoveryPlan {
             let nodes = listed(&self.unreadable);
             writeln!(
                 f,
-                "ERASED UNREAD: what the disk gave an error for on {nodes}. It may be sound, so try a restart there first."
+                "ERASED UNREAD: what the disk gave an error for on {nodes}. It may be sound, so try to mend that disk first."
             )?;
         }
         if !self.dead.is_empty() {

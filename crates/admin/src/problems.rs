@@ -55,8 +55,8 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
     );
     note(
         &|node| node.unreadable,
-        "the disk gave an error when a replica was read, which may still be sound. Check the disk and restart the node \
-         before you accept any loss. Until then its log grows without a bound",
+        "the disk gave an error when a replica was read, which may still be sound. The node keeps trying. Mend the disk, and \
+         restart the node if that takes it, before you accept any loss. Until then its log grows without a bound",
     );
 
     let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();

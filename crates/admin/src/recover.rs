@@ -90,6 +90,20 @@ impl Admin {
     ) -> Result<Status, Error> {
         let mut progress = without_repeats(progress);
         let deadline = Instant::now() + timeout;
+        let (map, restarts, begun) =
+            self.in_turn(plan, self.give_orders(plan, deadline, &mut progress)).await?;
+        let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
+        let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
+        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline, progress).await
+    }
+
+    /// Returns the map that they went by, what they said, and the histories that they have begun.
+    async fn give_orders(
+        &self,
+        plan: &RecoveryPlan,
+        deadline: Instant,
+        mut progress: impl FnMut(&str),
+    ) -> Result<(Arc<ClusterMap>, Vec<Restart>, BTreeMap<ShardId, HistoryId>), Error> {
         let (map, restarts) = self.look_again(plan).await?;
         for (now, accepted) in restarts.iter().zip(&plan.restarts).filter(|(now, it)| now.node != it.node) {
             let group = group_names(&[now.shard]);
@@ -112,9 +126,7 @@ impl Admin {
             let outcomes: Vec<_> = stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).collect().await;
             outcomes.into_iter().collect::<Result<(), _>>()?;
         }
-        let is_given_up = |node: &&Address| restarts.iter().any(|restart| restart.given_up.contains(node));
-        let dead = plan.dead.iter().filter(is_given_up).filter(|node| map.nodes.contains_key(node)).collect();
-        self.see_through(map.clone(), &begun, dead, &plan.waiting, deadline, progress).await
+        Ok((map, restarts, begun))
     }
 
     /// The operator may have thought for a long time. A node may have come back meanwhile, or a replica have moved.

@@ -130,6 +130,7 @@ impl Cluster {
                     }
                     // A node that is told of another cluster may decide to stop, with an explanation.
                     Output::Fatal(_) => {}
+                    Output::MarkLife(_) => {}
                 }
             }
             met.into_iter().for_each(|seed| node.handle_seed(now, &seed.name, vec![seed.clone()]));

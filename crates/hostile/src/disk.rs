@@ -79,6 +79,10 @@ impl Disk {
                     self.drafts.remove(&shard).map(|draft| self.checkpoints.insert(shard, draft)).is_some();
                 return Some(DiskEvent::Written { shard, ticket, ok });
             }
+            CheckpointOp::ReadHead { ticket } => {
+                let head = self.checkpoints.get(&shard).map(|(head, _)| head.clone()).ok_or(Damaged);
+                return Some(DiskEvent::Head { shard, ticket, head });
+            }
             CheckpointOp::Read { ticket, number } => {
                 let piece = self.checkpoints.get(&shard).and_then(|(_, pieces)| pieces.get(number as usize));
                 return Some(DiskEvent::Piece { shard, ticket, piece: piece.cloned().ok_or(Damaged) });

@@ -204,6 +204,7 @@ impl Driver {
                 Output::Frame(to, lane, frame) => self.peers.send(to, lane, frame),
                 Output::Meet(seed) => self.seeds.meet(seed),
                 Output::Log(op) => self.store.log(op),
+                Output::MarkLife(life) => self.store.mark_life(life),
                 Output::Checkpoint(shard, op) => self.store.checkpoint(shard, op),
                 Output::Rows(shard, job) => self.rows.run(shard, job),
                 Output::Fatal(why) => return Err(Error::Fatal(why)),

@@ -53,6 +53,28 @@ pub struct Meta {
     pub halted: Option<Loss>,
 }
 
+/// Another replica's life, which the mark keeps because the disk is slow to. A start adds it to the shard's [`Meta`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct MarkedLife {
+    pub shard: ShardId,
+    pub replica: ReplicaId,
+    pub life: u64,
+}
+
+impl Meta {
+    /// Takes in what the mark says.
+    pub fn add_mark(&mut self, shard: ShardId, trust: Trust, lives: &[MarkedLife]) {
+        self.trust = self.trust.max(trust);
+        for marked in lives {
+            if marked.shard == shard && marked.life > self.lives.of(marked.replica) {
+                self.lives.0.retain(|(id, _)| *id != marked.replica);
+                self.lives.0.push((marked.replica, marked.life));
+            }
+        }
+    }
+}
+
 /// What a replica's rows can be brought back from. Any checkpoint older than that is only a relic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -134,6 +156,8 @@ pub enum CheckpointOp {
     Abandon,
     /// Reads a piece of the finished checkpoint, counted from 0. Then [`DiskEvent::Piece`].
     Read { ticket: Ticket, number: u64 },
+    /// Reads the head of the finished checkpoint. Then [`DiskEvent::Head`].
+    ReadHead { ticket: Ticket },
     /// Deletes the draft and the finished checkpoint.
     Delete,
 }
@@ -154,6 +178,8 @@ pub enum DiskEvent {
     Entries { shard: ShardId, ticket: Ticket, entries: Result<Vec<Entry>, Damaged> },
     /// If not `ok`, say on a full disk, the draft is gone and the finished checkpoint is as it was.
     Written { shard: ShardId, ticket: Ticket, ok: bool },
+    /// A checkpoint that does not exist is damage too.
+    Head { shard: ShardId, ticket: Ticket, head: Result<CheckpointHead, Damaged> },
     /// A piece that does not exist is damage too.
     Piece { shard: ShardId, ticket: Ticket, piece: Result<Piece, Damaged> },
 }

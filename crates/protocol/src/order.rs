@@ -1,11 +1,15 @@
 //! What `embedps recover` tells the node that is to start a group anew.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_table::Table;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, ClusterMap, History, Position, ReplicaId, ShardId};
+
+/// A node gives its turn to one run of `embedps recover` at a time, until that has not renewed it for so long.
+pub const TURN_LEASE: Duration = Duration::from_secs(3);
 
 /// Every retry repeats it. `replica` and the ID of `history` are drawn by the asker, and make that harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -90,6 +90,8 @@ pub enum Op {
     /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
     /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
     Recover(Box<Order>),
+    /// To any node, for [`Answer::Turn`]. A run of `embedps recover` takes, renews or ends its [turn](crate::TURN_LEASE).
+    Turn { run: u64, is_wanted: bool },
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },
@@ -217,6 +219,8 @@ pub enum Answer {
     /// The leader doubts that the client is still there. An offer that is made again at once keeps its place in line.
     OfferAgain,
     Writers(WriterPage),
+    /// The run of `embedps recover` that has it now.
+    Turn(Option<u64>),
 }
 
 /// Why a node gives no answer now. A declined push may still be applied, from this copy or an earlier

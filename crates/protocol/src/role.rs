@@ -48,6 +48,7 @@ impl Op {
             | Self::SetNodeState { .. }
             | Self::SetRepairs { .. }
             | Self::Init { .. }
+            | Self::Turn { .. }
             | Self::Recover(_) => Role::Owner,
         }
     }

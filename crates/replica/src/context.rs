@@ -14,9 +14,9 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::asker::{Asker, Route};
-use crate::disk::{CheckpointOp, Found, LogOp, Record, Ticket};
+use crate::disk::{CheckpointOp, Found, LogOp, MarkedLife, Record, Ticket};
 use crate::grants::Congestion;
-use crate::group::{Flaw, GivenUp};
+use crate::group::{Flaw, GivenUp, Rereads};
 use crate::link::{Delays, Links};
 use crate::push::Bundles;
 use crate::reserve::Reserve;
@@ -54,6 +54,7 @@ pub(crate) struct Context {
     /// The offset at which it would be well past that. A follower that catches up can get there before the next tick.
     pub(crate) log_overrun_at: u64,
     pub(crate) given_up: GivenUp,
+    pub(crate) rereads: Rereads,
     pub(crate) congestion: Congestion,
     pub(crate) delays: Delays,
     /// What paced checkpoints may still write.
@@ -85,6 +86,8 @@ pub(crate) struct Context {
     is_batch_urgent: bool,
     unsynced: VecDeque<(Ticket, Time)>,
     synced: Ticket,
+    /// Those that the mark keeps, each with the write that has it.
+    marked_lives: Vec<(MarkedLife, Ticket)>,
     /// How long a write has lately taken to be synced.
     pub(crate) sync_time: Duration,
     /// All that was ever written to the log, which gives each record an offset.
@@ -112,6 +115,7 @@ impl Context {
             log_full: false,
             log_overrun_at: u64::MAX,
             given_up: GivenUp::default(),
+            rereads: Rereads::default(),
             congestion: Congestion::default(),
             delays: Delays::default(),
             checkpoint_credit_bytes: 0,
@@ -132,6 +136,7 @@ impl Context {
             is_batch_urgent: false,
             unsynced: VecDeque::new(),
             synced: Ticket(0),
+            marked_lives: Vec::new(),
             sync_time: Duration::ZERO,
             log_offset: found.log_bytes,
         }
@@ -280,6 +285,14 @@ impl Context {
         ticket
     }
 
+    /// Has the mark keep it until that write is synced.
+    pub(crate) fn mark_life(&mut self, life: MarkedLife, write: Ticket) {
+        if !self.is_synced(write) && self.marked_lives.iter().all(|(marked, _)| *marked != life) {
+            self.marked_lives.push((life, write));
+            self.outputs.push(Output::MarkLife(Some(life)));
+        }
+    }
+
     /// Returns whether a turn has begun, so that the writes must be flushed.
     pub(crate) fn begin_turn(&mut self) -> bool {
         self.links.begin_turn(self.now, self.has_writes(), self.is_batch_urgent || self.stopping)
@@ -300,6 +313,10 @@ impl Context {
     }
 
     pub(crate) fn handle_synced(&mut self, ticket: Ticket) {
+        if !self.marked_lives.is_empty() && self.marked_lives.iter().all(|(_, write)| *write <= ticket) {
+            self.marked_lives.clear();
+            self.outputs.push(Output::MarkLife(None));
+        }
         self.synced = self.synced.max(ticket);
         self.links.handle_synced(self.now);
         while let Some((_, since)) = self.unsynced.pop_front_if(|(waiting, _)| *waiting <= ticket) {

@@ -5,7 +5,7 @@ use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
 use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Piece, Sweep, TableChanges, TableId, TableSet};
 
-use crate::disk::{CheckpointOp, LogOp, Ticket};
+use crate::disk::{CheckpointOp, LogOp, MarkedLife, Ticket};
 
 /// The driver's name for a client's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,8 @@ pub enum Output {
     /// Finds out which nodes this address of `--join` leads to, for [`crate::Node::handle_seed`].
     Meet(Address),
     Log(LogOp),
+    /// Add this to the mark, ahead of all later outputs. `None` says that the log now has all those added so far.
+    MarkLife(Option<MarkedLife>),
     Checkpoint(ShardId, CheckpointOp),
     /// For the shard's one `RowWorker`, on any thread, in order.
     Rows(ShardId, RowJob),

@@ -35,7 +35,7 @@ pub(crate) fn input(input: &Input) {
         Input::Disk(DiskEvent::Written { shard, ticket, ok }) => trace!(%shard, ok, "written {ticket:?}"),
         Input::Disk(DiskEvent::Synced(ticket)) => trace!("synced {ticket:?}"),
         Input::Seed(seed, nodes) => trace!("{seed} leads to {nodes:?}"),
-        Input::Rows(..) | Input::Stop => {}
+        Input::Disk(DiskEvent::Head { .. }) | Input::Rows(..) | Input::Stop => {}
     }
 }
 
@@ -68,6 +68,7 @@ pub(crate) fn output(output: &Output) {
             CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),
             op => trace!(%shard, "checkpoint {op:?}"),
         },
+        Output::MarkLife(life) => trace!("marks {life:?}"),
         Output::Meet(_) | Output::Rows(..) | Output::Fatal(_) => {}
     }
 }

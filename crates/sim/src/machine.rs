@@ -272,6 +272,7 @@ impl World {
                 }
             }
             Output::Meet(seed) => self.meet(pid, seed),
+            Output::MarkLife(life) => self.machines[node].disk.mark_life(life),
             Output::Log(op) => {
                 self.referee.pass(Moment::Writing, [node; 2]);
                 self.machines[node].disk.submit_log(op);

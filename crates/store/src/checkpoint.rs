@@ -100,11 +100,8 @@ impl Checkpoints {
             if name.ends_with(".draft") {
                 disk.remove(&path)?;
             } else if let Some(shard) = name.strip_suffix(".checkpoint").and_then(parse_shard) {
-                match this.read(shard, 0)? {
-                    Some((head, rest)) => {
-                        let cluster = rest.first_chunk().map(|id| ClusterId(u64::from_le_bytes(*id)));
-                        heads.insert(shard, CheckpointHead { cluster, ..head });
-                    }
+                match this.read_head(shard)? {
+                    Some(head) => drop(heads.insert(shard, head)),
                     None => tracing::error!("{} is damaged, and is ignored", path.display()),
                 }
             }
@@ -155,6 +152,13 @@ impl Checkpoints {
                     }
                     let piece = piece.map(|(piece, rows)| Piece { rows, ..piece }).ok_or(Damaged);
                     outbox.send(DiskEvent::Piece { shard, ticket, piece });
+                }
+                CheckpointOp::ReadHead { ticket } => {
+                    let head = self.read_head(shard)?.ok_or(Damaged);
+                    if self.unreadable.remove(&shard) {
+                        outbox.send(DiskEvent::ReadFailed(shard));
+                    }
+                    outbox.send(DiskEvent::Head { shard, ticket, head });
                 }
                 CheckpointOp::Delete => {
                     self.discard(shard)?;
@@ -207,6 +211,11 @@ impl Checkpoints {
             }
             step => step,
         }
+    }
+
+    fn read_head(&mut self, shard: ShardId) -> Result<Option<CheckpointHead>> {
+        let cluster = |rest: Bytes| rest.first_chunk().map(|id| ClusterId(u64::from_le_bytes(*id)));
+        Ok(self.read(shard, 0)?.map(|(head, rest)| CheckpointHead { cluster: cluster(rest), ..head }))
     }
 
     /// A frame's fields and rows, or `None` if it is damaged or missing.

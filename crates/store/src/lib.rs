@@ -30,7 +30,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use embedps_protocol::disk::{CheckpointOp, DiskEvent, Found, LogOp};
+use embedps_protocol::disk::{CheckpointOp, DiskEvent, Found, LogOp, MarkedLife};
 use embedps_protocol::{Address, ShardId};
 
 use crate::checkpoint::Checkpoints;
@@ -76,6 +76,7 @@ pub struct Store {
     log: mpsc::Sender<LogOp>,
     checkpoints: mpsc::Sender<(ShardId, CheckpointOp)>,
     written_bytes: Arc<AtomicU64>,
+    mark: Mark,
     _threads: Threads,
     _lock: Lock,
 }
@@ -110,10 +111,12 @@ impl Store {
             let (mut checkpoints, heads) = Checkpoints::open(disk, folder)?;
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
-            let (writer, found) = log::open(disk, folder, disk_id, mark, options.log_file_bytes)?;
-            Ok((checkpoints, writer, Found { checkpoints: heads, unreadable, ..found }))
+            let (writer, found) = log::open(disk, folder, disk_id, mark.clone(), options.log_file_bytes)?;
+            // The log itself now says what the mark did.
+            mark.note_life(None);
+            Ok((checkpoints, writer, mark, Found { checkpoints: heads, unreadable, ..found }))
         };
-        let (checkpoints, writer, found) = load().inspect_err(|error| {
+        let (checkpoints, writer, mark, found) = load().inspect_err(|error| {
             if matches!(error, OpenError::File(error) if error.is_sync()) {
                 mark::remove(&mark_path);
             }
@@ -129,7 +132,7 @@ impl Store {
         threads.start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &reads, outbox))?;
         threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;
         Ok((
-            Self { log, checkpoints: checkpoint_queue, written_bytes, _threads: threads, _lock: lock },
+            Self { log, checkpoints: checkpoint_queue, written_bytes, mark, _threads: threads, _lock: lock },
             found,
         ))
     }
@@ -143,6 +146,11 @@ impl Store {
     pub fn log(&self, op: LogOp) {
         // A queue is closed only by a failure, and that has been reported.
         let _ = self.log.send(op);
+    }
+
+    /// Adds a life to the mark, or forgets all once the log has them. It is done when it returns, and waits for no disk.
+    pub fn mark_life(&self, life: Option<MarkedLife>) {
+        self.mark.note_life(life);
     }
 
     /// Queues a request about a shard's checkpoint, and returns at once.

@@ -5,15 +5,18 @@
 //! not restored with the disk. A batch's checksum covers that of the batch before it, and a number drawn at each
 //! start, so the note names one whole history.
 //!
+//! While the disk hangs, [lives](MarkedLife) that should be in the log are added behind the note.
+//!
 //! A mark on a disk could be restored together with the log that it vouches for. So none is kept or read there.
 
 use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use embedps_protocol::Address;
-use embedps_protocol::disk::Trust;
+use embedps_protocol::disk::{MarkedLife, Trust};
+use embedps_protocol::{Address, ReplicaId, ShardId};
 use rustix::fs::OFlags;
 
 use crate::FileError;
@@ -24,6 +27,7 @@ use crate::log::BatchId;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MARK_BYTES: usize = 24;
+const LIFE_BYTES: usize = 32;
 /// What `statfs` calls tmpfs and ramfs.
 const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
@@ -37,10 +41,12 @@ pub(crate) fn remove(path: &Path) {
     let _ = fs::remove_file(path);
 }
 
+/// The log's thread advances it. Lives are added through a clone, since that thread may hang.
+#[derive(Clone, Debug)]
 pub(crate) struct Mark {
     path: PathBuf,
     /// `None` where the machine has no place for a mark.
-    file: Option<fs::File>,
+    file: Option<Arc<fs::File>>,
     /// Of the boot's ID and the disk's, so that a mark of any other reads as none.
     seed: u64,
 }
@@ -49,7 +55,7 @@ impl Mark {
     pub(crate) fn open(path: PathBuf, disk_id: u64) -> Self {
         let opened = fs::read(BOOT_ID).and_then(|boot| Ok((checksum(disk_id, &boot), open_private(&path)?)));
         match opened {
-            Ok((seed, file)) => Self { path, file: Some(file), seed },
+            Ok((seed, file)) => Self { path, file: Some(file.into()), seed },
             Err(cause) => {
                 tracing::warn!(
                     "cannot keep a mark at {}: {cause}; after each restart this node will wait for all its \
@@ -67,10 +73,37 @@ impl Mark {
         match history.iter().rev().position(|batch| batch.sequence <= marked.sequence) {
             Some(since) if history[history.len() - 1 - since] != marked => Trust::RolledBack,
             // A process can die between a sync and the mark.
-            Some(0 | 1) => Trust::Current,
+            Some(0 | 1) if self.lives().is_some() => Trust::Current,
             None if history.is_empty() => Trust::RolledBack,
             // The log has been written without this mark, which so says nothing about its end.
             _ => Trust::Unproven,
+        }
+    }
+
+    /// `None` unless all of them can be read.
+    pub(crate) fn lives(&self) -> Option<Vec<MarkedLife>> {
+        let file = self.file.as_ref()?;
+        let mut bytes = vec![0; (file.metadata().ok()?.len() as usize).saturating_sub(MARK_BYTES)];
+        file.read_exact_at(&mut bytes, MARK_BYTES as u64).ok()?;
+        let decode = |bytes| {
+            let [shard, replica, life] = decode_words(self.seed, bytes)?;
+            Some(MarkedLife { shard: ShardId(shard.try_into().ok()?), replica: ReplicaId(replica), life })
+        };
+        bytes.chunks(LIFE_BYTES).map(decode).collect()
+    }
+
+    /// Adds one, or forgets all.
+    pub(crate) fn note_life(&self, life: Option<MarkedLife>) {
+        let note = |file: &Arc<fs::File>| match life {
+            None => file.set_len(MARK_BYTES as u64),
+            Some(MarkedLife { shard, replica, life }) => {
+                let bytes = encode_words(self.seed, &[shard.0.into(), replica.0, life]);
+                file.write_all_at(&bytes, file.metadata()?.len().max(MARK_BYTES as u64))
+            }
+        };
+        if let Some(Err(cause)) = self.file.as_ref().map(note) {
+            tracing::warn!("cannot write {}: {cause}; going on without a mark", self.path.display());
+            remove(&self.path);
         }
     }
 

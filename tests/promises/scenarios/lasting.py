@@ -162,8 +162,8 @@ def stuck(run, between):
 @scenario("read-errors", {"replicas": 3}, safe=[6], may_fail=["in doubt"])
 @scenario("read-errors-single", {"replicas": 1}, safe=[6], may_fail=["in doubt"])
 def read_errors(run, replicas):
-    """All nodes restart, and one read of each fails once. No byte is harmed. A node may exit or give a
-    replica up, but after one more start all must be there."""
+    """All nodes restart, and one read of each fails once. No byte is harmed. A node may exit, and is then
+    started again. All must be there without any further start."""
     cluster = run.begin(shards=3, replicas=replicas, log="16MiB", switches=True)
     ledger, struck = Ledger(run, dim=128), False
     ledger.push(3)
@@ -181,9 +181,6 @@ def read_errors(run, replicas):
             if node.process.poll() is not None:
                 node.process = None
         run.end_faults()
-        if not cluster.wait(lambda status: status["healthy"], 10):
-            each(cluster.nodes, "kill")
-            run.end_faults()
         if not run.must_serve(after := f"read {nth} failed once on each node"):
             recover_until_healthy(run)
             ledger.must_have(after, [1, 5, 6])

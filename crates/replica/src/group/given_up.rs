@@ -1,6 +1,6 @@
 //! What is left in the node's log of replicas that were given up. It may be the last copy of their pushes.
 //!
-//! A read that fails today may work tomorrow, so giving a replica up erases nothing, and the next start tries it again. To
+//! A read that fails today may work tomorrow, so giving a replica up erases nothing, and it is [tried again](super::rereads). To
 //! its group that is a node that was away. Its record goes only when
 //!
 //! - another replica takes its place on this node, by a committed change of members or by the operator's order, or
@@ -37,6 +37,12 @@ impl GivenUp {
         self.unreadable.iter().copied().filter(move |it| self.records.contains_key(it) || is_member(*it))
     }
 
+    /// The disk reads again. Returns what the record says, if the replica `can_reopen`.
+    pub(super) fn take_back(&mut self, shard: ShardId, can_reopen: bool) -> Option<Meta> {
+        self.unreadable.remove(&shard);
+        can_reopen.then(|| self.records.remove(&shard))?.map(|(meta, _)| meta)
+    }
+
     /// The shard's record is being cleared. Returns whether that is one of these.
     pub(super) fn forget(&mut self, shard: ShardId) -> bool {
         self.unreadable.remove(&shard);
@@ -55,6 +61,7 @@ pub(crate) fn clear_useless_records(cx: &mut Context) {
         records.filter(|(shard, it)| is_useless(shard, it)).map(|(shard, _)| *shard).collect();
     for shard in useless {
         cx.given_up.forget(shard);
+        cx.rereads.forget(shard);
         cx.write(Record::Clear(shard));
     }
 }
@@ -71,13 +78,16 @@ impl Replica {
     pub(super) fn give_up(&mut self, cx: &mut Context, why: &str) {
         tracing::error!(
             shard = %self.shard,
-            "giving up the replica, because {why}; it is rebuilt if the others are a majority, and else tried again at the next start"
+            "giving up the replica, because {why}; it is rebuilt if the others are a majority, and else tried again"
         );
         cx.cover("damaged replica given up");
         if self.durable && !matches!(self.stage, Stage::Invited { .. }) {
             let offset = if self.journal.is_open() { cx.log_offset - self.pinned_log_bytes(cx) } else { 0 };
             // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
             cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
+        }
+        if cx.given_up.unreadable.contains(&self.shard) {
+            cx.rereads.schedule(cx.now, self.shard, self.last_read, self.journal.last_write());
         }
         self.shut_down(cx, Fate::Abandoned);
     }

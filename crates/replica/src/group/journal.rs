@@ -4,7 +4,7 @@
 use embedps_protocol::peer::{Body, RaftKind};
 use embedps_protocol::{Command, Entry, ReplicaId};
 
-use super::{Replica, Stage};
+use super::{Read, Replica, Stage};
 use crate::context::Context;
 use crate::disk::{Damaged, LogOp, Meta, Origin, Record, Ticket};
 use crate::push::Journal;
@@ -64,6 +64,7 @@ impl Replica {
     /// is about to [copy](Self::hollow_out), or it holds no entry yet.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
+        cx.rereads.forget(self.shard);
         // In memory mode too, it takes the place of a replica that was given up.
         if cx.given_up.forget(self.shard) || self.durable {
             self.clear_record(cx);
@@ -84,6 +85,7 @@ impl Replica {
     /// Erases the shard's entries from the node's log, and the term and the vote with them.
     pub(super) fn clear_record(&self, cx: &mut Context) -> Ticket {
         cx.given_up.forget(self.shard);
+        cx.rereads.forget(self.shard);
         cx.write(Record::Clear(self.shard))
     }
 
@@ -187,6 +189,7 @@ impl Replica {
         if !self.journal.is_reading() && from <= to {
             let ticket = cx.ticket();
             self.journal.begin_reading(ticket);
+            self.last_read = Read::Entries { from, to, max_bytes };
             cx.log(LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
         }
     }

@@ -4,6 +4,7 @@
 //! replicas had to recover, and each recovery begins a new *life*: the replica takes the next number, and every
 //! other voter syncs that before the replica promises anything ([`crate::trust::Recovery`]).
 //!
+//! - A voter whose disk hangs keeps it in its own mark meanwhile. Without that mark it must ask all the others.
 //! - Every note carries the lives that its sender knows. So new members and recovered ones learn them with the
 //!   first thing that they are told.
 //! - It tells nobody of a life before it has synced that itself, or a power cut could make a sound disk look old.

@@ -5,7 +5,7 @@ use embedps_table::{Cursor, Piece};
 
 use super::state::State;
 use super::stop::is_in_memory;
-use super::{Replica, Stage, Takeover};
+use super::{Read, Replica, Stage, Takeover};
 use crate::RowJob;
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
@@ -49,7 +49,7 @@ impl Replica {
         cx: &mut Context,
         shard: ShardId,
         meta: Meta,
-        outlines: &[Entry],
+        outlines: Vec<Entry>,
         checkpoint: Option<&CheckpointHead>,
     ) -> Self {
         let origin = meta.origin;
@@ -60,8 +60,10 @@ impl Replica {
         if shard != ShardId::CATALOG {
             replica.probation = Probation::START;
         }
+        let checkpoint = checkpoint.map(|head| (head, Log::on_disk(head.position, &outlines)));
+        cx.rereads.keep_outlines(shard, outlines);
         match checkpoint {
-            Some(head) => match Log::on_disk(head.position, outlines) {
+            Some((head, log)) => match log {
                 Some(log) => {
                     replica.journal = Journal::reopened();
                     replica.checkpoints = Checkpoints::new(head.position.index, cx.now);
@@ -114,6 +116,7 @@ impl Replica {
         } else if load.intake.wants_piece() && load.reading.is_none() {
             let ticket = cx.ticket();
             load.reading = Some(ticket);
+            self.last_read = Read::Piece(load.next_number);
             cx.checkpoint(self.shard, CheckpointOp::Read { ticket, number: load.next_number });
         }
     }
@@ -171,6 +174,7 @@ impl Replica {
         if self.log().cached_from() > applied + 1 {
             self.read_back(cx, applied + 1, usize::MAX);
         } else {
+            cx.rereads.forget(self.shard);
             self.stage = Stage::Whole;
         }
     }

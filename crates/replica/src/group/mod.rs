@@ -33,6 +33,7 @@ mod peers;
 mod reads;
 mod recovery;
 mod report;
+mod rereads;
 mod retirement;
 mod rollbacks;
 mod row_work;
@@ -57,6 +58,7 @@ use self::leader::Leader;
 use self::load::Load;
 pub(crate) use self::load::{Flaw, describe_checkpoint};
 use self::peers::Peers;
+pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
 use self::row_work::RowWork;
 use self::state::State;
 pub(crate) use self::state::{map_in, tables_after};
@@ -91,6 +93,8 @@ pub(crate) struct Replica {
 
     peers: Peers,
     journal: Journal,
+    /// If it is given up for an error of the disk, this is the read to repeat.
+    last_read: Read,
     proofs: Proofs,
     pulls: Pulls,
     barriers: Barriers,
@@ -185,6 +189,7 @@ impl Replica {
             client_rows: 0,
             peers,
             journal: Journal::default(),
+            last_read: Read::default(),
             proofs: Proofs::default(),
             pulls: Pulls::default(),
             barriers: Barriers::default(),

@@ -6,8 +6,8 @@ use embedps_protocol::{Address, Holder, Member, Membership, Position, ReplicaId}
 use super::{Replica, Stage};
 use crate::consensus::{MAX_INDEX, Role, is_sound};
 use crate::context::Context;
-use crate::disk::Trust;
-use crate::trust::{Own, Recovery, is_bare_majority};
+use crate::disk::{MarkedLife, Trust};
+use crate::trust::{EarlyCommit, Own, Recovery, is_bare_majority};
 
 /// Stands for a vote that may have been cast and forgotten.
 const NOBODY: ReplicaId = ReplicaId(u64::MAX);
@@ -91,7 +91,29 @@ impl Replica {
             self.engine.step_down(term + 1);
             self.absorb(cx, Vec::new());
         }
+        if cx.disk_trouble() && !cx.is_synced(self.journal.last_write()) {
+            return self.tell_from_memory(cx, from, nonce);
+        }
         self.send_after_sync(cx, from, Body::Tell { nonce, testimony: self.testimony(from) });
+    }
+
+    /// The disk may never finish, and the asker waits for every voter.
+    ///
+    /// - No crash may make this replica forget the asker's new life, so the mark keeps that. Whatever loses the mark has this
+    ///   replica ask every other voter in its turn.
+    /// - Entries that are not synced are left out, or no other log might reach the floor. It has neither sent nor confirmed
+    ///   them, and now will not commit them early.
+    fn tell_from_memory(&mut self, cx: &mut Context, to: ReplicaId, nonce: u64) {
+        cx.cover("witness answers from memory");
+        let life = MarkedLife { shard: self.shard, replica: to, life: self.meta.lives.of(to) };
+        cx.mark_life(life, self.journal.last_meta_write());
+        self.early_commit = EarlyCommit::new(cx.links.rounds.next());
+        let mut testimony = self.testimony(to);
+        if let Some(synced) = self.log().position(self.log().synced) {
+            testimony.last = synced.max(self.meta.origin.position());
+            testimony.memberships.retain(|it| it.index <= synced.index.max(self.meta.members.index));
+        }
+        self.send(cx, to, Body::Tell { nonce, testimony });
     }
 
     pub(super) fn handle_tell(

@@ -31,7 +31,7 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Record, Ticket};
-use crate::group::{Fate, Replica, Sender, map_in};
+use crate::group::{Fate, Read, Replica, Sender, map_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
 
@@ -65,6 +65,8 @@ pub struct Node {
     reports: Reports,
     /// For the orders to recover that have yet to be carried out or refused.
     roll_calls: BTreeMap<ShardId, RollCall>,
+    /// The run of `embedps recover` whose turn it is, and until when.
+    turn: Option<(u64, Time)>,
     /// While this node leads the catalog.
     steward: Option<Steward>,
 }
@@ -83,12 +85,15 @@ impl Node {
             cx.cover("map taken from a checkpoint");
             cx.write(Record::Map(map));
         }
-        found.unreadable.into_iter().for_each(|shard| cx.given_up.note_failed_read(shard));
+        for shard in found.unreadable {
+            cx.given_up.note_failed_read(shard);
+            cx.rereads.schedule(now, shard, Read::Head, Ticket::default());
+        }
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
             replicas.insert(
                 shard,
-                Replica::reopen(&mut cx, shard, meta, &outlines, found.checkpoints.get(&shard)),
+                Replica::reopen(&mut cx, shard, meta, outlines, found.checkpoints.get(&shard)),
             );
         }
         Self {
@@ -109,6 +114,7 @@ impl Node {
             maps: Maps::default(),
             reports: Reports::default(),
             roll_calls: BTreeMap::new(),
+            turn: None,
             steward: None,
         }
     }
@@ -204,6 +210,22 @@ impl Node {
                 self.touched.extend(waiting.map(|(shard, _)| *shard));
             }
             DiskEvent::ReadFailed(shard) => self.cx.given_up.note_failed_read(shard),
+            DiskEvent::Head { shard, ticket, head } => {
+                if self.is_readable_again(shard, ticket, head.is_ok()) {
+                    self.checkpoints.extend(head.map(|head| (shard, head)));
+                    self.revive(shard);
+                }
+            }
+            DiskEvent::Entries { shard, ticket, entries }
+                if self.is_readable_again(shard, ticket, entries.is_ok()) =>
+            {
+                self.revive(shard)
+            }
+            DiskEvent::Piece { shard, ticket, piece }
+                if self.is_readable_again(shard, ticket, piece.is_ok()) =>
+            {
+                self.revive(shard)
+            }
             DiskEvent::Entries { shard, ticket, entries } => {
                 self.with(shard, |replica, cx| replica.handle_entries(cx, ticket, entries));
             }
@@ -213,6 +235,21 @@ impl Node {
             DiskEvent::Piece { shard, ticket, piece } => {
                 self.with(shard, |replica, cx| replica.handle_piece(cx, ticket, piece));
             }
+        }
+    }
+
+    /// Whether this was the repetition of a failed read, and has worked. While a successor is on its way, that is left alone.
+    fn is_readable_again(&mut self, shard: ShardId, ticket: Ticket, is_sound: bool) -> bool {
+        self.cx.rereads.finish(self.cx.now, shard, ticket)
+            && is_sound
+            && !self.replicas.contains_key(&shard)
+            && !self.cx.stopping
+    }
+
+    fn revive(&mut self, shard: ShardId) {
+        if let Some(replica) = Replica::revive(&mut self.cx, shard, self.checkpoints.get(&shard)) {
+            self.replicas.insert(shard, replica);
+            self.touched.insert(shard);
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use embedps_protocol::{
     Address, Answer, Change, ClusterMap, Command, CutStep, Decline, NodeInfo, NodeState, Op, Refusal,
-    Request, RestoreStep, ShardId, Time,
+    Request, RestoreStep, ShardId, TURN_LEASE, Time,
 };
 use embedps_table::TableSpec;
 
@@ -52,6 +52,14 @@ impl Node {
         if let Some(result) = result {
             self.cx.respond(asker, None, result);
         }
+    }
+
+    fn give_turn(&mut self, run: u64, is_wanted: bool) -> Answer {
+        let now = self.cx.now;
+        if self.turn.is_none_or(|(holder, until)| holder == run || until <= now) {
+            self.turn = is_wanted.then_some((run, now + TURN_LEASE));
+        }
+        Answer::Turn(self.turn.map(|(holder, _)| holder))
     }
 
     /// `None` if a replica will respond.
@@ -121,6 +129,7 @@ impl Node {
                 return Some(Ok(Answer::Map(self.map_update(map, have))));
             }
             Op::Recover(order) => return Some(self.recover(map, *order)),
+            Op::Turn { run, is_wanted } => return Some(Ok(self.give_turn(run, is_wanted))),
             Op::Inspect | Op::Init { .. } => unreachable!("answered without a map"),
 
             Op::Push { shard, tag, writer, claims, tables_version, batch } => {

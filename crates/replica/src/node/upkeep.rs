@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::Node;
 use crate::grants::Need;
-use crate::group::{Replica, clear_useless_records};
+use crate::group::{Replica, clear_useless_records, repeat_failed_reads};
 use crate::transfer::deadlines::{Debt, pace};
 
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
@@ -106,6 +106,7 @@ impl Node {
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.replicas = self.replicas.len();
         clear_useless_records(&mut self.cx);
+        repeat_failed_reads(&mut self.cx);
         let room_bytes = self.log_room_bytes();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();

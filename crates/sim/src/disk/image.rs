@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, Entry, ReplicaId, ShardId};
-use embedps_replica::disk::{CheckpointHead, Damaged, Found, Meta, Origin, Record, Trust};
+use embedps_replica::disk::{CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Record, Trust};
 use embedps_table::Piece;
 
 use crate::dice::Dice;
@@ -113,7 +113,7 @@ impl Image {
     }
 
     /// Reads the disk as a starting node's store does, after it has recorded what the mark says.
-    pub(super) fn open(&mut self, trust: Trust, dice: &mut Dice) -> Found {
+    pub(super) fn open(&mut self, trust: Trust, lives: &[MarkedLife], dice: &mut Dice) -> Found {
         let mut replicas = BTreeMap::new();
         // A trimmed entry can come back only from a file that is still there.
         let kept_from = self.written_bytes - self.log_bytes();
@@ -128,7 +128,7 @@ impl Image {
             // Damage that a start finds costs the whole log. That is a fault of its own.
             log.damaged = None;
             let Some(meta) = &mut log.meta else { return false };
-            meta.trust = meta.trust.max(trust);
+            meta.add_mark(*shard, trust, lives);
             let bare = log.entries.iter().map(|it| Entry { payload: Bytes::new(), ..it.entry.clone() });
             replicas.insert(*shard, (meta.clone(), bare.collect()));
             true

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embedps_protocol::ShardId;
-use embedps_replica::disk::{CheckpointOp, Damaged, DiskEvent, Found, LogOp, Record, Trust};
+use embedps_replica::disk::{CheckpointOp, Damaged, DiskEvent, Found, LogOp, MarkedLife, Record, Trust};
 use embedps_table::Cursor;
 
 use self::image::Checkpoint;
@@ -44,6 +44,8 @@ pub(crate) struct Disk {
     pub(crate) delay: Duration,
     /// The serial of the last write that the node was told of. It lives in the machine's memory.
     pub(crate) mark: Option<u64>,
+    /// They come and go with the mark.
+    pub(crate) marked_lives: Vec<MarkedLife>,
     serials_used: u64,
     log_queue: VecDeque<LogOp>,
     checkpoint_queue: VecDeque<(ShardId, CheckpointOp)>,
@@ -64,10 +66,19 @@ impl Disk {
     }
 
     pub(crate) fn open(&mut self, dice: &mut Dice) -> Found {
-        let found = self.image.open(self.trust(), dice);
+        let mut lives = std::mem::take(&mut self.marked_lives);
+        lives.retain(|_| self.mark.is_some());
+        let found = self.image.open(self.trust(), &lives, dice);
         self.write(Vec::new());
         self.mark = Some(self.image.serial);
         found
+    }
+
+    pub(crate) fn mark_life(&mut self, life: Option<MarkedLife>) {
+        match life {
+            Some(life) => self.marked_lives.push(life),
+            None => self.marked_lives.clear(),
+        }
     }
 
     pub(crate) fn submit_log(&mut self, op: LogOp) {
@@ -193,6 +204,10 @@ impl Disk {
                     ticket,
                     piece: piece.cloned().unwrap_or(Err(Damaged)),
                 });
+            }
+            CheckpointOp::ReadHead { ticket } => {
+                let head = self.image.checkpoints.get(&shard).map(|it| it.head.clone()).ok_or(Damaged);
+                return Some(DiskEvent::Head { shard, ticket, head });
             }
             CheckpointOp::Delete => {
                 self.drafts.remove(&shard);

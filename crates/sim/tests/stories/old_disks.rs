@@ -1,7 +1,7 @@
 //! Old disks that nothing on their own machine gives away.
 
 use embedps_protocol::{MAX_STALENESS, Phase, ReplicaReport, ShardId};
-use embedps_sim::{Host, LeftBehind, World, ms};
+use embedps_sim::{DiskHealth, Host, LeftBehind, World, ms};
 
 use crate::{SHARD, assert_serves_only_pulls, cast, recover_on_the_leader, tell};
 
@@ -93,6 +93,51 @@ fn a_stale_mark_is_found_out_by_a_new_member_that_never_met_the_later_life() {
             assert!(world.run_until(ms(20_000), has_moved));
             world.mend(apart);
             return_to_the_mark(world, [a, b, d], &left);
+        },
+    );
+}
+
+#[test]
+fn a_rebooted_replica_recovers_though_another_voters_disk_hangs() {
+    for leader_hangs in [true, false] {
+        tell(
+            |_| (),
+            |world| {
+                let [a, b, c] = cast(world);
+                let hung = if leader_hangs { a } else { c };
+                world.power_off(b);
+                world.await_service(&[SHARD]);
+                world.set_disk(hung, DiskHealth::Hung);
+                world.run_for(ms(500));
+                world.start(b);
+                world.await_service(&world.shards());
+
+                // Its mark is as good as before.
+                world.crash(hung);
+                world.set_disk(hung, DiskHealth::Sound);
+                world.start(hung);
+                world.settle();
+                assert_eq!(world.report(hung).unwrap().counters.full_recoveries, 0);
+            },
+        );
+    }
+}
+
+/// C never gets to sync the later life.
+#[test]
+fn a_stale_mark_is_found_out_though_the_witness_answered_from_memory() {
+    tell(
+        |_| (),
+        |world| {
+            let [a, b, c] = cast(world);
+            world.set_disk(c, DiskHealth::Hung);
+            let left = world.move_away(b);
+            world.start(b);
+            world.run_for(ms(1000));
+            world.await_service(&[SHARD]);
+            world.crash(c);
+            world.set_disk(c, DiskHealth::Sound);
+            return_to_the_mark(world, [a, b, c], &left);
         },
     );
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use embedps_protocol::disk::{Found, Meta, Record, Trust};
+use embedps_protocol::disk::{Found, Record, Trust};
 use embedps_protocol::{Entry, ShardId};
 
 use super::chain::{Batch, Broken, Search};
@@ -60,7 +60,7 @@ pub(crate) fn open(
     let shelf = Shelf::open(disk, folder, first_file..=end.file, file_bytes)?;
     disk.sync(data)?;
 
-    let trust = mark.judge(&history);
+    let (trust, lives) = (mark.judge(&history), mark.lives().unwrap_or_default());
     let last = history.last().copied().unwrap_or_default();
     if trust == Trust::Current {
         mark.advance(last)?;
@@ -68,7 +68,8 @@ pub(crate) fn open(
     let mut records = Vec::new();
     let mut replicas = BTreeMap::new();
     for (&shard, meta) in &index.metas {
-        let raised = Meta { trust: meta.trust.max(trust), ..meta.clone() };
+        let mut raised = meta.clone();
+        raised.add_mark(shard, trust, &lives);
         if raised != *meta {
             records.push(Record::Meta(shard, raised.clone()));
         }

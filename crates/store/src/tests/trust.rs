@@ -3,6 +3,8 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use embedps_protocol::disk::MarkedLife;
+
 use super::*;
 
 /// The verdict on the disk, and that in the replica's `Meta`.
@@ -29,6 +31,20 @@ fn a_folder_has_one_user_one_node_and_one_version() {
     assert!(matches!(machine.try_open("node:2"), Err(OpenError::OtherNode { .. })));
     fs::write(machine.data().join("identity"), crate::folder::format(99, 1, &"node:1".into())).unwrap();
     assert!(matches!(machine.try_open("node:1"), Err(OpenError::OtherVersion { .. })));
+}
+
+#[test]
+fn a_life_in_the_mark_outlasts_the_process() {
+    let (machine, replica) = (Machine::new(), embedps_protocol::ReplicaId(9));
+    let (running, _) = machine.open();
+    running.store.mark_life(Some(MarkedLife { shard: A, replica, life: 2 }));
+    running.write([meta(A, 1)]);
+    running.store.mark_life(Some(MarkedLife { shard: B, replica, life: 3 }));
+    drop(running);
+    for _ in 0..2 {
+        let (_, found) = machine.open();
+        assert_eq!((found.trust, found.replicas[&A].0.lives.of(replica)), (Trust::Current, 2));
+    }
 }
 
 #[test]

@@ -1,0 +1,95 @@
+//! Runs of `embedps recover` take turns.
+//!
+//! Two that chose different nodes for a group would begin two histories, which halt when they meet. So a run holds the turn
+//! of every node that has something of its groups, from its last look at the cluster until its orders are carried out.
+//! The next one then sees what it has done. Nodes that do not answer are passed over, so safety rests on none of this.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use embedps_protocol::{Address, Answer, Op, TURN_LEASE};
+use futures_util::future::{Either, join_all, select};
+use tokio::time::{Instant, sleep};
+
+use crate::ask::QUICK;
+use crate::{Admin, Error, RETRY_PAUSE, RecoveryPlan};
+
+const RENEWAL_PAUSE: Duration = Duration::from_millis(500);
+/// A node that misses the end of a turn lets it run out.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(250);
+
+struct Turn<'a> {
+    admin: &'a Admin,
+    run: u64,
+    nodes: BTreeSet<&'a Address>,
+}
+
+impl Admin {
+    /// Does the work while no other run does any on the plan's nodes.
+    pub(crate) async fn in_turn<T>(
+        &self,
+        plan: &RecoveryPlan,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let nodes =
+            plan.restarts.iter().flat_map(|it| it.remains.iter().map(|it| &it.node).chain([&it.node]));
+        let turn = Turn { admin: self, run: embedps_net::random(), nodes: nodes.collect() };
+        let outcome = async {
+            turn.take().await?;
+            match select(pin!(work), pin!(turn.keep())).await {
+                Either::Left((outcome, _)) => outcome,
+            }
+        };
+        let outcome = outcome.await;
+        turn.release().await;
+        outcome
+    }
+}
+
+impl Turn<'_> {
+    /// Waits for long enough that the turn of a killed run ends.
+    async fn take(&self) -> Result<(), Error> {
+        let deadline = Instant::now() + 2 * TURN_LEASE;
+        loop {
+            let holders = join_all(self.nodes.iter().map(|node| self.ask(node, true, QUICK))).await;
+            let Some(other) = holders.into_iter().flatten().filter(|run| *run != self.run).min() else {
+                return Ok(());
+            };
+            if Instant::now() >= deadline {
+                let why = "nothing was changed: another `embedps recover` is at work. Run this one again if that fails";
+                return Err(Error::Invalid(why.into()));
+            }
+            // Of two that each have some of the nodes, one must let go.
+            if other < self.run {
+                self.release().await;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Each node by itself, so that a silent one costs no other's turn.
+    async fn keep(&self) -> Infallible {
+        let renew = async |node: &&Address| -> Infallible {
+            loop {
+                self.ask(node, true, QUICK).await;
+                sleep(RENEWAL_PAUSE).await;
+            }
+        };
+        join_all(self.nodes.iter().map(renew)).await;
+        std::future::pending().await
+    }
+
+    async fn release(&self) {
+        join_all(self.nodes.iter().map(|node| self.ask(node, false, RELEASE_TIMEOUT))).await;
+    }
+
+    /// The run that has this node's turn, if it tells of one.
+    async fn ask(&self, node: &Address, is_wanted: bool, timeout: Duration) -> Option<u64> {
+        match self.admin.links.ask(node, None, Op::Turn { run: self.run, is_wanted }, timeout).await {
+            Ok(Ok(Answer::Turn(holder))) => holder,
+            _ => None,
+        }
+    }
+}

@@ -42,3 +42,4 @@ These held on both, so they have not yet shown that they can fail: `recover-inte
   more start, and still breaks on 0.2.0. Without that start, an operator who runs `recover` at once loses pushes even with the fixes.
   That is [mended](300-a-read-error-that-had-passed.md), and the further start is no longer allowed.
 - `snapshot-killed-writer` at first demanded that the writer resume in the new cluster. It now also accepts an error from `resume`, if every saved batch is there.
+  A second reader narrowed that to the error that names `forget_writer`, since a missing table or a shard that is down would have passed too.

@@ -97,7 +97,11 @@ BUGS = [
     Bug(
         "life-in-memory-alone",
         "A voter whose disk hangs tells of a new life, and forgets that in a crash.",
-        [Edit(f"{GROUP}/recovery.rs", "cx.mark_life(life, self.journal.last_meta_write());", "let _ = life;")],
+        [
+            Edit(
+                f"{GROUP}/recovery.rs", "cx.mark_life(life, self.journal.last_meta_write());", "let _ = life;"
+            )
+        ],
         story("old_disks", "a_stale_mark_is_found_out_though_the_witness_answered_from_memory", FORGOTTEN),
     ),
     Bug(

@@ -156,6 +156,7 @@ def snapshot_killed_writer(run):
                 try:
                     client.resume(client.table("sum"))
                 except embedps.Error as error:  # nothing counts twice, and the rows must all be there
+                    run.fact([27], "forget_writer" in str(error), f"resume fails unexplained: {error!r}")
                     run.record.note("fault", text=f"the writer cannot resume: {error!r}")
                     return run.finish()
     run.network.heal()

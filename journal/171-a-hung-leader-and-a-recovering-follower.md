@@ -16,4 +16,4 @@ The planted bug `hung-leader-stays` now has to turn off both rules.
 
 **Attacked.** The follower must have heard the leader before the fault. If it reboots afterwards, it waits for the word or the entries of a node that cannot give them, and the shard refuses until that is mended.
 `status` names the stuck node. The two others cannot tell the reboot from an old disk, just as if that node were dead, so this is a known issue, with the story
-`two_replicas_serve_though_one_has_rebooted_since_the_leaders_disk_hung`. Each of the two rules now has a planted bug of its own as well.
+`two_replicas_serve_though_one_has_rebooted_since_the_leaders_entries_got_stuck`. Its word no longer waits for its disk ([302](302-a-hung-witness.md)). Each of the two rules now has a planted bug of its own as well.

@@ -4,7 +4,7 @@
 
 **Cause.** Under load each plan takes the replica that is ahead just then. Two nodes each began a history, and neither knew of the other's. Or each run won some of the groups, and failed on the rest.
 
-**Fix.** Runs take turns (`admin/turns.rs`). After the operator's yes, a run takes the turn of each node that has something of its groups, and holds them from its last look until its orders are carried out.
+**Fix.** The nodes let one order go first for each group ([284](284-two-forced-runs-halted-a-shard.md)). So that one run wins them all, runs also take turns (`admin/turns.rs`). After the operator's yes, a run takes the turn of each node that has something of its groups, and holds them from its last look until its orders are carried out.
 The other run then finds its plan out of date, and changes nothing. A turn is kept in the node's memory, and ends 3 s after its last renewal. Nodes that do not answer are passed over, so two runs that reach
 no node in common can still make two histories, as can one that is paused for longer than that. Those halt as before, and lose nothing.
 

@@ -14,8 +14,8 @@
 
 **What failed.** At first the node withdrew its mark until the sync. That was safe, but a restart then counted as a reboot, and the simulator found a shard that had lost a replica and stayed down for it.
 
-**Tests.** The stories `a_rebooted_replica_recovers_though_another_voters_disk_hangs` and `a_stale_mark_is_found_out_though_the_witness_answered_from_memory`, `a_life_in_the_mark_outlasts_the_process`,
+**Tests.** The stories `two_replicas_serve_though_one_has_rebooted_since_the_leaders_disk_hung`, which was an expected failure, `a_rebooted_replica_recovers_though_another_voters_disk_hangs` and `a_stale_mark_is_found_out_though_the_witness_answered_from_memory`, `a_life_in_the_mark_outlasts_the_process`,
 and the planted bug `life-in-memory-alone`.
 
 **Cost.** The mark may have 32 more bytes for each such life. Those of 0.2.0 are still read.
-The group still waits if the hung node has synced entries that reached no other replica, since they may have been acknowledged for all that the rebooted one knows.
+The group still waits if the hung node has synced entries that reached no other replica, since they may have been acknowledged for all that the rebooted one knows. That stays a known issue.

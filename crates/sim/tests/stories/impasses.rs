@@ -314,6 +314,18 @@ fn a_leader_that_waits_for_its_second_replica_after_recover_stays() {
 /// Open bug: If one node is stuck and another reboots, their shards refuse.
 #[test]
 #[should_panic = "gives the workers no service"]
+fn two_replicas_serve_though_one_has_rebooted_since_the_leaders_entries_got_stuck() {
+    tell(one_shard, |world| {
+        let [leader, rebooted, _] = cast(world);
+        world.power_off(rebooted);
+        (0..3).for_each(|node| world.cut_lane(leader, node, Lane::Log));
+        world.run_for(ms(100));
+        world.start(rebooted);
+        world.await_service(&[SHARD]);
+    });
+}
+
+#[test]
 fn two_replicas_serve_though_one_has_rebooted_since_the_leaders_disk_hung() {
     tell(one_shard, |world| {
         let [leader, rebooted, _] = cast(world);

@@ -403,6 +403,22 @@ def test_a_follower_that_is_started_by_mistake_changes_nothing(
     assert_level(follower, source, destination)
 
 
+@pytest.mark.parametrize("is_closed_first", [False, True])
+def test_a_chain_of_followers_cannot_be_closed_into_a_ring(
+    start_cluster: StartCluster, follow: Follow, is_closed_first: bool
+) -> None:
+    training, middle, last = (start_cluster(1, replicas=1) for _ in range(3))
+    count_up(training)
+    trained = contents(training)
+    early = follow(last, training) if is_closed_first else None
+    follow(training, middle).wait_until_level()
+    second = follow(middle, last)
+    second.wait_until_level()
+    closing = early or follow(last, training)
+    assert "swapped" in closing.error()
+    assert contents(training) == contents(last) == trained
+
+
 @pytest.mark.parametrize("is_swapped_first", [False, True])
 def test_a_follower_with_swapped_addresses_never_writes_to_the_source(
     start_cluster: StartCluster, follow: Follow, is_swapped_first: bool

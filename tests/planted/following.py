@@ -81,7 +81,7 @@ BUGS = [
     Bug(
         "copy-taken-for-original",
         "A follower with swapped addresses takes up a copy that appears after its start.",
-        [Edit(COPY, "ends.check_direction(client, &original).await?;", "")],
+        [Edit(COPY, "ends.check_direction(client, &original).await?;", "None;")],
         real(
             "test_a_follower_with_swapped_addresses_never_writes_to_the_source", "trained rows were deleted"
         ),

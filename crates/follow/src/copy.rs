@@ -89,7 +89,7 @@ impl<'a> Copy<'a> {
         // A record that was acknowledged to another client may take this long to show, at either end.
         sleep(MAX_STALENESS).await;
         // This is what allows it to overwrite and delete rows at the destination.
-        ends.check_direction(client, &original).await?;
+        let origin = ends.check_direction(client, &original).await?;
         let table = ends.find_copy(client, &original).await?;
         let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
@@ -104,10 +104,12 @@ impl<'a> Copy<'a> {
             seen: None,
             bookmark: None,
             has_leftovers: true,
+            origin,
         };
         // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
-        if found[0].is_none_or(|first| first.source != blank.source) {
-            client.edit(&records, &ids[..1], Edit::Weights(&blank.encode()), PATIENCE).await?;
+        let first = Record { origin, ..found[0].filter(|it| it.source == blank.source).unwrap_or(blank) };
+        if found[0] != Some(first) {
+            client.edit(&records, &ids[..1], Edit::Weights(&first.encode()), PATIENCE).await?;
             client.flush(PATIENCE).await?;
         }
         let table = match table {
@@ -124,7 +126,7 @@ impl<'a> Copy<'a> {
             has_more: true,
             level_at: meter.level_at(),
         };
-        let (shards, blank) = (usable.iter().map(shard).collect(), usable[0]);
+        let (shards, blank) = (usable.iter().map(shard).collect(), Record { origin, ..usable[0] });
         let (reads, search, saved_at) = (JoinSet::new(), None, Instant::now());
         Ok(Self { ends, client, meter, original, table, records, blank, shards, reads, search, saved_at })
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use embedps_admin::Admin;
 use embedps_client::{Client, Config, Keys};
 use embedps_net::Credentials;
-use embedps_protocol::Refusal;
+use embedps_protocol::{ClusterId, Refusal};
 use embedps_table::{Optimizer, Storage, Table, TableSpec, Wire};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
@@ -156,17 +156,25 @@ impl Ends {
 
     /// Fails if `original` is itself a copy of the destination's table. A copy's first record is older than the copy, so
     /// this sees it if `original` was opened [`MAX_STALENESS`](embedps_protocol::MAX_STALENESS) ago.
-    pub(crate) async fn check_direction(&self, destination: &Client, original: &Table) -> Result<(), Error> {
+    ///
+    /// Returns the [origin](Record::origin) for a copy of it.
+    pub(crate) async fn check_direction(
+        &self,
+        destination: &Client,
+        original: &Table,
+    ) -> Result<Option<ClusterId>, Error> {
         let map = self.source.map();
         let Some(table) = map.tables.named(record::TABLE).filter(|it| it.spec == record::SPEC) else {
-            return Ok(());
+            return Ok(None);
         };
         let ids = &[Record::id(&original.name, 0)];
         let row = self.source.pull_many(&[Keys { table, ids }], PATIENCE).await?;
-        if Record::decode(&row.to_vec(0)).is_some_and(|it| it.source == destination.map().cluster) {
+        let Some(Record { source, origin, .. }) = Record::decode(&row.to_vec(0)) else { return Ok(None) };
+        let origin = origin.unwrap_or(source);
+        if [source, origin].contains(&destination.map().cluster) {
             return Err(Error::Swapped(original.name.clone()));
         }
-        Ok(())
+        Ok(Some(origin))
     }
 
     /// A new copy has no optimizer state, and keeps every row that it is given.

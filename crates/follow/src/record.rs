@@ -24,6 +24,8 @@ pub(crate) struct Record {
     pub(crate) bookmark: Option<Bookmark>,
     /// Whether the copy may have rows that the shard lacks, and of which the changes will not tell.
     pub(crate) has_leftovers: bool,
+    /// If the source's table is itself a copy, the cluster at the head of that chain. Records of 0.2.0 end in zeros, so have none.
+    pub(crate) origin: Option<ClusterId>,
 }
 
 impl Record {
@@ -73,7 +75,8 @@ mod tests {
         let bookmark =
             postcard::from_bytes(&postcard::to_stdvec(&(most, most, Some(u32::MAX))).unwrap()).ok();
         let (source, seen) = (ClusterId(most), Some(seen));
-        Record { generation: most, source, fingerprint: most, seen, bookmark, has_leftovers: false }
+        let origin = Some(source);
+        Record { generation: most, source, fingerprint: most, seen, bookmark, has_leftovers: false, origin }
     }
 
     #[test]

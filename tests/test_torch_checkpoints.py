@@ -21,7 +21,7 @@ from torch.distributed.checkpoint.state_dict import (
     set_state_dict,
 )
 
-from embedps.torch import Embedding, load, prefetch, save
+from embedps.torch import Embedding, _checkpoint, load, prefetch, save
 
 IDS = torch.arange(8)
 
@@ -239,6 +239,32 @@ def test_loading_a_model_leaves_the_tables_of_other_jobs_alone(
         assert (row(ours, model[0]), row(theirs, other)) == (-3, -3)
         load({"model": state}, tmp_path, ours)
         assert (row(ours, model[0]), row(theirs, other)) == (0, -3)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_checkpoint_of_0_2_0_takes_back_no_table_of_another_job(
+    start_cluster: StartCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    capfd: pytest.CaptureFixture[str],
+    is_old: bool,
+) -> None:
+    """It holds all tables of the cluster. A newer one holds only those that were meant."""
+    names = ["ours", "theirs", "gone"]
+    with start_cluster(1, replicas=1).connect() as client:
+        tables = [client.table(name, 1) for name in names]
+        model = nn.Sequential(Embedding(tables[0]), nn.Linear(1, 1))
+        with monkeypatch.context() as patch:
+            if is_old:
+                patch.setattr(_checkpoint, "DENSE_PREFIX", "dense-")
+            save({"model": model}, tmp_path, client, tables=names).result(PATIENCE_S)
+        for table in tables:
+            table.push([7], torch.ones(1, 1).numpy()).result(PATIENCE_S)
+        client.drop_table("gone")
+        load({"model": model}, tmp_path, client)
+        rows = [client.table(name).pull([7], PATIENCE_S).item() for name in names]
+        assert rows == [0, -1 if is_old else 0, 0], "another job's push is erased"
+        assert ("'theirs'" in capfd.readouterr().err) == is_old
 
 
 def _go_back_unevenly(rank: int, address: str, name: str, folder: Path) -> None:

@@ -66,12 +66,12 @@ def _see_through(transfer: _native.Transfer, location: str) -> None:
         )
 
 
-def restore(connection: Connection, path: Location, timeout: float) -> Any:
+def restore(connection: Connection, path: Location, timeout: float, spared: Iterable[str] = ()) -> Any:
     location = os.fspath(path)
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    transfer = native.restore(location, min(timeout, MAX_PATIENCE_S))
+    transfer = native.restore(location, list(spared), min(timeout, MAX_PATIENCE_S))
     try:
         restored = transfer.restored()
     except BaseException:

@@ -100,7 +100,7 @@ pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
     let mut has_begun = false;
     let work = async |job: &Job| {
         has_begun = true;
-        embedps_export::restore(job).await.map(report)
+        embedps_export::restore(job, &[]).await.map(report)
     };
     let outcome = transfer.run(Part::WHOLE, work).await;
     outcome.map_err(|error| if has_begun { error } else { format!("{NOTHING_RESTORED}: {error}").into() })

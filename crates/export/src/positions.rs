@@ -45,6 +45,10 @@ impl ShardPositions {
         all
     }
 
+    pub(crate) fn leave_out(&mut self, tables: &[String]) {
+        self.0.iter_mut().for_each(|alike| alike.positions.retain(|table, _| !tables.contains(table)));
+    }
+
     fn insert(&mut self, new: Alike) {
         match self.0.iter_mut().find(|old| old.positions == new.positions) {
             Some(old) => old.shards.extend(new.shards),

@@ -38,17 +38,20 @@ pub struct Restored {
     pub warnings: Vec<String>,
 }
 
-/// Replaces the tables that the snapshot holds. The job's client must have no other work, and its part is ignored.
-pub async fn restore(job: &Job<'_>) -> Result<Restored> {
+/// Replaces the tables that the snapshot holds, but for the `spared` ones. The job's client must have no other work, and its
+/// part is ignored.
+pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
     let folder = Folder::open(job.location).context(NOTHING_RESTORED)?;
     let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
     let mut positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
+    positions.leave_out(spared);
     let mut disputes = Disputes::new();
     if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
         disputes = positions.keep_only_agreed();
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
-    let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.lr)).collect();
+    let tables = tables.iter().filter(|it| !spared.contains(&it.table));
+    let tables = tables.map(|it| (it.table.clone(), it.definition, it.lr)).collect();
     let mut staged =
         job.admin.stage(job.client.map(), tables, job.patience).await.context(NOTHING_RESTORED)?;
 
@@ -81,9 +84,10 @@ pub async fn restore(job: &Job<'_>) -> Result<Restored> {
     Ok(Restored { metadata: notes.metadata.clone(), tables, rows, warnings: positions.warnings(&disputes) })
 }
 
-/// Those of a snapshot whose parts are all there.
-pub async fn snapshot_notes(location: &str) -> Result<Notes> {
-    Ok(read_parts(&Folder::open(location)?).await?.remove(0).about.notes)
+/// Those of a snapshot whose parts are all there, and the names of its tables.
+pub async fn snapshot_notes(location: &str) -> Result<(Notes, Vec<String>)> {
+    let Snapshot { notes, tables, .. } = read_parts(&Folder::open(location)?).await?.remove(0).about;
+    Ok((notes, tables.into_iter().map(|it| it.table).collect()))
 }
 
 /// At least one.

@@ -47,14 +47,19 @@ impl Transfer {
     }
 
     /// It pushes as a worker of its own, so that its failures and the caller's stay apart.
-    pub(crate) fn restore(config: Config, location: String, patience: Duration) -> PyResult<Self> {
+    pub(crate) fn restore(
+        config: Config,
+        location: String,
+        spared: Vec<String>,
+        patience: Duration,
+    ) -> PyResult<Self> {
         Self::spawn(async move |_| {
             let admin = admin(&config).context(NOTHING_RESTORED)?;
             let config = Config { credentials: config.credentials, ..Config::new(config.addresses) };
             let client = Client::connect(config, patience).await.context(NOTHING_RESTORED)?;
             let job =
                 Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
-            let restored = embedps_export::restore(&job).await;
+            let restored = embedps_export::restore(&job, &spared).await;
             let _ = client.close(Duration::ZERO).await;
             restored.map(Some)
         })
@@ -120,11 +125,12 @@ impl Transfer {
     }
 }
 
-/// The metadata of a finished snapshot, and its subfolder of dense parameters.
+/// The metadata of a finished snapshot, its subfolder of dense parameters, and the names of its tables.
 #[pyfunction]
-pub(crate) fn snapshot_notes(py: Python, location: &str) -> PyResult<(String, Option<String>)> {
-    let notes = block_on(py, embedps_export::snapshot_notes(location))?.map_err(|error| exception(&error))?;
-    Ok((notes.metadata, notes.dense))
+pub(crate) fn snapshot_notes(py: Python, location: &str) -> PyResult<(String, Option<String>, Vec<String>)> {
+    let (notes, tables) =
+        block_on(py, embedps_export::snapshot_notes(location))?.map_err(|error| exception(&error))?;
+    Ok((notes.metadata, notes.dense, tables))
 }
 
 fn admin(config: &Config) -> Result<Admin> {

@@ -8,6 +8,7 @@ import dataclasses
 import hashlib
 import json
 import os
+import sys
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -31,6 +32,8 @@ T = TypeVar("T")
 
 # Written last, so it also says that the dense half is complete.
 CHECKSUMS = "_sha256.json"
+# That of 0.2.0 was "dense-".
+DENSE_PREFIX = "dense-v2-"
 
 
 def save(
@@ -66,7 +69,7 @@ def save(
             raise ValueError(
                 "the state_dict has no module of embedps.torch; name what to save with `tables=`"
             )
-    dense, metadata = ranks.gather((f"dense-{uuid.uuid4().hex}", metadata))[0]
+    dense, metadata = ranks.gather((f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata))[0]
     part = ranks.own, ranks.count
     handle = ranks.together(
         lambda: _snapshots.snapshot(client._connection, path, metadata, tables, part, timeout, dense)
@@ -91,28 +94,46 @@ def load(
     Rank 0 restores, and needs the cluster's secret. If either half is damaged, or does not fit, both
     `state_dict` and the tables stay as they were.
 
+    A checkpoint of 0.2.0 may hold other jobs' tables. So of those that exist, only the ones that `save` would
+    now choose are restored, and a warning names the rest.
+
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.
     """
     ranks, timeout = _Ranks(process_group), as_seconds(timeout)
 
-    def prepare() -> tuple[str, str]:
+    def prepare() -> tuple[str, str, list[str]]:
         native, left_s = client._connection.in_order(timeout)
         native.settle(left_s)
-        metadata, dense = _native.snapshot_notes(os.fspath(path))
+        metadata, dense, tables = _native.snapshot_notes(os.fspath(path))
         if dense is None:
             raise SnapshotError(f"the snapshot at {path} has no dense parameters; use client.restore")
         _Dense(path, dense).check(ranks)
-        return metadata, dense
+        return metadata, dense, tables
+
+    def restore(doubtful: set[str]) -> None:
+        spared = sorted(doubtful.intersection(client.tables(timeout)))
+        if len(spared) < len(tables):
+            _snapshots.restore(client._connection, path, timeout, spared)
+        if spared:
+            print(
+                f"embedps: WARNING: the tables {spared} were not restored. A checkpoint of 0.2.0 holds other "
+                "jobs' tables too, and your model lacks these. If all are yours, call client.restore(path)",
+                file=sys.stderr,
+                flush=True,
+            )
 
     def renew_all() -> None:
         for table in client.tables(timeout).values():
             renew(client._connection, table._native)
 
-    metadata, dense = ranks.together(prepare)
+    metadata, dense, tables = ranks.together(prepare)
+    meant = tables
+    if not dense.startswith(DENSE_PREFIX):
+        meant = _tables_of(ranks.together(lambda: _unwrap(state_dict)), client, ranks)
     # Neither half can be undone. The dense one can be tried out, and so comes last.
     _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=True)
-    ranks.together(lambda: client.restore(path, timeout) if ranks.own == 0 else None)
+    ranks.together(lambda: restore({*tables} - {*meant}) if ranks.own == 0 else None)
     _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=False)
     ranks.together(renew_all)
     return json.loads(metadata)

@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from threading import Event
 from typing import Any
 
@@ -338,6 +338,43 @@ def test_blocks_may_be_nested_and_those_that_take_turns_are_refused(
             list(first)
         list(second)
         assert [client.resume(module.table) for module in modules] == [4, 8, 0]
+
+
+def test_a_suspended_generator_does_not_renumber_the_block_that_has_started_it(
+    cluster: Cluster, name: str
+) -> None:
+    with writer(cluster, name) as client:
+        module = Embedding(client.table(name, 1))
+
+        def stream() -> Iterator[None]:
+            with client.batch(9):
+                yield
+
+        with client.batch(3):
+            next(suspended := stream())
+            with pytest.raises(ValueError, match="any of several"):
+                module(IDS).backward()
+            list(suspended)
+            module(IDS).backward()
+        assert client.resume(module.table) == 4
+
+
+def test_a_context_manager_that_wraps_a_block_nests_as_the_block_does(cluster: Cluster, name: str) -> None:
+    with writer(cluster, name) as client:
+        modules = [Embedding(client.table(f"{name}-{nth}", 1)) for nth in range(3)]
+
+        @contextmanager
+        def step(batch: int) -> Iterator[None]:
+            with client.batch(batch):
+                yield
+
+        with step(1):
+            with client.batch(3):
+                with step(5):
+                    modules[0](IDS).backward()
+                modules[1](IDS).backward()
+            modules[2](IDS).backward()
+        assert [client.resume(module.table) for module in modules] == [6, 4, 2]
 
 
 def test_a_push_waits_out_an_outage_while_later_calls_keep_their_timeouts(

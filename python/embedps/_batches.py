@@ -2,15 +2,29 @@
 
 import asyncio
 import contextlib
+import inspect
 import os
 import sys
 import threading
 import traceback
 from collections.abc import Collection, Iterable, Iterator
 from threading import Thread
+from types import FrameType
 
 # The modules whose frames lie between a `with` statement and its block.
 _ON_THE_WAY = ("contextlib", "embedps._client", __name__)
+_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
+
+
+def _is_on_the_way(frame: FrameType) -> bool:
+    """So is a generator that `contextmanager` runs."""
+    if frame.f_code.co_flags & _GENERATOR and frame.f_back and _module_of(frame.f_back) == "contextlib":
+        return True
+    return _module_of(frame) in _ON_THE_WAY
+
+
+def _module_of(frame: FrameType) -> object:
+    return frame.f_globals.get("__name__")
 
 
 class _Block:
@@ -21,9 +35,14 @@ class _Block:
         with contextlib.suppress(RuntimeError):
             self._task = asyncio.current_task()
         frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
-        self._frame = next(it for it in frames if it.f_globals.get("__name__") not in _ON_THE_WAY)
+        self._frame = next(it for it in frames if not _is_on_the_way(it))
         # Those that it is nested in, unlike those of generators that take turns with it.
-        self.outer = [other for other in others if other._frame in frames]
+        self._outer = [other for other in others if other._frame in frames]
+
+    def hides(self) -> list["_Block"]:
+        """None while its generator is suspended, since a push may then be meant for an outer block."""
+        is_suspended = self._frame.f_code.co_flags & _GENERATOR and self._frame.f_back is None
+        return [] if is_suspended else self._outer
 
     def is_for(self, thread: Thread) -> bool:
         task = self._task
@@ -76,4 +95,4 @@ class Batches:
 
     def _innermost(self, thread: Thread) -> set[int | None]:
         blocks = {block for block in self._open.copy() if block.is_for(thread)}
-        return {block.number for block in blocks.difference(*(block.outer for block in blocks))} or {None}
+        return {block.number for block in blocks.difference(*(block.hides() for block in blocks))} or {None}

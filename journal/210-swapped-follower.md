@@ -14,5 +14,5 @@ copy, so whoever sees a copy can see whose it is. The check at the start therefo
 
 **What no check can see.** If both clusters have the table and no follower has run yet, as after an `import`, nothing says which is the original. The one at `--to` is overwritten, as documented.
 
-**Attacked.** A second reader went through the orders in which two followers can start, and found none that passes the check. It compares two clusters, so it does not see a ring of three, or a follower
+**Attacked.** A second reader went through the orders in which two followers can start, and found none that passes the check. It compares two clusters, so it did not see [a ring of three](320-a-ring-of-followers.md), and does not see a follower
 from a copy to a cluster that has taken its source's place.

@@ -9,6 +9,6 @@ With none of those either, `save` asks for `tables=`.
 
 **Test.** `test_loading_a_model_leaves_the_tables_of_other_jobs_alone`, for four forms of a `state_dict`.
 
-**Cost.** A job that trains further tables without PyTorch must now name them. A checkpoint that 0.2.0 wrote holds all tables, and does not say which were meant, so loading it still restores all.
+**Cost.** A job that trains further tables without PyTorch must now name them. A checkpoint that 0.2.0 wrote holds all tables, and does not say which were meant, for which see [321](321-an-old-checkpoint-and-other-jobs.md).
 
 **Attacked.** The same models each saved just their own tables, but for one: see [271](271-a-rank-without-modules.md).

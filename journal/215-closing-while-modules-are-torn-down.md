@@ -9,3 +9,5 @@
 **Test.** `test_a_client_that_is_closed_while_the_modules_are_torn_down_raises_no_false_alarm`.
 
 **Cost.** None.
+
+**Attacked.** A second reader read it and ran its test on a busy machine, and found nothing.

@@ -11,3 +11,5 @@ Entries are applied as before, so old logs replay alike. The restore counts the 
 
 **Cost.** The leader walks a shard's writers for each request about them, though not for a push. After a restore the writers can be over their room, and new names are then refused. A shard still takes no more than
 64 MiB of writers, four times the largest room, since they must fit in the head of a checkpoint.
+
+**Attacked.** A second reader filled a shard with restored names until a restore was refused: see [323](323-four-cases-that-stay-open.md).

@@ -13,3 +13,5 @@ A run that dies in the three requests between claim and manifest still keeps the
 `test_an_unfinished_or_damaged_snapshot_changes_nothing` finds its file by the new name.
 
 **Cost.** All files of rows have a tag in their names. Readers go by the manifest, so those of 0.2.0 still load. A part that begins after another has claimed the folder makes up to seven more requests.
+
+**Attacked.** A second reader killed a part just before and just after its claim. The second is in [323](323-four-cases-that-stay-open.md).

@@ -13,3 +13,5 @@ Each part is then still right for its own call, which is what is promised, and m
 **Tests.** `test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first`, `test_a_part_that_is_run_twice_does_not_stop_one_that_began_with_it`.
 
 **Cost.** To run all parts again at the same step no longer finishes the snapshot. Run only those that failed, or take a new folder.
+
+**Attacked.** A second reader ran the retry with rank 1 first, which still mixes two steps: see [323](323-four-cases-that-stay-open.md).

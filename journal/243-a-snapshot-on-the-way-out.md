@@ -9,3 +9,5 @@
 **Test.** `test_a_process_finishes_a_snapshot_that_it_takes_on_its_way_out`. It used to take any message for a warning of the missing snapshot, and now requires the snapshot and no message.
 
 **Cost.** None.
+
+**Attacked.** A second reader went through the ways in which a process, a worker or a thread can end, and found no gap. That was by reading, and by running the test.

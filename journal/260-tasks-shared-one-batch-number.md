@@ -16,3 +16,5 @@ remain, the push is refused.
 **Cost.** A task that is started in a task's block needs a block of its own, or gets a `ValueError`. Entering a block walks the
 stack. A block that a generator holds open while it is suspended still numbers its thread's pushes, since a context manager that wraps
 `client.batch` is just that.
+
+**Attacked.** A second reader mixed blocks with generators and wrappers, and found [322](322-a-generator-renumbered-a-block.md).

@@ -17,3 +17,5 @@ they are listed at each step. That hang was not seen here.
 
 **Cost.** While several threads are in `backward()`, each pass walks their graphs. If it is also that of a reentrant checkpoint, and
 their numbers differ, its push is refused.
+
+**Attacked.** A second reader read it and ran its tests on a busy machine, without a GPU, and found nothing.

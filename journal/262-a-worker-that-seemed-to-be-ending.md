@@ -10,3 +10,5 @@ from the start. So a push in the background would be given up at its timeout, al
 **Tests.** `test_a_worker_that_a_daemon_thread_has_forked_is_not_taken_to_be_ending`.
 
 **Cost.** Nothing.
+
+**Attacked.** A second reader read it and ran its test on a busy machine, and found nothing.

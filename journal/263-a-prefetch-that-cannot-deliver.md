@@ -12,3 +12,5 @@ forget it after an error, but each other module of the batch still raised it onc
 `test_one_failed_prefetch_fails_one_lookup_however_many_modules_share_it`.
 
 **Cost.** Nothing.
+
+**Attacked.** A second reader went through a pull that fails before, during and after a lookup, ran the tests, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `test_a_driver_that_ends_saves_its_last_pushes_first`.
 
 **Cost.** An `atexit` handler that was registered before `start` finds the clients closed, those of other clusters too.
+
+**Attacked.** A second reader went through the order of the handlers, forks and a snapshot that is under way, ran the test, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `test_a_rank_without_modules_adds_no_tables_to_those_of_the_others`.
 
 **Cost.** One more exchange among the ranks in each save.
+
+**Attacked.** A second reader checked that all ranks make the same exchanges whichever branch they take, and ran the test. For older checkpoints, see [321](321-an-old-checkpoint-and-other-jobs.md).

@@ -13,3 +13,5 @@ If they do not fit, but a table was created or dropped too lately for the announ
 **Test.** `test_counts_that_do_not_fit_beside_the_rows_are_refused_and_stop_no_pushes`.
 
 **Cost.** On a node that is over half full, creating a table with `admit_after` can take 2 s longer.
+
+**Attacked.** A second reader read it and ran its test. Drops that never pause for 2 s would keep a creation waiting that fits only by them, which costs time alone.

@@ -10,3 +10,5 @@ never took the table, and so would have declined every push of a client with tha
 **Test.** The story `a_shard_takes_a_table_without_the_catalog_from_the_first_map_that_has_forgotten_its_last`.
 
 **Cost.** One entry in 16 reigns of the catalog, where it was one in 32.
+
+**Attacked.** A second reader checked, by reading, that a renewal cannot repeat itself and takes no table from an older map.

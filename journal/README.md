@@ -220,3 +220,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [300: `recover` lost pushes to a read error that had passed](300-a-read-error-that-had-passed.md)
 - [301: Two forced runs of `recover` halted a sound shard](301-two-forced-runs-halted-a-shard.md)
 - [302: A rebooted replica waited for a voter whose disk hung](302-a-hung-witness.md)
+- [320: A ring of three followers wrote to the training cluster](320-a-ring-of-followers.md)
+- [321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](321-an-old-checkpoint-and-other-jobs.md)
+- [322: A suspended generator renumbered the block that had started it](322-a-generator-renumbered-a-block.md)
+- [323: Four cases that stay open](323-four-cases-that-stay-open.md)

@@ -8,6 +8,7 @@ sum of its gradients. Where refusing is as good as getting it right, a test acce
 
 import time
 import warnings
+from collections.abc import Iterator
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -58,6 +59,30 @@ def test_load_takes_all_rows_of_the_model_back_or_says_so(
             assert (row(users), row(videos)) == (-1, -1)
             load({"model": model}, tmp_path, client)
             assert (row(users), row(videos)) == (0, 0)
+
+
+@pytest.mark.open_bug(
+    "A `client.batch` block in a suspended generator numbers pushes that have no block", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "suspended"])
+def test_a_push_without_a_block_takes_no_number_from_a_generator(
+    cluster: Cluster, name: str, way: str
+) -> None:
+    """A loop over a generator is left early. A later push lacks a block, and must be refused.
+    If it passes for batch 9, a restart skips the batches before that."""
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+        module = Embedding(client.table(name, 1))
+
+        def stream() -> Iterator[None]:
+            with client.batch(9):
+                yield
+
+        next(batches := stream())
+        if way == "control":
+            list(batches)
+        with suppress(ValueError):
+            module(IDS).backward()
+        assert client.resume(module.table) == 0
 
 
 class Branch(nn.Module):

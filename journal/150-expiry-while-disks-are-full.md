@@ -13,3 +13,5 @@ waits. And a second is counted only once the one before it has been applied, whi
 `a_second_is_counted_once_the_one_before_is_applied`.
 
 **Cost.** A shard whose commits take over a second expires its rows later. A client that is declined and never returns holds the age up for 12 s.
+
+**Attacked.** A change of leader while the client pauses still cost the row ([290](290-a-new-leader-and-pushes-that-wait.md)). The test differs from the one that first showed the bug only in that it repeats a remount which the kernel refuses.

@@ -13,3 +13,5 @@ and no row ages for 12 s.
 `the_ids_of_a_batch_are_collected_however_its_bytes_arrive`.
 
 **Cost.** Such a push from a token now takes room in its quota, and must arrive at 4 MiB/s like any other large one. Entry nodes pass the IDs on, which changes the protocol.
+
+**Attacked.** The 12 s were not enough for a longer lifetime, and ended with the leader ([291](291-a-push-whose-ids-were-not-read.md)). The first test has the pushes and limits of the one that showed the bug, and also wants an idle row to expire.

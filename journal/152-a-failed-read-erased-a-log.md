@@ -17,3 +17,5 @@ Ending the process on `EIO` would have been simpler, but one bad sector would th
 
 **Cost.** After an error of the disk in a shard that has no majority without that replica, the node's log grows until the operator restarts the node or runs `recover`.
 A node's report has a new field, which changes the protocol.
+
+**Attacked.** A lasting error filled the disk so that `recover` could not end ([292](292-a-kept-log-filled-the-disk-for-good.md)), and an invitation erased the kept log too soon ([293](293-an-invitation-erased-an-unread-log.md)).

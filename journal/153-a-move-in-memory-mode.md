@@ -12,3 +12,5 @@ a moment later. A voter that copies in place keeps its old checkpoint, and need 
 
 **Cost.** In memory mode a move or a rebuild, also that after a crash, takes as much longer as the disk needs to write the shard. A node whose disk has no room for
 a checkpoint gets no new replica.
+
+**Attacked.** Disks without room for a checkpoint stopped every rebuild ([294](294-no-rebuild-without-room-for-a-checkpoint.md)). A stop of all nodes around a learner's checkpoint loses nothing (`in_memory_all_stop_while_a_learner_writes_its_checkpoint`).

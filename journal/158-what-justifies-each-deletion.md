@@ -10,7 +10,7 @@ overwrites a log, a checkpoint, a replica or a table. Each now says in a comment
 | old entries, one of them damaged | `outgrow_damage` | the same. **Mended:** the rows used to go too ([156](156-a-damaged-entry-cost-the-rows.md)) |
 | a voter's log and rows, for a copy | `hollow_out` in `replica/group/copy.rs` | its log lacks a committed entry, which a majority without it holds; the checkpoint stays |
 | the log of an unfinished copy | `reopen`, `restart_copy`, `make_way` | it has confirmed nothing, and had it all from others |
-| the log of a replica that was given up | `replica/group/given_up.rs` | a successor on its node, a majority without it, or wrong bytes and a log at its bound. **Mended** ([152](152-a-failed-read-erased-a-log.md)) |
+| the log of a replica that was given up | `replica/group/given_up.rs` | a successor on its node that is whole or lacks room, a majority without it, or wrong bytes and a log at its bound. **Mended** ([152](152-a-failed-read-erased-a-log.md)) |
 | the log of a stop in memory mode | `close_journal` | the replica has it in memory and hears a majority; the checkpoint stays |
 | the log that `recover` starts from | `continue_founding` in `replica/group/founding.rs` | the order names that source, and on disk a checkpoint with all of it is finished |
 | a replica that is no member | `replica/group/retirement.rs`, and `bury` in `replica/node/mod.rs` | settled members without it, who are a majority of the full count. Otherwise it leaves a last checkpoint ([142](142-deleted-on-one-disks-word.md)) |
@@ -26,6 +26,7 @@ overwrites a log, a checkpoint, a replica or a table. Each now says in a comment
 | an idle row | `replica/push/aging.rs` | its lifetime has passed while the shard took every push. **Mended** ([150](150-expiry-while-disks-are-full.md), [151](151-expiry-and-pushes-that-are-too-large.md)) |
 | a mark | `store/outbox.rs`, `local/lib.rs` | a sync has failed, or the folder goes too. **Mended** ([154](154-up-erased-the-marks.md)) |
 
-**What rests on the operator's word alone.** After `recover`, a node that is invited into the new history erases the log of a replica that it could not read, though one disk may hold that history so far.
-It has one place in its log for each shard, and could save nothing of what it cannot read. The plan says so for the nodes that it reaches. And a recovered catalog keeps the tables of all maps, and of the checkpoints
-on its own node. A table that only another node's checkpoint knows, after every log was lost, is dropped; the plan says that tables since its map may be lost.
+**What rests on the operator's word alone.** After `recover`, a node whose disk is full erases the log of a replica that it could not read as soon as it is invited, though one disk may hold the new history so far.
+The plan says so for the nodes that it reaches. And a recovered catalog keeps only the tables that the nodes which answer know of.
+
+**Attacked.** Two more cases stood in that paragraph. Both lost pushes on real processes, and are mended ([293](293-an-invitation-erased-an-unread-log.md), [295](295-a-table-in-another-nodes-checkpoint.md)).

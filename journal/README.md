@@ -198,6 +198,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
 - [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
 - [158: What justifies each deletion](158-what-justifies-each-deletion.md)
+- [290: A new leader let rows expire whose pushes were waiting](290-a-new-leader-and-pushes-that-wait.md)
+- [291: A push of more IDs than a node can hold kept most of its rows for only 12 s](291-a-push-whose-ids-were-not-read.md)
+- [292: The kept log of an unreadable replica filled the disk for good](292-a-kept-log-filled-the-disk-for-good.md)
+- [293: An invitation erased a log that might have been sound](293-an-invitation-erased-an-unread-log.md)
+- [294: In memory mode, no replica was rebuilt without room for a checkpoint](294-no-rebuild-without-room-for-a-checkpoint.md)
+- [295: `recover` dropped a table that only another node's checkpoint knew](295-a-table-in-another-nodes-checkpoint.md)
 - [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
 - [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
 - [251: Shards that waited their turn for the reserve were kept electing](251-waiting-for-the-reserve.md)

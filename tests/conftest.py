@@ -161,3 +161,12 @@ def _forbid_skip(report: pytest.TestReport | pytest.CollectReport) -> None:
     """Pytest counts an expected failure among the skips, though that test has run."""
     if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("EMBEDPS_NO_SKIP"):
         report.outcome, report.longrepr = "failed", f"skipped, but EMBEDPS_NO_SKIP is set: {report.longrepr}"
+
+
+@pytest.fixture
+def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
+    """They are unmounted before the cluster's folder is deleted."""
+    mounts: list[Path] = []
+    yield mounts
+    for folder in mounts:
+        subprocess.run(["umount", "--lazy", folder], check=True)

@@ -17,6 +17,8 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from small_disks import leave_no_room, mount
+from web import needs
 
 IDS = np.arange(1000)
 IN_MEMORY = ["--durability", "memory"]
@@ -161,6 +163,94 @@ def test_the_log_of_a_damaged_replica_does_not_fill_the_disk(start_cluster: Star
     assert overrun_the_log(cluster, 1) < 20 << 20
 
 
+@pytest.mark.isolated
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_recover_has_room_on_a_disk_that_an_unreadable_replica_has_filled(
+    start_cluster: StartCluster, mounts: list[Path], replicas: int
+) -> None:
+    """The error lasts, and the kept log has taken all the room.
+    With three replicas, the source is on another node."""
+    arguments = ["--log-limit", "4MiB"]
+    cluster = start_cluster(
+        replicas,
+        shards=2,
+        replicas=replicas,
+        serve_arguments=arguments,
+        prepare=lambda it: mount(it, 96, mounts),
+    )
+    node = cluster.nodes[0]
+    add(cluster, 3)
+    for dead in cluster.nodes[2:]:
+        dead.kill()
+    node.kill()
+    node.wrapper = failing_reads(node, "1+")
+    node.start()
+    overrun_the_log(cluster, 1)
+    leave_no_room(node.data)
+    with cluster.connect() as client:
+        bulk = client.table("bulk")
+        ids = IDS[bulk.shard_of(IDS) == 1]
+        for _ in range(4):
+            waiting = bulk.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S)
+        eventually(lambda: node.status()["disk_trouble"], "the disk to fill")
+        cluster.run("recover", "--yes", "--timeout", "30")
+        waiting.result(30)
+        counts(client).push(IDS, np.ones((len(IDS), 1), np.float32)).result(30)
+
+
+@pytest.mark.isolated
+def test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole(
+    start_cluster: StartCluster,
+) -> None:
+    """`recover` starts from one disk, which dies while a node copies from it.
+    That node's own disk then works again."""
+    cluster = start_cluster(shards=1)
+    source, unreadable, dead = cluster.nodes
+    with cluster.connect() as client:
+        client.table("bulk", dim=1024).push(IDS, np.ones((len(IDS), 1024), np.float32)).result(PATIENCE_S)
+    add(cluster, 3)
+    cluster.verify()
+    dead.wipe()
+    unreadable.kill()
+    unreadable.wrapper = failing_reads(unreadable, "1+")
+    unreadable.start()
+    # The copy would take 16 s.
+    subprocess.run(
+        [
+            needs("tc"),
+            *[
+                "qdisc",
+                "add",
+                "dev",
+                "lo",
+                "root",
+                "tbf",
+                "rate",
+                "2mbit",
+                "burst",
+                "128kb",
+                "latency",
+                "100ms",
+            ],
+        ],
+        check=True,
+    )
+    with subprocess.Popen([PROGRAM, "recover", "--yes"], env=cluster.environment) as recover:
+        try:
+            eventually(lambda: "copying the shard" in unreadable.log.read_text(), "the copy to begin")
+            # For whatever it writes then.
+            time.sleep(1)
+        finally:
+            recover.kill()
+    source.wipe()
+    unreadable.kill()
+    unreadable.wrapper = []
+    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
+
+
 def wait_for_checkpoints(cluster: Cluster, nodes: list[Node]) -> None:
     """Until each of the nodes has finished another checkpoint of shard 0. In memory mode that takes 23 s."""
 
@@ -281,3 +371,19 @@ def test_init_refuses_a_node_that_has_checkpoints_and_no_map(start_cluster: Star
     cluster.start()
     refused = cluster.run("init", "--nodes", "1", "--replicas", "1", "--timeout", "20", check=False)
     assert refused.returncode and "holds checkpoints" in refused.stderr, "init takes it for an empty node"
+
+
+def test_recover_keeps_a_table_that_only_the_checkpoints_of_other_nodes_know(
+    start_cluster: StartCluster,
+) -> None:
+    """Every log is lost. The catalog's node has only its checkpoint, which is older than the table."""
+    cluster = start_cluster(2, shards=1, replicas=1, init_arguments=IN_MEMORY)
+    cluster.wait_settled()
+    add(cluster, 3)
+    assert cluster.replicas(0) != [cluster.catalog_leader()]
+    for node in cluster.nodes:
+        assert node.stop() == 0
+        shutil.rmtree(node.data / "log")
+    plan = start_all_and_recover(cluster)
+    with cluster.connect() as client:
+        assert set(counts(client).pull(IDS, PATIENCE_S).flat) == {3}, f"pushes are lost. {plan}"

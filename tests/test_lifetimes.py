@@ -1,10 +1,8 @@
 """Admission, expiry, assignment and deletion on real processes. The simulator tries them under faults."""
 
 import itertools
-import shutil
 import subprocess
 import time
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -12,7 +10,8 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from small_disks import leave_no_room, mount
 
 IDS = np.arange(2000)
 ONES = np.ones((len(IDS), 2), np.float32)
@@ -114,31 +113,6 @@ def test_refused_pushes_keep_their_rows_alive_while_other_rows_expire(start_clus
         eventually(only_idle_rows_have_expired, "the idle rows' expiry")
         with pytest.raises(embedps.PushError):
             client.flush()
-
-
-@pytest.fixture
-def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
-    """They are unmounted before the cluster's folder is deleted."""
-    mounts: list[Path] = []
-    yield mounts
-    for folder in mounts:
-        subprocess.run(["umount", "--lazy", folder], check=True)
-
-
-def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
-    node.data.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", node.data], check=True)
-    mounts.append(node.data)
-
-
-def leave_no_room(folder: Path) -> None:
-    """The kernel refuses if the node has written more since the look at its disk."""
-
-    def shrink() -> bool:
-        size = f"remount,size={shutil.disk_usage(folder).used}"
-        return subprocess.run(["mount", "-o", size, folder]).returncode == 0
-
-    eventually(shrink, "a full disk")
 
 
 @pytest.mark.isolated

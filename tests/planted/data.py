@@ -54,6 +54,18 @@ BUGS = [
         ),
     ),
     Bug(
+        "new-leader-ages-at-once",
+        "A new leader does not wait for the clients that the last one has declined.",
+        [Edit(AGING, "held_until: now + RETRY_PATIENCE", "held_until: now")],
+        story("expiry", "a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined", EXPIRED),
+    ),
+    Bug(
+        "unread-ids-expire",
+        "A push whose IDs were too many to read keeps only the first.",
+        [Edit(f"{GROUP}/state.rs", "sweep.age_s < self.state.kept_until_s", "@ && false")],
+        story("expiry", "a_row_outlives_a_push_whose_ids_were_not_read", EXPIRED),
+    ),
+    Bug(
         "stores-foreign-ids",
         "A shard takes a client's word that an ID is its own.",
         [Edit(SCREENING, "map.shard_of(*id) == shard", "@ || true")],

@@ -13,6 +13,16 @@ BUGS = [
         PythonTest(TESTS, "test_a_read_that_fails_once_at_a_start_deletes_no_log", "pushes are lost"),
     ),
     Bug(
+        "invitation-erases-the-log",
+        "A copy erases the log of a replica that was given up as soon as it begins.",
+        [Edit(f"{GROUP}/journal.rs", "!matches!(origin, Origin::Copy(_))", "true")],
+        PythonTest(
+            TESTS,
+            "test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole",
+            "pushes are lost",
+        ),
+    ),
+    Bug(
         "moves-without-a-checkpoint",
         "In memory mode a replica is promoted with nothing on its disk.",
         [Edit(f"{GROUP}/checkpoint.rs", "self.meta.members.is_voter(self.meta.id)", "(@ || true)")],

@@ -11,7 +11,7 @@ BUGS = [
         [
             Edit(
                 f"{GROUP}/journal.rs",
-                "let cleared = self.clear_record(cx);",
+                "let cleared = clear_record(cx, self.shard);",
                 "let cleared = self.journal.last_write();",
             )
         ],

@@ -332,7 +332,7 @@ impl fmt::Display for RecoveryPlan {
                 let names = self.kept_tables.join(", ");
                 writeln!(
                     f,
-                    "The nodes' maps contradict each other, so the tables of all are kept. Look at: {names}."
+                    "The nodes' maps and checkpoints differ in their tables, so those of all are kept. Look at: {names}."
                 )?;
             }
             let mut counted =

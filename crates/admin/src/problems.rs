@@ -54,9 +54,13 @@ pub(crate) fn list(map: &ClusterMap, nodes: &[NodeStatus], groups: &BTreeMap<Sha
         "the disk is full or does not answer. Free some space, or replace the node",
     );
     note(
+        &|node| node.copy_lacks_room,
+        "a new replica waits, because the disk has no room for its checkpoint. Free some space, or replace the node",
+    );
+    note(
         &|node| node.unreadable,
         "the disk gave an error when a replica was read, which may still be sound. The node keeps trying. Mend the disk, and \
-         restart the node if that takes it, before you accept any loss. Until then its log grows without a bound",
+         restart the node if that takes it, before you accept any loss. Until then its log grows, and may fill the disk",
     );
 
     let active = nodes.iter().filter(|node| node.state == NodeState::Active).count();

@@ -33,6 +33,14 @@ pub(crate) fn tables_to_keep(map: &ClusterMap, others: &[Arc<ClusterMap>], repor
         !map.comes_from(&it.claim()) && !others.iter().any(|other| is_later(other))
     };
     let (mut all, mut kept) = (map.tables.clone(), Vec::new());
+    // If all logs are lost, the newest map is that of the catalog's checkpoint, and the shards' may be later.
+    let later = reports.values().flat_map(|report| &report.later_tables).max_by_key(|it| it.version);
+    for table in later.iter().filter(|it| it.version > map.tables.version).flat_map(|it| it.visible()) {
+        if all.get(table.id) != Some(table) {
+            all.keep(table.clone());
+            kept.push(table.clone());
+        }
+    }
     let strays = reports.values().flat_map(|report| &report.stray_tables);
     let strays = strays.filter(|(claim, _)| !map.succeeds(claim)).map(|(_, table)| table);
     for table in others.iter().filter(is_rival).flat_map(|rival| rival.tables.visible()).chain(strays) {

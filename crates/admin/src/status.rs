@@ -72,6 +72,8 @@ pub struct NodeStatus {
     pub out_of_memory: bool,
     pub log_bytes: u64,
     pub disk_trouble: bool,
+    /// Whether a new replica waits there, because the disk has no room for its checkpoint.
+    pub copy_lacks_room: bool,
     /// Whether it has given up replicas after an error of the disk, and nothing has replaced them yet.
     pub unreadable: bool,
     pub counters: Counters,
@@ -245,6 +247,7 @@ impl NodeStatus {
             out_of_memory: report.is_some_and(|report| report.out_of_memory),
             log_bytes: report.map_or(0, |report| report.log_bytes),
             disk_trouble: report.is_some_and(|report| report.disk_trouble),
+            copy_lacks_room: report.is_some_and(|report| report.copy_lacks_room),
             unreadable: report.is_some_and(|report| !report.unreadable.is_empty()),
             counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
             load,

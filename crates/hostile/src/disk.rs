@@ -43,6 +43,7 @@ impl Disk {
                 self.entries.get_mut(&shard)?.retain(|entry| entry.position.index > through);
                 None
             }
+            LogOp::Discard { .. } => None,
             LogOp::Read { shard, ticket, from, to, .. } => {
                 let all = self.entries.get(&shard).into_iter().flatten();
                 let wanted = all.skip_while(|entry| entry.position.index != from).zip(from..=to);

@@ -2,7 +2,7 @@
 //!
 //! A node has one log, shared by its replicas, and at most one finished checkpoint for each shard.
 //! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
-//! Only a write that waits for room may be overtaken, by a trim or a read that does not depend on it.
+//! Only a write that waits for room may be overtaken, by a trim, a discard or a read that does not depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -122,6 +122,8 @@ pub enum LogOp {
     Write { ticket: Ticket, records: Vec<Record> },
     /// The shard's entries up to this index are no longer needed. They may still be there after a restart.
     Trim { shard: ShardId, through: u64 },
+    /// A [`Record::Clear`] of the shard follows. If earlier writes wait for room, it may be carried out ahead of them.
+    Discard { shard: ShardId },
     /// Reads synced entries in `from..=to`: the first, and more while under `max_bytes`. Then
     /// [`DiskEvent::Entries`]. It need not hold up later writes.
     Read { shard: ShardId, ticket: Ticket, from: u64, to: u64, max_bytes: usize },

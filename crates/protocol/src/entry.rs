@@ -118,6 +118,8 @@ pub enum Command {
     TablesOf(Box<Claim>, TableChanges),
     /// As [`Command::Catalog`], for a change that adds tables. It is refused if they do not fit on the nodes.
     AddTables(Box<Change>),
+    /// Any row may have been in a push whose IDs were too many to read. So none expires for a whole lifetime from here.
+    KeepAll,
 }
 
 /// One entry of a log.

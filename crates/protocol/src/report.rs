@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_table::{Table, TableId};
+use embedps_table::{Table, TableId, TableSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,6 +23,8 @@ pub struct NodeReport {
     pub map_claim: Claim,
     /// The tables that its shards have and its map lacks, each with the map that it is from, unless its own is known to follow that.
     pub stray_tables: Vec<(Claim, Table)>,
+    /// The tables of its checkpoints, if its log is lost and they come after its map.
+    pub later_tables: Option<TableSet>,
     /// Held by the shards: their rows and indexes, sessions and tables.
     pub row_bytes: u64,
     pub memory_limit_bytes: u64,
@@ -32,6 +34,8 @@ pub struct NodeReport {
     pub log_bytes: u64,
     /// Whether a write has been waiting for the disk for too long.
     pub disk_trouble: bool,
+    /// Whether a copy cannot end, because the disk has no room for its checkpoint.
+    pub copy_lacks_room: bool,
     /// The shards whose replicas or checkpoints it has given up after an error of the disk. The next start tries them again.
     pub unreadable: Vec<ShardId>,
     pub counters: Counters,

@@ -62,7 +62,9 @@ pub(crate) fn output(output: &Output) {
             }
             Record::Clear(shard) => trace!(%shard, "write {ticket:?} Clear"),
         }),
-        Output::Log(op @ (LogOp::Trim { shard, .. } | LogOp::Read { shard, .. })) => trace!(%shard, "{op:?}"),
+        Output::Log(
+            op @ (LogOp::Trim { shard, .. } | LogOp::Discard { shard } | LogOp::Read { shard, .. }),
+        ) => trace!(%shard, "{op:?}"),
         Output::Checkpoint(shard, op) => match op {
             CheckpointOp::Begin(head) => trace!(%shard, "checkpoint Begin {:?}", head.position),
             CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),

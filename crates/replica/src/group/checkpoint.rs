@@ -1,5 +1,6 @@
 //! When a replica writes a [checkpoint](crate::transfer::Checkpoints), and the way of its pieces to the disk.
 
+use embedps_protocol::NodeState;
 use embedps_table::Piece;
 
 use super::{Replica, Stage};
@@ -61,14 +62,27 @@ impl Replica {
     /// Whether the replica would survive a restart. If not, it works towards that.
     ///
     /// In memory mode none would, but a learner needs a checkpoint all the same. The voter whose place it takes deletes
-    /// its own, and `recover` must still find one.
+    /// its own, and `recover` must still find one. But a group that has lost a voter does not wait for a disk that has no room.
     pub(super) fn secure(&mut self, cx: &mut Context) -> bool {
-        let secured =
-            (!self.durable && self.meta.members.is_voter(self.meta.id)) || self.checkpoints.covered() > 0;
+        let is_excused = self.meta.members.is_voter(self.meta.id)
+            || (self.checkpoints.has_failed() && self.has_lost_a_voter(cx));
+        let secured = (!self.durable && is_excused) || self.checkpoints.covered() > 0;
         if !secured {
             self.begin_urgent_checkpoint(cx);
         }
         secured
+    }
+
+    fn has_lost_a_voter(&self, cx: &Context) -> bool {
+        let Some(map) = cx.map.as_ref().filter(|map| map.settings.replicas > 1) else { return false };
+        let is_alive = |node| map.nodes.get(node).is_none_or(|info| info.state != NodeState::Dead);
+        let voters = self.meta.members.voters.iter().filter(|voter| is_alive(&voter.node));
+        voters.count() < map.settings.replicas as usize
+    }
+
+    /// Whether its copy is whole, and cannot end because its checkpoint has failed.
+    pub(crate) fn lacks_room_for_copy(&self) -> bool {
+        matches!(&self.stage, Stage::Copying(copy) if copy.is_whole()) && self.checkpoints.has_failed()
     }
 
     /// Works towards a checkpoint of all that is applied, as fast as the disk allows.

@@ -3,7 +3,9 @@
 //! A read that fails today may work tomorrow, so giving a replica up erases nothing, and it is [tried again](super::rereads). To
 //! its group that is a node that was away. Its record goes only when
 //!
-//! - another replica takes its place on this node, by a committed change of members or by the operator's order, or
+//! - another replica takes its place on this node, by a committed change of members or by the operator's order, and has all
+//!   its rows. Until then the newcomer writes nothing to the log, since its source may be one disk, or
+//! - there is such a newcomer, and the disk is full. The record may be what has filled it, or
 //! - the map shows a majority that goes on without it, or
 //! - the disk has given wrong bytes and never an error, and the record has held the node's log up to its bound. The
 //!   entries cannot be replayed then, and would fill the disk for all other shards.
@@ -14,7 +16,7 @@ use embedps_protocol::{Membership, ShardId};
 
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
-use crate::disk::{Meta, Record};
+use crate::disk::{LogOp, Meta, Record, Ticket};
 
 #[derive(Default)]
 pub(crate) struct GivenUp {
@@ -43,27 +45,40 @@ impl GivenUp {
         can_reopen.then(|| self.records.remove(&shard))?.map(|(meta, _)| meta)
     }
 
+    /// Whether the shard's record in the log is one of these, so that no other replica may write to it.
+    pub(super) fn has_record(&self, shard: ShardId) -> bool {
+        self.records.contains_key(&shard)
+    }
+
     /// The shard's record is being cleared. Returns whether that is one of these.
-    pub(super) fn forget(&mut self, shard: ShardId) -> bool {
+    fn forget(&mut self, shard: ShardId) -> bool {
         self.unreadable.remove(&shard);
         self.records.remove(&shard).is_some()
     }
 }
 
 /// At each tick.
-pub(crate) fn clear_useless_records(cx: &mut Context) {
+pub(crate) fn clear_useless_records(cx: &mut Context, replicas: &BTreeMap<ShardId, Replica>) {
     let is_useless = |shard: &ShardId, (meta, offset): &(Meta, u64)| {
         cx.placement(*shard).is_some_and(|placement| go_on_without(cx, &placement.members, meta))
+            || replicas.get(shard).is_some_and(|newcomer| newcomer.needs_room_of(cx, meta))
             || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
     };
     let records = cx.given_up.records.iter();
     let useless: Vec<_> =
         records.filter(|(shard, it)| is_useless(shard, it)).map(|(shard, _)| *shard).collect();
     for shard in useless {
-        cx.given_up.forget(shard);
-        cx.rereads.forget(shard);
-        cx.write(Record::Clear(shard));
+        clear_record(cx, shard);
     }
+}
+
+/// Erases the shard's entries from the node's log, and the term and the vote with them.
+pub(super) fn clear_record(cx: &mut Context, shard: ShardId) -> Ticket {
+    cx.rereads.forget(shard);
+    if cx.given_up.forget(shard) {
+        cx.log(LogOp::Discard { shard });
+    }
+    cx.write(Record::Clear(shard))
 }
 
 /// Within a history that has halted, any replica may be the one to keep.
@@ -74,6 +89,12 @@ fn go_on_without(cx: &Context, members: &Membership, meta: &Meta) -> bool {
 }
 
 impl Replica {
+    fn needs_room_of(&self, cx: &Context, former: &Meta) -> bool {
+        let members = &self.meta.members;
+        let has_replaced = members.is_newer_than(&former.members) && !members.contains(former.id);
+        has_replaced && (cx.disk_trouble() || self.has_failed_checkpoint())
+    }
+
     /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
     pub(super) fn give_up(&mut self, cx: &mut Context, why: &str) {
         tracing::error!(

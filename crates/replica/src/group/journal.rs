@@ -4,6 +4,7 @@
 use embedps_protocol::peer::{Body, RaftKind};
 use embedps_protocol::{Command, Entry, ReplicaId};
 
+use super::given_up::clear_record;
 use super::{Read, Replica, Stage};
 use crate::context::Context;
 use crate::disk::{Damaged, LogOp, Meta, Origin, Record, Ticket};
@@ -22,7 +23,8 @@ impl Replica {
     fn write_meta(&mut self, cx: &mut Context) {
         let is_on_disk = self.durable
             && !matches!(self.stage, Stage::Invited { .. } | Stage::Founding | Stage::Gone(_))
-            && self.takeover.is_none();
+            && self.takeover.is_none()
+            && !cx.given_up.has_record(self.shard);
         self.journal.saved_commit(is_on_disk.then(|| cx.write(Record::Meta(self.shard, self.meta.clone()))));
     }
 
@@ -64,10 +66,13 @@ impl Replica {
     /// is about to [copy](Self::hollow_out), or it holds no entry yet.
     pub(super) fn restart_journal(&mut self, cx: &mut Context, origin: Origin) {
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
-        cx.rereads.forget(self.shard);
-        // In memory mode too, it takes the place of a replica that was given up.
-        if cx.given_up.forget(self.shard) || self.durable {
-            self.clear_record(cx);
+        // In memory mode too, it takes the place of a replica that was given up, once it has all its rows.
+        let has_forerunner = cx.given_up.has_record(self.shard);
+        let clears = if has_forerunner { !matches!(origin, Origin::Copy(_)) } else { self.durable };
+        if clears {
+            clear_record(cx, self.shard);
+        } else if !has_forerunner {
+            cx.rereads.forget(self.shard);
         }
         if !self.durable {
             return;
@@ -82,17 +87,10 @@ impl Replica {
         }
     }
 
-    /// Erases the shard's entries from the node's log, and the term and the vote with them.
-    pub(super) fn clear_record(&self, cx: &mut Context) -> Ticket {
-        cx.given_up.forget(self.shard);
-        cx.rereads.forget(self.shard);
-        cx.write(Record::Clear(self.shard))
-    }
-
     /// Clears the replica from the disk. From now on its log is what it has in memory. That is all that memory mode
     /// promises once a majority is there, and the checkpoint of its stop stays.
     pub(super) fn close_journal(&mut self, cx: &mut Context) {
-        let cleared = self.clear_record(cx);
+        let cleared = clear_record(cx, self.shard);
         self.journal = Journal::closed(cleared);
         let log = self.engine.log_mut();
         log.synced = log.last().index;

@@ -85,7 +85,7 @@ impl Leader {
             majority: Pipe::default(),
             followers: Followers::default(),
             last_handover: now,
-            aging: Aging::default(),
+            aging: Aging::after_election(now),
             stalls: Stalls::default(),
             impasses: Impasses::default(),
             declined_for_tables: None,

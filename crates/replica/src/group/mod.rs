@@ -61,7 +61,7 @@ use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
 use self::row_work::RowWork;
 use self::state::State;
-pub(crate) use self::state::{map_in, tables_after};
+pub(crate) use self::state::{map_in, tables_in};
 use crate::RowResult;
 use crate::asker::Asker;
 use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat};
@@ -329,10 +329,12 @@ impl Replica {
 
     /// Ends the replica, and erases its log.
     fn end(&mut self, cx: &mut Context, fate: Fate) {
-        let has_record = self.durable && !matches!(self.stage, Stage::Invited { .. });
+        let has_record = self.durable
+            && !matches!(self.stage, Stage::Invited { .. })
+            && !cx.given_up.has_record(self.shard);
         self.shut_down(cx, fate);
         if has_record {
-            self.clear_record(cx);
+            given_up::clear_record(cx, self.shard);
         }
     }
 

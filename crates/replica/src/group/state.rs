@@ -49,19 +49,23 @@ pub(super) struct State {
     /// Of the map that the tables are from. It is encoded behind the rest, where release 0.2.0 wrote nothing.
     #[serde(skip)]
     pub(super) tables_claim: Option<Claim>,
+    /// No row expires before this age, by [`Command::KeepAll`]. It is encoded behind the rest too.
+    #[serde(skip)]
+    kept_until_s: u32,
 }
 
 impl State {
     pub(super) fn encode(&self) -> Bytes {
         // A checkpoint's head stays in memory, where it must take no more than its length says.
-        let bytes = postcard::to_stdvec(&(self, self.tables_claim)).expect("a Vec accepts every state");
+        let bytes = postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s))
+            .expect("a Vec accepts every state");
         bytes.into_boxed_slice().into()
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut state, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         if !rest.is_empty() {
-            state.tables_claim = postcard::from_bytes(rest).ok()?;
+            (state.tables_claim, state.kept_until_s) = postcard::from_bytes(rest).ok()?;
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
@@ -72,11 +76,9 @@ pub(crate) fn map_in(head: &CheckpointHead) -> Option<Arc<ClusterMap>> {
     State::decode(&head.state)?.map.filter(|map| !map.shards.is_empty())
 }
 
-/// The tables of a shard's checkpoint, unless they are known not to come after this map.
-pub(crate) fn tables_after(head: &CheckpointHead, map: &ClusterMap) -> Option<TableSet> {
-    let state = State::decode(&head.state)?;
-    let is_ahead = |claim: Claim| map.judge(&claim) == embedps_protocol::Verdict::Ahead;
-    state.tables_claim.is_none_or(is_ahead).then_some(state.tables)
+/// The tables of a shard's checkpoint, and the claim of the map that they are from.
+pub(crate) fn tables_in(head: &CheckpointHead) -> Option<(TableSet, Option<Claim>)> {
+    State::decode(&head.state).map(|state| (state.tables, state.tables_claim))
 }
 
 impl Replica {
@@ -99,6 +101,16 @@ impl Replica {
         let index = entry.position.index;
         match &entry.command {
             Command::Noop => return Outcome::Saved,
+            Command::KeepAll => {
+                let lifetimes = self.state.tables.tables.iter().filter_map(|it| it.spec.expire_after_s);
+                let until_s =
+                    lifetimes.max().map_or(0, |it| self.state.age_s.saturating_add(it).saturating_add(1));
+                self.state.kept_until_s = self.state.kept_until_s.max(until_s);
+            }
+            Command::Sweep(sweep) if sweep.age_s < self.state.kept_until_s => {
+                self.state.age_s = sweep.age_s;
+                cx.rows(self.shard, RowJob::Age(sweep.age_s));
+            }
             Command::Sweep(sweep) => {
                 self.state.age_s = sweep.age_s;
                 let ticket = self.begin_applying(cx, entry);

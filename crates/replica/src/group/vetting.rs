@@ -86,17 +86,19 @@ impl Replica {
             Err(refusal) => {
                 cx.cover("push refused");
                 cx.counters.refused_pushes += 1;
-                Ok((Command::Refuse(tag, refusal), self.keep_rows(cx, codec::named_rows(&batch))))
+                Ok((Command::Refuse(tag, refusal), self.keep_rows(cx, &batch)))
             }
         }
     }
 
-    /// What a refusal carries, so that the batch's rows do not expire. If it cannot name them all, no row ages for a while.
-    fn keep_rows(&mut self, cx: &Context, batch: &[u8]) -> Bytes {
+    /// What a refusal carries, so that the batch's rows do not expire. If it cannot name them all, an entry before it keeps every row.
+    fn keep_rows(&mut self, cx: &mut Context, payload: &[u8]) -> Bytes {
+        let batch = codec::named_rows(payload);
+        let is_cut_short = codec::left_out(payload).is_some() && batch::sections(batch).any(|it| it.is_err());
         let kept =
             Some(batch::keeping(batch, self.tables_at_end())).filter(|it| it.len() <= MAX_PAYLOAD_BYTES);
-        if kept.is_none() || batch::sections(batch).any(|section| section.is_err()) {
-            self.leader_mut().aging.refused_unread(cx.now);
+        if kept.is_none() || is_cut_short {
+            self.propose(cx, Command::KeepAll, Bytes::new());
         }
         kept.unwrap_or_default().into()
     }
@@ -130,6 +132,9 @@ impl Replica {
     pub(super) fn age(&mut self, cx: &mut Context) {
         if !self.is_in_office() || (self.durable && cx.log_full) || self.has_too_few_replicas(cx) {
             return;
+        }
+        if self.tables_at_end().tables.iter().all(|it| it.spec.expire_after_s.is_none()) {
+            self.leader_mut().aging.rest();
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };
         // No push can keep a row alive while its table is being restored.

@@ -8,7 +8,10 @@ use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::peer::{Frame, Note};
-use embedps_protocol::{Address, Change, ClusterMap, Holder, MapDelta, MapUpdate, Placement, ShardId, Time};
+use embedps_protocol::{
+    Address, Change, ClusterMap, Holder, MapDelta, MapUpdate, Placement, ShardId, Time, Verdict,
+};
+use embedps_table::TableSet;
 
 use super::Node;
 use crate::disk::Record;
@@ -156,8 +159,18 @@ impl Node {
         }
     }
 
+    /// Those of its checkpoints, if they come after its map.
+    pub(super) fn later_tables(&self) -> Option<&TableSet> {
+        let ((tables, claim), map) = self.salvaged_tables.as_ref().zip(self.cx.map.as_ref())?;
+        let is_ahead = claim.is_none_or(|claim| map.judge(&claim) == Verdict::Ahead);
+        (tables.version > map.tables.version && is_ahead).then_some(tables)
+    }
+
     fn map_changed(&mut self) {
         let Some(map) = self.cx.map.clone() else { return };
+        if self.later_tables().is_none() {
+            self.salvaged_tables = None;
+        }
         self.cx.write(Record::Map(map.clone()));
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {

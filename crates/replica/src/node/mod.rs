@@ -22,6 +22,7 @@ use embedps_protocol::peer::{Body, Frame, Lives, Note};
 use embedps_protocol::{
     Address, Claim, ClaimKeys, ClusterMap, Membership, NodeReport, Position, ReplicaId, ShardId, Time,
 };
+use embedps_table::TableSet;
 
 use self::discovery::Discovery;
 use self::hold_ups::{HoldUps, News};
@@ -31,7 +32,7 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Record, Ticket};
-use crate::group::{Fate, Read, Replica, Sender, map_in};
+use crate::group::{Fate, Read, Replica, Sender, map_in, tables_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
 
@@ -59,6 +60,8 @@ pub struct Node {
     touched: BTreeSet<ShardId>,
     /// The finished checkpoints on the disk, whether or not a replica still goes with them.
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
+    /// The newest of those checkpoints that had no log at the start. If all logs are lost, no map may have them.
+    salvaged_tables: Option<(TableSet, Option<Claim>)>,
     discovery: Discovery,
     hold_ups: HoldUps,
     maps: Maps,
@@ -89,6 +92,8 @@ impl Node {
             cx.given_up.note_failed_read(shard);
             cx.rereads.schedule(now, shard, Read::Head, Ticket::default());
         }
+        let relics = found.checkpoints.iter().filter(|(shard, _)| !found.replicas.contains_key(shard));
+        let salvaged_tables = relics.filter_map(|(_, head)| tables_in(head)).max_by_key(|(it, _)| it.version);
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
             replicas.insert(
@@ -110,6 +115,7 @@ impl Node {
             touched: replicas.keys().copied().collect(),
             replicas,
             checkpoints: found.checkpoints,
+            salvaged_tables,
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),
@@ -518,11 +524,13 @@ impl Node {
             map_version: cx.map_version(),
             map_claim: cx.map.as_ref().map(|map| map.claim()).unwrap_or_default(),
             stray_tables: strays.into_values().map(|(claim, table)| (claim, table.clone())).collect(),
+            later_tables: self.later_tables().cloned(),
             row_bytes: self.memory_bytes() + self.cut_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
             out_of_memory: cx.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
+            copy_lacks_room: self.replicas.values().any(Replica::lacks_room_for_copy),
             unreadable: cx
                 .given_up
                 .unreadable(cx)

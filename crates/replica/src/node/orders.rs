@@ -12,7 +12,7 @@ use embedps_protocol::{
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
-use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, tables_after};
+use crate::group::{Flaw, Replica, Takeover, describe_checkpoint};
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
@@ -20,7 +20,7 @@ const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps re
 
 impl Node {
     /// Declines with `Behind` until the group has been started anew. `ours` is this node's map.
-    pub(super) fn recover(&mut self, ours: &ClusterMap, mut order: Order) -> Result<Answer, Decline> {
+    pub(super) fn recover(&mut self, ours: &ClusterMap, order: Order) -> Result<Answer, Decline> {
         let (shard, history, index) = (order.shard, &order.history, order.history.first_index);
         let refuse =
             |why: &str| Ok(Answer::Refused(Refusal::Invalid(format!("cannot recover {shard}: {why}"))));
@@ -64,9 +64,6 @@ impl Node {
             }
             Verdict::GoAhead => {}
         }
-        if shard == ShardId::CATALOG {
-            self.keep_tables_of_checkpoints(&mut order);
-        }
         if self.replicas.get(&shard).is_some_and(Replica::is_whole) {
             self.with(shard, |replica, cx| replica.take_over(cx, Takeover::new(order)));
         } else {
@@ -78,21 +75,6 @@ impl Node {
             self.touched.insert(shard);
         }
         Err(Decline::Behind)
-    }
-
-    /// If all logs are lost, the newest map is that of the catalog's checkpoint. The shards' checkpoints may have later
-    /// tables, and would drop them with their rows if the new map lacked them.
-    fn keep_tables_of_checkpoints(&self, order: &mut Order) {
-        let known = self.cx.map.iter().map(|map| map.tables.version).fold(order.map.tables.version, u64::max);
-        let sets = self.checkpoints.values().filter_map(|head| tables_after(head, &order.map));
-        let Some(newest) = sets.filter(|it| it.version > known).max_by_key(|it| it.version) else { return };
-        for table in newest.visible() {
-            if order.map.tables.get(table.id) != Some(table)
-                && order.tables.iter().all(|it| it.id != table.id)
-            {
-                order.tables.push(table.clone());
-            }
-        }
     }
 
     /// Whether this node has what the order names. If not, says what it has.
@@ -111,7 +93,8 @@ impl Node {
             Source::DamagedRelic(position) if is_own || relic.position == position => Ok(()),
             _ if relic.damaged => Err("has found its checkpoint damaged"),
             _ if is_own => Ok(()),
-            Source::Relic(position) if relic.position == position => Ok(()),
+            // A replica that has retired since the plan has left all that it had.
+            Source::Relic(position) | Source::Replica(position) if relic.position == position => Ok(()),
             _ => Err(CHANGED),
         }
     }

@@ -105,7 +105,7 @@ impl Node {
 
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.replicas = self.replicas.len();
-        clear_useless_records(&mut self.cx);
+        clear_useless_records(&mut self.cx, &self.replicas);
         repeat_failed_reads(&mut self.cx);
         let room_bytes = self.log_room_bytes();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);

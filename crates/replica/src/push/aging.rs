@@ -12,6 +12,9 @@
 //!
 //! A second is counted only once the one before it has been applied. So while a log commits nothing, sweeps do not pile
 //! up in it, to be applied ahead of the pushes that have waited for it all that time.
+//!
+//! A new leader cannot know which pushes wait, since they were declined by another or found no leader. So it counts
+//! nothing until their clients have had time to come back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,6 +49,15 @@ struct TurnedAway {
 }
 
 impl Aging {
+    pub(crate) fn after_election(now: Time) -> Self {
+        Self { held_until: now + RETRY_PATIENCE, ..Self::default() }
+    }
+
+    /// No table's rows expire, so no push that waits now can be for such a row.
+    pub(crate) fn rest(&mut self) {
+        self.held_until = Time::default();
+    }
+
     /// The push was declined, so its client will send it again.
     pub(crate) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
         if let Some(push) = self.turned_away.get_mut(&session) {
@@ -53,11 +65,6 @@ impl Aging {
         } else if self.second.is_some() && self.turned_away.len() < MAX_TURNED_AWAY {
             self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
         }
-    }
-
-    /// A push was refused whose rows are not all known, so any row may be among them.
-    pub(crate) fn refused_unread(&mut self, now: Time) {
-        self.held_until = now + RETRY_PATIENCE;
     }
 
     /// The push has entered the log, to be saved or refused.

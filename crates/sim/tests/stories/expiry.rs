@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{Answer, Claims, Op, PushTag, Refusal, SessionId};
+use embedps_protocol::{Answer, Claims, Decline, Op, PushTag, Refusal, SessionId, codec};
 use embedps_sim::{DiskHealth, Host, World};
 use embedps_table::{Init, Optimizer, TableId, TableSpec, batch};
 
@@ -25,8 +25,12 @@ struct Pusher {
 
 impl Pusher {
     fn new(world: &mut World) -> Self {
+        Self::with(world, SPEC)
+    }
+
+    fn with(world: &mut World, spec: TableSpec) -> Self {
         let catalog = world.leader(embedps_protocol::ShardId::CATALOG).unwrap();
-        let created = world.ask(catalog, Op::CreateTable { name: "brief".into(), spec: SPEC });
+        let created = world.ask(catalog, Op::CreateTable { name: "brief".into(), spec });
         let Some(Ok(Answer::Table { table, .. })) = created else { panic!("{created:?}") };
         let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 1 });
         let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
@@ -73,13 +77,15 @@ impl Pusher {
         }
     }
 
-    fn assert_no_push_is_lost(&self, world: &mut World) {
+    fn row(&self, world: &mut World) -> Option<Result<Answer, Decline>> {
         let (claims, tables_version) = (self.claims.clone(), self.table.0);
         let keys = self.batch(&[]).into();
-        let row =
-            world.ask(cast(world)[0], Op::Pull { shard: SHARD, claims, tables_version, hedge: false, keys });
+        world.ask(cast(world)[0], Op::Pull { shard: SHARD, claims, tables_version, hedge: false, keys })
+    }
+
+    fn assert_no_push_is_lost(&self, world: &mut World) {
         let expected = Answer::Rows((self.saved as f32).to_le_bytes().to_vec().into());
-        assert_eq!(row, Some(Ok(expected)), "a row has expired while it was pushed");
+        assert_eq!(self.row(world), Some(Ok(expected)), "a row has expired while it was pushed");
     }
 }
 
@@ -151,6 +157,60 @@ fn a_row_outlives_the_wait_for_a_second_replica() {
             followers.into_iter().for_each(|node| world.start(node));
             assert!(world.run_until(TROUBLE, |world| world.voters(SHARD).len() == 3));
             pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
+#[test]
+fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined() {
+    tell(
+        |_| (),
+        |world| {
+            world.push_alone(TROUBLE);
+            let (mut pusher, nodes @ [leader, ..]) = (Pusher::new(world), cast(world));
+            nodes.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Full));
+            world.run_for(Duration::from_millis(3200));
+            pusher.push_for(world, TROUBLE);
+            world.crash(leader);
+            nodes.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+            world.start(leader);
+            // As long as a client pauses that has been declined for a while.
+            world.run_for(Duration::from_secs(8));
+            pusher.push_for(world, TROUBLE);
+            pusher.assert_no_push_is_lost(world);
+            world.add_worker();
+        },
+    );
+}
+
+/// The node could not even hold the push's IDs. The row may be among them, so it gets a whole lifetime, and no more.
+#[test]
+fn a_row_outlives_a_push_whose_ids_were_not_read() {
+    tell(
+        |_| (),
+        |world| {
+            let pusher = Pusher::with(world, TableSpec { expire_after_s: Some(40), ..SPEC });
+            world.run_for(Duration::from_secs(35));
+            let (session, sequence) = (pusher.session, pusher.sequence);
+            let push = Op::Push {
+                shard: SHARD,
+                tag: PushTag { session, sequence, answered_below: sequence },
+                writer: None,
+                claims: Default::default(),
+                tables_version: pusher.table.0,
+                batch: codec::leave_out(&[], 1, vec![0; 4]),
+            };
+            let refused = Answer::Refused(Refusal::TooLarge { max_bytes: 1 });
+            assert_eq!(world.ask(cast(world)[0], push), Some(Ok(refused)));
+            world.run_for(Duration::from_secs(5));
+            for node in cast(world) {
+                world.crash(node);
+                world.start(node);
+            }
+            world.run_for(Duration::from_secs(34));
+            pusher.assert_no_push_is_lost(world);
+            world.run_for(Duration::from_secs(35));
+            assert_eq!(pusher.row(world), Some(Ok(Answer::Rows(vec![0; 4].into()))));
         },
     );
 }

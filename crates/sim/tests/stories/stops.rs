@@ -238,3 +238,24 @@ fn two_that_lack_a_push_refuse_after_the_disk_of_an_earlier_stop() {
         });
     }
 }
+
+/// The stop comes before, while and after a learner writes the checkpoint that ends its copy.
+#[test]
+fn in_memory_all_stop_while_a_learner_writes_its_checkpoint() {
+    for pause in [0, 20, 200] {
+        tell(in_memory, |world| {
+            let [.., crashed] = cast(world);
+            world.crash(crashed);
+            world.set_disk(crashed, DiskHealth::Cramped);
+            world.start(crashed);
+            let is_whole = |world: &World| world.replica(crashed, SHARD).is_some_and(|it| it.whole);
+            assert!(world.run_until(ms(10_000), is_whole));
+            world.set_disk(crashed, DiskHealth::Sound);
+            world.run_for(ms(pause));
+            let nodes = world.running();
+            stop(world, &nodes);
+            nodes.into_iter().for_each(|node| world.start(node));
+            world.await_service(&world.shards());
+        });
+    }
+}

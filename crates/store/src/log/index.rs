@@ -1,6 +1,6 @@
 //! What the records so far add up to. Writing and restarting use the same rules, so they cannot disagree.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embedps_protocol::disk::{Meta, Record};
@@ -77,9 +77,10 @@ impl Index {
         entries.into_iter().flatten().zip(from..=to).map(|(location, _)| *location)
     }
 
-    /// The oldest file that holds a live entry.
-    pub(super) fn first_file(&self) -> Option<u64> {
-        self.entries.values().filter_map(|run| Some(run.items.front()?.file)).min()
+    /// The oldest file that holds a live entry, of any shard but these.
+    pub(super) fn first_file(&self, without: &BTreeSet<ShardId>) -> Option<u64> {
+        let runs = self.entries.iter().filter(|(shard, _)| !without.contains(shard));
+        runs.filter_map(|(_, run)| Some(run.items.front()?.file)).min()
     }
 
     /// All but the entries. Each file starts with this, so that only entries keep old files alive.

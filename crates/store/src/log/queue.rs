@@ -1,9 +1,9 @@
 //! The thread that owns the log. It takes requests in order, and gives all the writes that are waiting one sync.
 //!
 //! While the disk is full, trims and reads overtake the writes that they do not depend on. A trim may be the very
-//! thing that makes room, and a peer may need those entries to do without this node.
+//! thing that makes room, and a peer may need those entries to do without this node. Discards do so too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
@@ -134,6 +134,7 @@ impl Queue<'_> {
             self.writer.shelf.delete_spares()?;
             self.receive(Duration::ZERO);
             self.overtake();
+            self.writer.clear_for_room(&self.discards())?;
             self.writer.release_files()?;
             self.writer.shelf.delete_spares()?;
         }
@@ -161,9 +162,28 @@ impl Queue<'_> {
                         continue;
                     }
                 }
+                LogOp::Discard { .. } => {}
             }
             self.waiting.push_back(op);
         }
+    }
+
+    /// The shards that wait to be discarded, and for no earlier write. That would bring a part of them back.
+    fn discards(&self) -> BTreeSet<ShardId> {
+        let (mut written, mut discards) = (BTreeSet::<&ShardId>::new(), BTreeSet::new());
+        for op in &self.waiting {
+            match op {
+                LogOp::Write { records, .. } => {
+                    written.extend(records.iter().filter_map(|record| match record {
+                        Record::Meta(shard, _) | Record::Entry(shard, _) => Some(shard),
+                        Record::Map(_) | Record::Clear(_) => None,
+                    }))
+                }
+                LogOp::Discard { shard } if !written.contains(shard) => drop(discards.insert(*shard)),
+                _ => {}
+            }
+        }
+        discards
     }
 
     /// Gives a request its effect. If it is a write, `locations` says where its records have been synced.
@@ -175,6 +195,7 @@ impl Queue<'_> {
                 self.outbox.send(DiskEvent::Synced(ticket));
             }
             LogOp::Trim { shard, through } => index.trim(shard, through),
+            LogOp::Discard { .. } => {}
             LogOp::Read { shard, ticket, from, to, max_bytes } => {
                 let mut read = Read { shard, ticket, entries: Vec::new() };
                 let mut bytes = 0;

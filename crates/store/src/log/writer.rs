@@ -2,6 +2,9 @@
 //!
 //! An append that finds the disk full leaves the log as it was, and may be tried again.
 
+use std::collections::BTreeSet;
+
+use embedps_protocol::ShardId;
 use embedps_protocol::disk::Record;
 
 use super::format::{BatchId, Contents, Header, Location, Place};
@@ -83,8 +86,23 @@ impl Writer {
         self.shelf.recycle_before(self.first_file)
     }
 
+    /// Clears these shards if that frees a file. The reserve is too small to spend on anything else.
+    pub(super) fn clear_for_room(&mut self, shards: &BTreeSet<ShardId>) -> Result<()> {
+        if self.index.first_file(shards).unwrap_or(self.end.file) > self.needed_file() {
+            let records: Vec<_> = shards.iter().copied().map(Record::Clear).collect();
+            match self.append_here(&Contents::new(&records, &mut Buffer::default()), false) {
+                Ok(locations) => {
+                    records.iter().zip(locations).for_each(|(record, at)| self.index.apply(record, at))
+                }
+                Err(error) if error.wants_room() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     fn needed_file(&self) -> u64 {
-        self.index.first_file().unwrap_or(self.end.file)
+        self.index.first_file(&BTreeSet::new()).unwrap_or(self.end.file)
     }
 
     fn header(&self, contents: &Contents) -> Header {

@@ -22,7 +22,7 @@ BUGS = [
         "ages-while-pushes-wait",
         "A shard grows older while it leaves pushes unanswered.",
         [Edit(AGING, "waiting.any(|since| since < end)", "@ && false")],
-        story("expiry", "a_row_outlives_a_leader_that_cannot_commit", EXPIRED),
+        RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "in line"),
     ),
     Bug(
         "ages-while-pushes-are-declined",

@@ -4,7 +4,7 @@ PYTHON ?= python3
 # Seeds that `make test` runs in the simulator.
 SEEDS ?= 4000
 # Python tests that run at once. Each starts a cluster, so each gets a few cores.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 # PyTorch takes 6 GB. With TORCH=no, `make test` does not install it, and skips the tests that need it.
 TORCH ?= yes
 

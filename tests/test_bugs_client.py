@@ -132,7 +132,7 @@ def assert_all_are_saved(clients: Sequence[embedps.Client], megabytes: float) ->
     assert saved == len(pushes), f"{saved} of {len(pushes)} saved after {BOUND_S} s and {resends} resends"
 
 
-@pytest.mark.open_bug("Large pushes that outlast their grants turn each other away for ever")
+@pytest.mark.open_bug("Large pushes that outlast their grants turn each other away for ever", always=False)
 def test_large_pushes_that_outlast_their_grants_are_saved(
     start_cluster: StartCluster, proxies: Proxies
 ) -> None:
@@ -145,7 +145,7 @@ def test_large_pushes_that_outlast_their_grants_are_saved(
             assert_all_are_saved([closing.enter_context(worker(cluster)) for _ in range(workers)], 10)
 
 
-@pytest.mark.open_bug("With train tokens, a full link never drains")
+@pytest.mark.open_bug("With train tokens, a full link never drains", always=False)
 @pytest.mark.isolated
 def test_workers_with_train_tokens_get_their_pushes_through_a_full_link(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch

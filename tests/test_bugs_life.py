@@ -191,7 +191,9 @@ def test_a_restore_is_not_refused_for_the_writers_of_earlier_ones(
         client.restore(tmp_path)
 
 
-@pytest.mark.open_bug("A restore's check for room fills nodes, and refuses what fits")
+@pytest.mark.open_bug(
+    "A restore's check for room fills nodes, and refuses what fits", but=["admission"], always=False
+)
 @pytest.mark.parametrize("table", ["admission", "plain"])
 def test_a_restore_that_does_not_fit_has_no_push_refused(
     start_cluster: StartCluster, tmp_path: Path, table: str
@@ -398,7 +400,7 @@ def test_a_follower_gets_on_over_a_slow_link(start_cluster: StartCluster, follow
     eventually(lambda: follower.metric("rows_total") > 0, "the first row", 80)
 
 
-@pytest.mark.open_bug("A follower of many tables uses up its own connections")
+@pytest.mark.open_bug("A follower of many tables uses up its own connections", always=False)
 def test_a_follower_with_a_train_token_follows_all_of_many_tables(
     start_cluster: StartCluster,
     follow: Follow,

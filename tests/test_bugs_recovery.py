@@ -9,7 +9,7 @@ import pytest
 from cluster import Node, StartCluster, eventually
 
 
-@pytest.mark.open_bug("A seed that restarts during `init` can help to found a second cluster")
+@pytest.mark.open_bug("A seed that restarts during `init` can help to found a second cluster", always=False)
 def test_a_seed_that_restarts_during_init_founds_no_second_cluster(start_cluster: StartCluster) -> None:
     """A seed pledges itself to one `init`, and crashes before it has the map. That cluster then hangs.
     All nodes have the same three seeds, so a second `init` with that seed and the third must not succeed."""

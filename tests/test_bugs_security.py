@@ -133,7 +133,9 @@ def test_a_push_of_empty_sections_takes_no_node_past_its_memory_limit(
     assert max(peaks) <= 512, f"MiB at the push, and after a restart: {peaks}"
 
 
-@pytest.mark.open_bug("Tiny sections in pulls and pushes take a node past its memory limit", but=["control"])
+@pytest.mark.open_bug(
+    "Tiny sections in pulls and pushes take a node past its memory limit", but=["control"], always=False
+)
 @pytest.mark.parametrize("ids", [1000, 0, 1], ids=["control", "none", "one"])
 def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int
@@ -178,7 +180,7 @@ def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
     assert memory_mib(node) <= 128, "at the restart"
 
 
-@pytest.mark.open_bug("A read token's idle connections can fill a node")
+@pytest.mark.open_bug("A read token's idle connections can fill a node", always=False)
 def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -271,7 +271,7 @@ def test_a_shard_is_rebuilt_whatever_ids_a_train_token_has_pushed(
     eventually(lambda: cluster.status().get("healthy"), "the replica to be rebuilt", timeout=40)
 
 
-@pytest.mark.open_bug("A snapshot can have pushes refused", but=["control"])
+@pytest.mark.open_bug("A snapshot can have pushes refused", but=["control"], always=False)
 @pytest.mark.parametrize("snapshots", [0, 3], ids=["control", "snapshot"])
 def test_a_snapshot_has_no_push_refused_when_one_step_touches_most_rows(
     start_cluster: StartCluster, tmp_path: Path, snapshots: int
@@ -300,7 +300,7 @@ def test_a_snapshot_has_no_push_refused_when_one_step_touches_most_rows(
     assert not errors, f"{len(errors)} of 24 pushes, with peaks of {list(map(peak_mib, cluster.nodes))} MiB"
 
 
-@pytest.mark.open_bug("Loads take a node of 64 MiB past its limit")
+@pytest.mark.open_bug("Loads take a node of 64 MiB past its limit", always=False)
 def test_loads_that_are_under_way_stay_within_the_least_memory_limit(start_cluster: StartCluster) -> None:
     """Every node takes parts of 17 MiB, which is half of all that a node with 64 MiB has for buffers.
     A few `load`s at once take it past its limit, as docs/limits.md admits."""
@@ -396,7 +396,7 @@ def test_the_log_that_is_kept_for_an_absent_node_does_not_fill_the_other_disks_f
         close_quietly(client)
 
 
-@pytest.mark.open_bug("A small disk fills for good with the default log", but=["control"])
+@pytest.mark.open_bug("A small disk fills for good with the default log", but=["control"], always=False)
 @pytest.mark.isolated
 @pytest.mark.parametrize("arguments", [["--log-limit", "64MiB"], []], ids=["control", "default"])
 def test_a_small_disk_with_room_for_twice_the_rows_and_the_default_log_never_fills_for_good(

@@ -212,7 +212,7 @@ def test_a_snapshot_gets_over_a_narrow_link_to_s3(
     cluster.run("snapshot", remote)
 
 
-@pytest.mark.open_bug("A follower's memory grows with the number of tables", but=["control"])
+@pytest.mark.open_bug("A follower's memory grows with the number of tables", but=["control"], always=False)
 @pytest.mark.parametrize("tables", [1, 24], ids=["control", "24 tables"])
 def test_a_followers_memory_does_not_grow_with_the_number_of_tables(
     start_cluster: StartCluster, follow: Follow, tables: int

@@ -12,7 +12,7 @@ use embedps_protocol::Address;
 use crate::checksum::checksum;
 use crate::error::Action;
 use crate::files::{Disk, private_file, random};
-use crate::{FORMAT_VERSION, FileError, OpenError};
+use crate::{FORMAT_VERSION, FileError, OLD_FORMAT_VERSION, OpenError};
 
 const IDENTITY: &str = "identity";
 
@@ -64,6 +64,13 @@ pub(crate) fn identify(disk: &Disk, folder: &Path, address: &Address) -> Result<
     Ok(disk_id)
 }
 
+/// Closes an old folder to the release that wrote it, which would take newer records for damage. Call it before any is written.
+pub(crate) fn upgrade(disk: &Disk, folder: &Path, disk_id: u64, address: &Address) -> Result<(), FileError> {
+    let (path, current) = (folder.join(IDENTITY), format(FORMAT_VERSION, disk_id, address));
+    let found = fs::read(&path).map_err(|cause| FileError::new(Action::Read, &path, cause))?;
+    if found == current.as_bytes() { Ok(()) } else { disk.replace(folder, IDENTITY, current.as_bytes()) }
+}
+
 /// The disk's ID, if the folder is this node's and sound. It changes nothing.
 pub(crate) fn disk_id(folder: &Path, address: &Address) -> Option<u64> {
     parse(&fs::read_to_string(folder.join(IDENTITY)).ok()?, folder, address)?.ok()
@@ -83,7 +90,7 @@ fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<u64, Ope
     }
     let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
     let version = field("format ")?;
-    if version.parse() != Ok(FORMAT_VERSION) {
+    if !matches!(version.parse(), Ok(OLD_FORMAT_VERSION | FORMAT_VERSION)) {
         return Some(Err(OpenError::OtherVersion { folder: folder.into(), version: version.into() }));
     }
     let owner = Address::from(field("address ")?);

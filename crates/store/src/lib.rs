@@ -41,8 +41,10 @@ use crate::folder::Lock;
 use crate::mark::Mark;
 use crate::outbox::Outbox;
 
-/// The version of the files in a data folder. A folder of another version is refused.
-const FORMAT_VERSION: u32 = 5;
+/// The version of the files in a data folder. A folder of another version is refused, except for the old one.
+const FORMAT_VERSION: u32 = 6;
+/// That of release 0.2.0, whose files are still read.
+const OLD_FORMAT_VERSION: u32 = 5;
 
 /// What the store tells its owner, from its own threads.
 #[derive(Clone, Debug)]
@@ -109,6 +111,7 @@ impl Store {
         let load = || {
             // First, because deleting the drafts may be what makes room for the log.
             let (mut checkpoints, heads) = Checkpoints::open(disk, folder)?;
+            folder::upgrade(disk, folder, disk_id, address)?;
             let unreadable = std::mem::take(&mut checkpoints.unreadable);
             let mark = Mark::open(mark_path.clone(), disk_id);
             let (writer, found) = log::open(disk, folder, disk_id, mark.clone(), options.log_file_bytes)?;

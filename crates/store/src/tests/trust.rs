@@ -33,6 +33,28 @@ fn a_folder_has_one_user_one_node_and_one_version() {
     assert!(matches!(machine.try_open("node:1"), Err(OpenError::OtherVersion { .. })));
 }
 
+/// Release 0.2.0 would take the newer entries for damage, and set the whole log aside.
+#[test]
+fn a_folder_of_the_last_release_loads_and_is_closed_to_that_release() {
+    let machine = Machine::new();
+    write_term(&machine, 1);
+    let (path, address) = (machine.data().join("identity"), "node:1".into());
+    let disk_id = crate::folder::disk_id(&machine.data(), &address).unwrap();
+    let old = crate::folder::format(5, disk_id, &address);
+    fs::write(&path, &old).unwrap();
+    assert!(matches!(machine.try_open("node:2"), Err(OpenError::OtherNode { .. })));
+    machine.break_disk(
+        |action, _| if action == Action::Write { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) },
+    );
+    assert!(machine.try_open("node:1").err().unwrap().to_string().contains("make room"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), old);
+    machine.mend_disk();
+    for _ in 0..2 {
+        assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+        assert!(fs::read_to_string(&path).unwrap() != old, "the last release would open it");
+    }
+}
+
 #[test]
 fn a_life_in_the_mark_outlasts_the_process() {
     let (machine, replica) = (Machine::new(), embedps_protocol::ReplicaId(9));

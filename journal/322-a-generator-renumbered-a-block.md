@@ -9,3 +9,5 @@
 **Tests.** `test_a_suspended_generator_does_not_renumber_the_block_that_has_started_it`, `test_a_context_manager_that_wraps_a_block_nests_as_the_block_does`.
 
 **Cost.** A loop over such a generator, inside a block with another number, is now refused.
+
+**Attacked.** A second reader entered the block through a function, which still renumbered: see [341](341-a-block-entered-by-a-function.md).

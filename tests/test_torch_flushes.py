@@ -9,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from threading import Event
 from typing import Any
 
@@ -357,6 +357,28 @@ def test_a_suspended_generator_does_not_renumber_the_block_that_has_started_it(
             list(suspended)
             module(IDS).backward()
         assert client.resume(module.table) == 4
+
+
+def test_nor_does_one_whose_block_a_function_has_entered_for_it(cluster: Cluster, name: str) -> None:
+    with writer(cluster, name) as client:
+        module = Embedding(client.table(name, 1))
+
+        def enter(batch: int) -> ExitStack:
+            (stack := ExitStack()).enter_context(client.batch(batch))
+            return stack
+
+        def stream() -> Iterator[None]:
+            with enter(9):
+                yield
+
+        with client.batch(3):
+            next(suspended := stream())
+            with pytest.raises(ValueError, match="any of several"):
+                module(IDS).backward()
+            list(suspended)
+            with enter(5):
+                module(IDS).backward()
+        assert client.resume(module.table) == 6
 
 
 def test_a_context_manager_that_wraps_a_block_nests_as_the_block_does(cluster: Cluster, name: str) -> None:

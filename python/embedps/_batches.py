@@ -35,14 +35,15 @@ class _Block:
         with contextlib.suppress(RuntimeError):
             self._task = asyncio.current_task()
         frames = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
-        self._frame = next(it for it in frames if not _is_on_the_way(it))
+        callers = [it for it in frames if not _is_on_the_way(it)]
+        self._frame = callers[0]
+        self._generators = [it for it in callers if it.f_code.co_flags & _GENERATOR]
         # Those that it is nested in, unlike those of generators that take turns with it.
         self._outer = [other for other in others if other._frame in frames]
 
     def hides(self) -> list["_Block"]:
-        """None while its generator is suspended, since a push may then be meant for an outer block."""
-        is_suspended = self._frame.f_code.co_flags & _GENERATOR and self._frame.f_back is None
-        return [] if is_suspended else self._outer
+        """None while a generator that led to it is suspended, since a push may then be for an outer block."""
+        return [] if any(it.f_back is None for it in self._generators) else self._outer
 
     def is_for(self, thread: Thread) -> bool:
         task = self._task

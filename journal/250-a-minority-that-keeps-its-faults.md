@@ -13,3 +13,6 @@ The planted bug `stuck-leader-stays` shows that it would have found 170.
 
 **What it leaves out.** The faults of open bugs, which its first lines list: a reboot beside the faulty minority, nodes with little memory, connections that carry nothing, and that last one. A worker whose connection to
 a leader stays open and silent takes no other way, by design, so here such connections always time out.
+
+**Attacked.** A second reader looked for needless elections from 251 to 255. Four nodes on an overloaded machine ran `embedps bench` for 20 s each: the usual load, `--no-pause` on disk and in memory, and `full-step`.
+No group began a new term. Beside them 0.2.0 began four, in one of its runs.

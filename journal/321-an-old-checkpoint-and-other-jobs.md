@@ -9,3 +9,5 @@
 **Test.** `test_a_checkpoint_of_0_2_0_takes_back_no_table_of_another_job`.
 
 **Cost.** A job with further tables of its own must follow the warning, and call `client.restore` too, even if it had named them with `tables=`.
+
+**Attacked.** A second reader loaded a checkpoint that 0.2.0 had really written. The model's table went back, the two others stayed, and the warning named them.

@@ -156,8 +156,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
 - [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
 - [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
-- [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
-- [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
 - [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
 - [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
 - [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
@@ -230,3 +228,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](321-an-old-checkpoint-and-other-jobs.md)
 - [322: A suspended generator renumbered the block that had started it](322-a-generator-renumbered-a-block.md)
 - [323: Four cases that stay open](323-four-cases-that-stay-open.md)
+- [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
+- [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)

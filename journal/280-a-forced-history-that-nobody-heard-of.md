@@ -13,3 +13,6 @@ Halting the shard first would lose no push at all, but workers would get errors 
 **Tests.** `test_pushes_outlive_a_forced_recover_whose_node_falls_silent_as_it_begins`, `a_forced_order_that_nobody_repeats_changes_nothing`.
 
 **Cost.** A forced run takes about 0.3 s longer. If it is interrupted in that time, the shard waits for another `recover`. The roll call has changed on the wire.
+
+**Attacked.** In 160 simulated runs, a forced order for a shard or the catalog was broken off after two to five requests, in both durabilities, with crashes and power cuts. One plain `recover` always sufficed, and lost nothing.
+A voter that is given up for a failed read does not retire: see [331](331-unreadable-beside-an-unknown-recover.md).

@@ -14,3 +14,5 @@ Loading the whole replica each time would have been simpler, but with a bad sect
 A failed read of the log's entries takes the same path, and has no test of its own.
 
 **Cost.** While an error lasts, each such replica costs one read and a line in the node's log every 2 s, and the outlines of its entries stay in memory.
+
+**Attacked.** A replica that came back knew nothing of a `recover` in the meantime. That is [mended](330-an-unreadable-replica-missed-the-map.md) where the map has it, and [open](331-unreadable-beside-an-unknown-recover.md) where not.

@@ -11,3 +11,5 @@ no node in common can still make two histories, as can one that is paused for lo
 **Test.** `test_two_forced_runs_at_once_halt_nothing`.
 
 **Cost.** A new request, which changes the protocol. A run that follows a killed one waits for up to 3 s. One that has waited 6 s for a living one gives up.
+
+**Attacked.** A second reader found that neither rule makes the other needless. The order's ID still decides for one group when a turn has run out, and only turns keep two runs from sharing the groups out.

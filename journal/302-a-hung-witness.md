@@ -19,3 +19,6 @@ and the planted bug `life-in-memory-alone`.
 
 **Cost.** The mark may have 32 more bytes for each such life. Those of 0.2.0 are still read.
 The group still waits if the hung node has synced entries that reached no other replica, since they may have been acknowledged for all that the rebooted one knows. That stays a known issue.
+
+**Attacked.** In 240 simulated runs, a voter's disk hung or was full while another rebooted onto an old disk. The first then crashed, lost power or went on, with the third cut off or not. Nothing was lost.
+The store advances the mark before it reports a sync, and a start syncs the marked lives before it forgets them.

@@ -230,3 +230,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [323: Four cases that stay open](323-four-cases-that-stay-open.md)
 - [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
 - [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
+- [330: Unreadable replicas came back in a history that the map had replaced](330-an-unreadable-replica-missed-the-map.md)
+- [331: Open: unreadable replicas can come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)

@@ -39,6 +39,12 @@ BUGS = [
         story("retirement", RESTARTED, "serves again|without a majority"),
     ),
     Bug(
+        "reopened-without-the-map",
+        "Replicas that were unreadable during a `recover` serve the old history again.",
+        [Edit(f"{GROUP}/load.rs", "replica.hear_members(cx, listed, Holder::Catalog);", "let _ = listed;")],
+        story("unreadable", "unreadable_replicas_that_the_map_has_replaced_save_nothing", "saves pushes"),
+    ),
+    Bug(
         "retires-without-its-log",
         "A replaced replica's last checkpoint lacks the entries that it does not know to be committed.",
         [Edit(f"{GROUP}/retirement.rs", "self.shard != ShardId::CATALOG", "@ && false")],

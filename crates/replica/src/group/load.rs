@@ -1,6 +1,6 @@
 //! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
 
-use embedps_protocol::{Entry, Lineage, Membership, Relic, ShardId};
+use embedps_protocol::{Entry, Holder, Lineage, Membership, Relic, ShardId};
 use embedps_table::{Cursor, Piece};
 
 use super::state::State;
@@ -88,6 +88,10 @@ impl Replica {
                 cx.cover("restart in the middle of a copy");
                 replica.hollow_out(cx, origin.position());
             }
+        }
+        // While it was given up, it has not heard of the maps that its node took.
+        if let Some(listed) = cx.placement(shard).map(|it| it.members.clone()) {
+            replica.hear_members(cx, listed, Holder::Catalog);
         }
         replica
     }

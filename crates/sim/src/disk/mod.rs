@@ -46,6 +46,8 @@ pub(crate) struct Disk {
     pub(crate) mark: Option<u64>,
     /// They come and go with the mark.
     pub(crate) marked_lives: Vec<MarkedLife>,
+    /// The shard for whose checkpoint's head it gives an error.
+    pub(crate) unreadable: Option<ShardId>,
     serials_used: u64,
     log_queue: VecDeque<LogOp>,
     checkpoint_queue: VecDeque<(ShardId, CheckpointOp)>,
@@ -68,7 +70,8 @@ impl Disk {
     pub(crate) fn open(&mut self, dice: &mut Dice) -> Found {
         let mut lives = std::mem::take(&mut self.marked_lives);
         lives.retain(|_| self.mark.is_some());
-        let found = self.image.open(self.trust(), &lives, dice);
+        let mut found = self.image.open(self.trust(), &lives, dice);
+        found.unreadable.extend(self.unreadable.filter(|shard| found.checkpoints.remove(shard).is_some()));
         self.write(Vec::new());
         self.mark = Some(self.image.serial);
         found
@@ -207,7 +210,8 @@ impl Disk {
                 });
             }
             CheckpointOp::ReadHead { ticket } => {
-                let head = self.image.checkpoints.get(&shard).map(|it| it.head.clone()).ok_or(Damaged);
+                let readable = self.image.checkpoints.get(&shard).filter(|_| self.unreadable != Some(shard));
+                let head = readable.map(|it| it.head.clone()).ok_or(Damaged);
                 return Some(DiskEvent::Head { shard, ticket, head });
             }
             CheckpointOp::Delete => {

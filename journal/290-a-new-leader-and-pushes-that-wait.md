@@ -9,3 +9,5 @@
 **Test.** The story `a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined`.
 
 **Cost.** Each change of leader puts a shard's expiry off by 12 s, and a shard whose leaders change more often than that expires nothing.
+
+**Attacked.** A second reader kept a new leader from counting for longer than its wait, and a row expired ([352](352-pushes-declined-before-the-first-second.md)).

@@ -9,3 +9,6 @@
 **Test.** The story `a_row_outlives_a_push_whose_ids_were_not_read`.
 
 **Cost.** After one push of over two million IDs for a shard, its idle rows take their memory for up to a lifetime longer. There is a new kind of entry, and a new field at the end of a checkpoint's head.
+
+**Attacked.** A second reader read the state back with each combination of its tails, and with none (`a_state_reads_back_with_each_tail_and_with_none`). Three nodes of 0.2.0 with a writer and expiring rows were
+upgraded in both durabilities, and started once more. Rows and positions were right, idle rows expired, and the replicas agreed.

@@ -10,3 +10,5 @@
 **Test.** `test_recover_has_room_on_a_disk_that_an_unreadable_replica_has_filled`.
 
 **Cost.** Until the operator acts, the disk can still fill and stop that node's other shards. That is the price of pushes that may have no other copy. A replica that can be read again then needs room for one checkpoint.
+
+**Attacked.** The disk that fills, and the log that goes for room, are open bugs with tests ([353](353-two-open-bugs-of-an-unread-log.md)).

@@ -10,3 +10,5 @@ That one may retire in the middle of the next `recover`, whose order was then re
 **Test.** `test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole`.
 
 **Cost.** The node's log grows until the copy is whole. A full disk ends that wait ([292](292-a-kept-log-filled-the-disk-for-good.md)).
+
+**Attacked.** Without a restart the kept log was never opened ([350](350-a-stranded-copy-hid-a-sound-replica.md)). Of five replicas it still goes too early ([353](353-two-open-bugs-of-an-unread-log.md)).

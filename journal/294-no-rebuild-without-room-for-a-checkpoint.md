@@ -9,3 +9,5 @@
 **Tests.** The stories `in_memory_a_lost_replica_is_rebuilt_without_room_for_a_checkpoint` and `a_move_waits_for_room_for_a_checkpoint_and_says_so`.
 
 **Cost.** Such a voter has no checkpoint until its disk has room. A node's report has a new field, which changes the protocol.
+
+**Attacked.** A second reader went through moves beside a lost voter, and regrowth after `recover`, by reading alone, and found nothing.

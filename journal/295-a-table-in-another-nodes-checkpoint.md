@@ -9,3 +9,5 @@
 **Test.** `test_recover_keeps_a_table_that_only_the_checkpoints_of_other_nodes_know`.
 
 **Cost.** A node's report has a new field, which changes the protocol.
+
+**Attacked.** A second reader failed the first read of that checkpoint, and the table was lost ([351](351-the-tables-of-a-checkpoint-that-was-read-late.md)).

@@ -52,8 +52,17 @@ def failing_reads(node: Node, when: str) -> list[str]:
     return ["strace", "-qq", "-o", os.devnull, "-Df", "-P", str(file), *inject]
 
 
+def end_failing_reads(node: Node) -> None:
+    """The node goes on running."""
+    assert node.process
+    (tracer,) = re.findall(r"TracerPid:\s*([1-9]\d*)", Path(f"/proc/{node.process.pid}/status").read_text())
+    os.kill(int(tracer), signal.SIGKILL)
+
+
 def start_all_and_recover(cluster: Cluster) -> str:
-    cluster.start()
+    for node in cluster.nodes:
+        if not node.is_running():
+            node.start()
     eventually(
         lambda: sum(it["up"] for it in cluster.status().get("nodes", [])) == len(cluster.nodes), "the nodes"
     )
@@ -106,9 +115,7 @@ def test_a_replica_comes_back_once_its_disk_reads_again(start_cluster: StartClus
     eventually(lambda: node.log.read_text().count("Input/output error") >= 3, "the node to try again")
     overrun_the_log(cluster, 1)
 
-    assert node.process
-    (tracer,) = re.findall(r"TracerPid:\s*([1-9]\d*)", Path(f"/proc/{node.process.pid}/status").read_text())
-    os.kill(int(tracer), signal.SIGKILL)
+    end_failing_reads(node)
     add(cluster, 1)
     assert values(cluster) == {4}
     node.wrapper = []
@@ -198,55 +205,68 @@ def test_recover_has_room_on_a_disk_that_an_unreadable_replica_has_filled(
         counts(client).push(IDS, np.ones((len(IDS), 1), np.float32)).result(30)
 
 
-@pytest.mark.isolated
-def test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole(
-    start_cluster: StartCluster,
-) -> None:
-    """`recover` starts from one disk, which dies while a node copies from it.
-    That node's own disk then works again."""
-    cluster = start_cluster(shards=1)
+def recover_until(cluster: Cluster, node: Node, news: str) -> None:
+    """Ends `recover` once the node has logged this of shard 0."""
+    known = len(node.log.read_text())
+    with subprocess.Popen([PROGRAM, "recover", "--yes"], env=cluster.environment) as recover:
+        try:
+            eventually(lambda: re.search(rf"{news}.* shard=0", node.log.read_text()[known:]), news)
+            # For whatever it writes then.
+            time.sleep(1)
+        finally:
+            recover.kill()
+
+
+def lose_the_source_of_a_copy(cluster: Cluster, source: Node, copier: Node) -> None:
+    """The copy of 4 MB would take 16 s."""
+    slow = ["tbf", "rate", "2mbit", "burst", "128kb", "latency", "100ms"]
+    subprocess.run([needs("tc"), "qdisc", "add", "dev", "lo", "root", *slow], check=True)
+    recover_until(cluster, copier, "copying the shard")
+    source.wipe()
+    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
+
+def copy_beside_what_is_unreadable(start_cluster: StartCluster, *init_arguments: str) -> tuple[Cluster, Node]:
+    """`recover` starts from one disk, which dies while a node copies from it that cannot read its own."""
+    cluster = start_cluster(shards=1, init_arguments=init_arguments)
     source, unreadable, dead = cluster.nodes
     with cluster.connect() as client:
         client.table("bulk", dim=1024).push(IDS, np.ones((len(IDS), 1024), np.float32)).result(PATIENCE_S)
     add(cluster, 3)
     cluster.verify()
+    if init_arguments:
+        # It is left with a checkpoint of all pushes, and no log.
+        dead.wipe()
+        assert unreadable.stop() == 0
+        shutil.rmtree(unreadable.data / "log")
     dead.wipe()
     unreadable.kill()
     unreadable.wrapper = failing_reads(unreadable, "1+")
     unreadable.start()
-    # The copy would take 16 s.
-    subprocess.run(
-        [
-            needs("tc"),
-            *[
-                "qdisc",
-                "add",
-                "dev",
-                "lo",
-                "root",
-                "tbf",
-                "rate",
-                "2mbit",
-                "burst",
-                "128kb",
-                "latency",
-                "100ms",
-            ],
-        ],
-        check=True,
-    )
-    with subprocess.Popen([PROGRAM, "recover", "--yes"], env=cluster.environment) as recover:
-        try:
-            eventually(lambda: "copying the shard" in unreadable.log.read_text(), "the copy to begin")
-            # For whatever it writes then.
-            time.sleep(1)
-        finally:
-            recover.kill()
-    source.wipe()
+    lose_the_source_of_a_copy(cluster, source, unreadable)
+    return cluster, unreadable
+
+
+@pytest.mark.isolated
+def test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole(
+    start_cluster: StartCluster,
+) -> None:
+    """The node's own disk works again at its next start."""
+    cluster, unreadable = copy_beside_what_is_unreadable(start_cluster)
     unreadable.kill()
     unreadable.wrapper = []
-    subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("arguments", [[], IN_MEMORY], ids=["replica", "checkpoint"])
+def test_a_copy_that_has_lost_its_source_hides_nothing_that_the_disk_reads_again(
+    start_cluster: StartCluster, arguments: list[str]
+) -> None:
+    """As above, but nobody restarts the node."""
+    cluster, unreadable = copy_beside_what_is_unreadable(start_cluster, *arguments)
+    end_failing_reads(unreadable)
     plan = start_all_and_recover(cluster)
     assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
@@ -373,8 +393,9 @@ def test_init_refuses_a_node_that_has_checkpoints_and_no_map(start_cluster: Star
     assert refused.returncode and "holds checkpoints" in refused.stderr, "init takes it for an empty node"
 
 
+@pytest.mark.parametrize("fails_once", [False, True], ids=["at-once", "reread"])
 def test_recover_keeps_a_table_that_only_the_checkpoints_of_other_nodes_know(
-    start_cluster: StartCluster,
+    start_cluster: StartCluster, fails_once: bool
 ) -> None:
     """Every log is lost. The catalog's node has only its checkpoint, which is older than the table."""
     cluster = start_cluster(2, shards=1, replicas=1, init_arguments=IN_MEMORY)
@@ -384,6 +405,7 @@ def test_recover_keeps_a_table_that_only_the_checkpoints_of_other_nodes_know(
     for node in cluster.nodes:
         assert node.stop() == 0
         shutil.rmtree(node.data / "log")
+        node.wrapper = failing_reads(node, "1") if fails_once else []
     plan = start_all_and_recover(cluster)
     with cluster.connect() as client:
         assert set(counts(client).pull(IDS, PATIENCE_S).flat) == {3}, f"pushes are lost. {plan}"

@@ -15,7 +15,11 @@ BUGS = [
     Bug(
         "invitation-erases-the-log",
         "A copy erases the log of a replica that was given up as soon as it begins.",
-        [Edit(f"{GROUP}/journal.rs", "!matches!(origin, Origin::Copy(_))", "true")],
+        [
+            Edit(
+                f"{GROUP}/journal.rs", "!is_copy && (has_forerunner || self.durable)", "has_forerunner || (@)"
+            )
+        ],
         PythonTest(
             TESTS,
             "test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole",

@@ -46,7 +46,7 @@ impl GivenUp {
     }
 
     /// Whether the shard's record in the log is one of these, so that no other replica may write to it.
-    pub(super) fn has_record(&self, shard: ShardId) -> bool {
+    pub(crate) fn has_record(&self, shard: ShardId) -> bool {
         self.records.contains_key(&shard)
     }
 

@@ -68,11 +68,17 @@ impl Replica {
         self.meta.origin = if self.is_retiring() { Origin::Retiring(origin.position()) } else { origin };
         // In memory mode too, it takes the place of a replica that was given up, once it has all its rows.
         let has_forerunner = cx.given_up.has_record(self.shard);
-        let clears = if has_forerunner { !matches!(origin, Origin::Copy(_)) } else { self.durable };
-        if clears {
+        let is_copy = matches!(origin, Origin::Copy(_));
+        if !is_copy && (has_forerunner || self.durable) {
             clear_record(cx, self.shard);
-        } else if !has_forerunner {
+        } else if !is_copy {
             cx.rereads.forget(self.shard);
+        } else if !has_forerunner {
+            // A checkpoint that could not be read stays until the copy is whole, and so it is still tried.
+            cx.rereads.forget_outlines(self.shard);
+            if self.durable {
+                cx.write(Record::Clear(self.shard));
+            }
         }
         if !self.durable {
             return;

@@ -2,13 +2,15 @@
 //!
 //! Only that one read is repeated, so a bad sector costs little, and `recover` never finds such a replica loading. Once
 //! it works, the replica is opened as at a start. Nothing has touched its record since it was [given up](super::given_up).
+//!
+//! A successor's copy goes on, unless it has lost its sources. It would then hide what may be all that is left from `recover`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::{Entry, ShardId, Time};
 
-use super::Replica;
+use super::{Fate, Replica};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, LogOp, Ticket};
 
@@ -59,6 +61,10 @@ impl Rereads {
 
     pub(super) fn forget(&mut self, shard: ShardId) {
         self.failed.remove(&shard);
+        self.forget_outlines(shard);
+    }
+
+    pub(super) fn forget_outlines(&mut self, shard: ShardId) {
         self.outlines.remove(&shard);
     }
 
@@ -88,6 +94,17 @@ pub(crate) fn repeat_failed_reads(cx: &mut Context) {
 }
 
 impl Replica {
+    /// Whether it lacks rows, and hears no voter that could send them.
+    pub(crate) fn is_stranded(&self, cx: &Context) -> bool {
+        !self.is_whole() && !self.meta.members.voters.iter().any(|voter| self.hears(cx, voter.id))
+    }
+
+    /// It has promised nothing and written nothing, so to its group this is a crash.
+    pub(crate) fn yield_to_forerunner(&mut self, cx: &mut Context) {
+        cx.cover("stranded copy yields to a replica that reads again");
+        self.shut_down(cx, Fate::Abandoned);
+    }
+
     /// The read has worked. `None` if the checkpoint is all that there is.
     pub(crate) fn revive(
         cx: &mut Context,

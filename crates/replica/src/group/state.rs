@@ -339,3 +339,20 @@ impl Replica {
         self.respond(cx, asker, answer.ok_or(Decline::Behind));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_reads_back_with_each_tail_and_with_none() {
+        let plain = State { updates: 7, age_s: 300, ..State::default() };
+        assert_eq!(State::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain.clone()), "as of 0.2.0");
+        for tables_claim in [None, Some(Claim::default())] {
+            for kept_until_s in [0, 1, u32::MAX] {
+                let state = State { tables_claim, kept_until_s, ..plain.clone() };
+                assert_eq!(State::decode(&state.encode()), Some(state));
+            }
+        }
+    }
+}

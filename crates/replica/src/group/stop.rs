@@ -9,9 +9,8 @@
 //! In its group it would promise what the disk does not hold. So it enters only once its record has been cleared,
 //! and that has been synced. It clears it only when it hears a majority: alone it could do nothing but lose it.
 
-use embedps_protocol::{Durability, ShardId};
+use embedps_protocol::{Durability, ReplicaId, ShardId};
 
-use super::peers::Peer;
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
 use crate::disk::Origin;
@@ -64,8 +63,13 @@ impl Replica {
     }
 
     fn hears_majority(&self, cx: &Context) -> bool {
-        let is_there = |peer: &Peer| !peer.absent && peer.heard_within(cx.election_timeout(), cx.now);
-        self.meta.members.is_majority(|id| id == self.meta.id || self.peers.get(id).is_some_and(is_there))
+        self.meta.members.is_majority(|id| id == self.meta.id || self.hears(cx, id))
+    }
+
+    pub(super) fn hears(&self, cx: &Context, id: ReplicaId) -> bool {
+        self.peers
+            .get(id)
+            .is_some_and(|peer| !peer.absent && peer.heard_within(cx.election_timeout(), cx.now))
     }
 
     /// Makes itself heard while it waits for a majority. After a stop of all, nobody else would speak first.

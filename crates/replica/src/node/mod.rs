@@ -219,6 +219,7 @@ impl Node {
             DiskEvent::Head { shard, ticket, head } => {
                 if self.is_readable_again(shard, ticket, head.is_ok()) {
                     self.checkpoints.extend(head.map(|head| (shard, head)));
+                    self.salvage_tables(shard);
                     self.revive(shard);
                 }
             }
@@ -244,19 +245,29 @@ impl Node {
         }
     }
 
-    /// Whether this was the repetition of a failed read, and has worked. While a successor is on its way, that is left alone.
+    /// Whether this was the repetition of a failed read, and has worked. A successor is left alone, unless it is stranded.
     fn is_readable_again(&mut self, shard: ShardId, ticket: Ticket, is_sound: bool) -> bool {
         self.cx.rereads.finish(self.cx.now, shard, ticket)
             && is_sound
-            && !self.replicas.contains_key(&shard)
+            && self.replicas.get(&shard).is_none_or(|successor| successor.is_stranded(&self.cx))
             && !self.cx.stopping
     }
 
     fn revive(&mut self, shard: ShardId) {
+        if self.cx.given_up.has_record(shard) {
+            self.with(shard, Replica::yield_to_forerunner);
+        }
         if let Some(replica) = Replica::revive(&mut self.cx, shard, self.checkpoints.get(&shard)) {
             self.replicas.insert(shard, replica);
             self.touched.insert(shard);
         }
+    }
+
+    /// As the start would have done, had it been able to read this checkpoint.
+    fn salvage_tables(&mut self, shard: ShardId) {
+        let relic = self.checkpoints.get(&shard).filter(|_| !self.cx.given_up.has_record(shard));
+        let both = self.salvaged_tables.take().into_iter().chain(relic.and_then(tables_in));
+        self.salvaged_tables = both.max_by_key(|(it, _)| it.version);
     }
 
     /// A shard's [`crate::RowWorker`] has finished a job.

@@ -60,9 +60,11 @@ impl Aging {
 
     /// The push was declined, so its client will send it again.
     pub(crate) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
+        // A leader may decline pushes for long before it begins to count, as while its group regrows.
+        let may_count = self.second.is_some() || self.held_until != Time::default();
         if let Some(push) = self.turned_away.get_mut(&session) {
             push.last_seen = now;
-        } else if self.second.is_some() && self.turned_away.len() < MAX_TURNED_AWAY {
+        } else if may_count && self.turned_away.len() < MAX_TURNED_AWAY {
             self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
         }
     }

@@ -183,6 +183,26 @@ fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined() {
     );
 }
 
+/// The leader has been in office for too long to wait for its forerunner's clients, and has not yet counted a second.
+#[test]
+fn a_row_outlives_the_pause_of_a_client_that_was_declined_until_the_group_had_regrown() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (mut pusher, [_, followers @ ..]) = (Pusher::new(world), cast(world));
+            world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2].map(Host::Node), true, None);
+            followers.into_iter().for_each(|node| world.wipe(node));
+            world.expect_refusal();
+            world.recover();
+            pusher.push_for(world, 2 * TROUBLE);
+            followers.into_iter().for_each(|node| world.start(node));
+            world.run_for(Duration::from_secs(8));
+            assert_eq!(world.voters(SHARD).len(), 3);
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
 /// The node could not even hold the push's IDs. The row may be among them, so it gets a whole lifetime, and no more.
 #[test]
 fn a_row_outlives_a_push_whose_ids_were_not_read() {

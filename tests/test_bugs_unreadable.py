@@ -1,0 +1,139 @@
+"""Open bugs around the log that is kept for a replica whose checkpoint the disk does not read."""
+
+import shutil
+import subprocess
+from collections import deque
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from small_disks import mount
+from test_deleting import (
+    IDS,
+    add,
+    failing_reads,
+    lose_the_source_of_a_copy,
+    recover_until,
+    start_all_and_recover,
+    values,
+)
+
+SMALL_LOG = ["--log-limit", "4MiB"]
+DISK_MIB = 48
+
+
+def fills_the_disk(cluster: Cluster, node: Node) -> bool:
+    """Pushes twice the disk's size to a few rows of shard 1, or until the node's disk is full."""
+    client = cluster.connect()
+    bulk = client.table("bulk", dim=256, timeout=PATIENCE_S)
+    ids = IDS[bulk.shard_of(IDS) == 1][:256]
+    try:
+        # More is under way than the node can make room for by deleting its spare checkpoint.
+        pushes = (
+            bulk.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S) for _ in range(8 * DISK_MIB)
+        )
+        window = deque(islice(pushes, 8))
+        while window:
+            try:
+                window[0].result(4)
+                window.popleft()
+                window.extend(islice(pushes, 1))
+            except TimeoutError:
+                if shutil.disk_usage(node.data).free < 1 << 20 and node.status()["disk_trouble"]:
+                    return True
+        return False
+    finally:
+        with suppress(embedps.Error):
+            client.close(timeout=0)
+
+
+@pytest.mark.open_bug(
+    "The log of an unreadable replica fills the disk, and stops the node's other shards", but=["control"]
+)
+@pytest.mark.isolated
+@pytest.mark.parametrize("is_unreadable", [False, True], ids=["control", "unreadable"])
+def test_other_shards_go_on_for_good_beside_an_unreadable_replica(
+    start_cluster: StartCluster, mounts: list[Path], is_unreadable: bool
+) -> None:
+    cluster = start_cluster(
+        1, shards=2, replicas=1, serve_arguments=SMALL_LOG, prepare=lambda it: mount(it, DISK_MIB, mounts)
+    )
+    (node,) = cluster.nodes
+    add(cluster, 3)
+    node.kill()
+    node.wrapper = failing_reads(node, "1+") if is_unreadable else []
+    node.start()
+    assert not fills_the_disk(cluster, node), "the disk is full"
+
+
+@pytest.mark.open_bug(
+    "After `recover`, a log that could not be read can be erased before a majority holds the shard",
+    always=False,
+)
+@pytest.mark.isolated
+def test_a_full_disk_keeps_an_unreadable_log_while_one_disk_holds_the_shard(
+    start_cluster: StartCluster, mounts: list[Path]
+) -> None:
+    """The source dies during the copy. The other disk then gets room, and reads again."""
+
+    def prepare(node: Node) -> None:
+        if node.data.parent.name == "node0":
+            mount(node, DISK_MIB, mounts)
+
+    cluster = start_cluster(shards=2, serve_arguments=SMALL_LOG, prepare=prepare)
+    unreadable, source, dead = cluster.nodes
+    with cluster.connect() as client:
+        wide, ids = client.table("wide", dim=1024), np.arange(2000)
+        ids = ids[wide.shard_of(ids) == 0]
+        wide.push(ids, np.ones((len(ids), 1024), np.float32)).result(PATIENCE_S)
+    # So that the next pushes are in the log alone.
+    checkpoint = unreadable.data / "checkpoints" / "0.checkpoint"
+    eventually(lambda: checkpoint.stat().st_size > 4096 * len(ids), "a checkpoint")
+    add(cluster, 3)
+    cluster.verify()
+    dead.wipe()
+    unreadable.kill()
+    unreadable.wrapper = failing_reads(unreadable, "1+")
+    unreadable.start()
+    assert fills_the_disk(cluster, unreadable)
+    lose_the_source_of_a_copy(cluster, source, unreadable)
+    unreadable.kill()
+    unreadable.wrapper = []
+    subprocess.run(["mount", "-o", "remount,size=256m", unreadable.data], check=True)
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
+
+
+@pytest.mark.open_bug(
+    "After `recover`, a log that could not be read can be erased before a majority holds the shard"
+)
+def test_of_five_an_unreadable_log_outlives_the_first_copy(start_cluster: StartCluster) -> None:
+    """`recover` starts from a replica that lags. Its disk dies after one copy, with nothing saved."""
+    cluster = start_cluster(5, shards=1, replicas=5)
+    source, unreadable, *dead = cluster.nodes
+    add(cluster, 1)
+    cluster.verify()
+    source.kill()
+    add(cluster, 2)
+    # The next push then needs the node that will fail to read.
+    dead[0].wipe()
+    add(cluster, 1)
+    for node in dead:
+        node.wipe()
+    unreadable.kill()
+    unreadable.wrapper = failing_reads(unreadable, "1+")
+    unreadable.start()
+    source.start()
+    recover_until(cluster, unreadable, "the copy is complete")
+    source.wipe()
+    unreadable.kill()
+    unreadable.wrapper = []
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {4}, f"pushes are lost. {plan}"

@@ -90,8 +90,6 @@ pub enum Op {
     /// To the node with the best remains of a group that has lost its majority, for [`Answer::Done`]: starts
     /// the group anew from them, or from nothing. Only for `embedps recover`, because it may lose pushes.
     Recover(Box<Order>),
-    /// To any node, for [`Answer::Turn`]. A run of `embedps recover` takes, renews or ends its [turn](crate::TURN_LEASE).
-    Turn { run: u64, is_wanted: bool },
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
     SetRate { id: TableId, version: u64, lr: f32 },
@@ -118,6 +116,8 @@ pub enum Op {
     SetRepairs { paused: Option<bool>, grace: Option<Duration> },
     /// To the leader, for [`Answer::Writers`] or [`Answer::Refused`].
     Writers { shard: ShardId, op: WriterOp },
+    /// To any node, for [`Answer::Turn`]. A run of `embedps recover` takes, renews or ends its [turn](crate::TURN_LEASE).
+    Turn { run: u64, is_wanted: bool },
 }
 
 impl Op {

@@ -7,12 +7,11 @@ Cases named "control" lack the trigger, and pass.
 
 import contextlib
 import os
-import socket
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -20,7 +19,9 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, reserve_port
+from cluster import PATIENCE_S, Cluster, StartCluster
+from proxies import Proxies
+from proxies import proxies as proxies
 
 IDS = np.arange(3000)
 
@@ -33,66 +34,6 @@ def count(table: embedps.Table, ids: Any = IDS, **more: Any) -> Any:
 def make_tables(client: embedps.Client, tables: int) -> list[embedps.Table]:
     with ThreadPoolExecutor(16) as threads:
         return list(threads.map(lambda nth: client.table(f"t{nth}", 1, timeout=PATIENCE_S), range(tables)))
-
-
-# See crates/net/src/handshake.rs: the last byte of a caller's greeting says what the connection is for.
-GREETING_BYTES = 45
-CLIENTS = 0, 4, 5
-
-
-class Proxies:
-    """One at each node's address. They leave the connections between nodes alone."""
-
-    def __init__(self) -> None:
-        self.closing = contextlib.ExitStack()
-        # Each way.
-        self.delay_s = 0.0
-        # Sees what a client sends, before the node does. What it returns is called before the answer is passed on.
-        self.on_request: Callable[[bytes], Callable[[], None] | None] = lambda _: None
-
-    def attach(self, node: Node) -> None:
-        behind = self.closing.enter_context(reserve_port()).getsockname()
-        node.listen = f"127.0.0.1:{behind[1]}"
-        node.reservation.listen()
-        self.closing.callback(node.reservation.shutdown, socket.SHUT_RDWR)
-        threading.Thread(target=self._accept, args=(node.reservation, behind), daemon=True).start()
-
-    def _accept(self, server: socket.socket, behind: tuple[str, int]) -> None:
-        with contextlib.suppress(OSError):
-            while True:
-                threading.Thread(target=self._carry, args=(server.accept()[0], behind), daemon=True).start()
-
-    def _carry(self, caller: socket.socket, behind: tuple[str, int]) -> None:
-        with contextlib.suppress(OSError, IndexError), caller, socket.create_connection(behind) as node:
-            for end in (caller, node):
-                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            greeting = caller.recv(GREETING_BYTES, socket.MSG_WAITALL)
-            is_client, hooks = greeting[GREETING_BYTES - 1] in CLIENTS, list[Any]()
-            # The round trip in which TCP connects, and the greeting's own way.
-            time.sleep(3 * self.delay_s * is_client)
-            node.sendall(greeting)
-
-            def pass_on(source: socket.socket, sink: socket.socket) -> None:
-                with contextlib.suppress(OSError):
-                    while data := source.recv(1 << 16):
-                        if is_client and source is caller:
-                            hooks.extend(filter(None, [self.on_request(data)]))
-                        elif hooks:
-                            hooks.pop()()
-                        time.sleep(self.delay_s * is_client)
-                        sink.sendall(data)
-                with contextlib.suppress(OSError):
-                    sink.shutdown(socket.SHUT_RDWR)
-
-            threading.Thread(target=pass_on, args=(caller, node), daemon=True).start()
-            pass_on(node, caller)
-
-
-@pytest.fixture
-def proxies(start_cluster: StartCluster) -> Iterator[Proxies]:
-    proxies = Proxies()
-    with proxies.closing:
-        yield proxies
 
 
 # Hangs, and timeouts that are not kept.

@@ -1,6 +1,5 @@
 """After `recover` a minority of the replicas acknowledge nothing, and no other copy is deleted for them."""
 
-import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -10,7 +9,8 @@ import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from test_recover_plans import recovering
 
 IDS = np.arange(1000)
 MINUS_ONES = -np.ones((len(IDS), 1), np.float32)
@@ -82,25 +82,6 @@ def chosen_node(cluster: Cluster, shard: int = 0) -> Node:
                 return node
         assert time.monotonic() < deadline, "no node has been given the order"
         time.sleep(0.001)
-
-
-@contextmanager
-def recovering(
-    cluster: Cluster, *arguments: str, terminal: int | None = None
-) -> Iterator[subprocess.Popen[str]]:
-    """With a terminal, it asks first."""
-    with subprocess.Popen(
-        [PROGRAM, "recover", *arguments, *([] if terminal else ["--yes"])],
-        env=cluster.environment,
-        stdin=terminal,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-    ) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
 
 
 def leave_only(cluster: Cluster, count: int) -> tuple[list[Node], list[Node], Node]:

@@ -10,3 +10,5 @@ They elected a leader of the old history and saved pushes, though their own maps
 **Test.** `unreadable_replicas_that_the_map_has_replaced_save_nothing`, and the planted bug `reopened-without-the-map`. The simulator's disks can now fail a checkpoint's read.
 
 **Cost.** None is known.
+
+**Attacked.** A second reader replayed the planted bug, which its story catches, and mixed restarts, mended disks and cuts of the first node at random moments in the simulator. Nothing broke.

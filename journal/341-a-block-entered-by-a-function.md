@@ -9,3 +9,5 @@
 **Test.** `test_nor_does_one_whose_block_a_function_has_entered_for_it`.
 
 **Cost.** That of 322.
+
+**Attacked.** A second reader ran its test and read the rule, and found nothing. A generator that has ended counts as suspended, which can give an error but no wrong number.

@@ -9,3 +9,5 @@
 **Test.** `test_recover_keeps_a_table_that_only_the_checkpoints_of_other_nodes_know[reread]`.
 
 **Cost.** None.
+
+**Attacked.** The map had the same gap as the tables: see [365](365-a-map-that-was-read-late.md).

@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Planted bugs.** `ages-while-pushes-wait` now names a unit test, which catches it, and so does this story. Nothing checks any longer that the leader
-passes its oldest unanswered push to that rule: the story that did passes without, since a second also waits for the one before it.
+**Attacked.** The story fails without the fix. Nothing checked any longer that the leader passes its oldest unanswered push to the rule of aging, since a second also waits for the one before it.
+`a_row_outlives_the_line_in_which_its_push_waits` now does: sweeps are committed there while the push waits. It catches the planted bugs `ages-while-pushes-wait` and `ages-past-the-line`.

@@ -236,3 +236,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [351: `recover` dropped the table of a checkpoint that was read at the second attempt](351-the-tables-of-a-checkpoint-that-was-read-late.md)
 - [352: A leader forgot the pushes that it declined before it counted its first second](352-pushes-declined-before-the-first-second.md)
 - [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
+- [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)

@@ -43,11 +43,11 @@ def values(cluster: Cluster) -> set[float]:
         return set(client.table("counts", timeout=PATIENCE_S).pull(IDS, PATIENCE_S).flatten().tolist())
 
 
-def failing_reads(node: Node, when: str) -> list[str]:
-    """A wrapper under which these reads of shard 0's checkpoint fail. Each thread counts its own."""
+def failing_reads(node: Node, when: str, shard: str = "0") -> list[str]:
+    """A wrapper under which these reads of the shard's checkpoint fail. Each thread counts its own."""
     if not shutil.which("strace"):
         pytest.skip("needs strace")
-    file = node.data / "checkpoints" / "0.checkpoint"
+    file = node.data / "checkpoints" / f"{shard}.checkpoint"
     inject = ["-e", "trace=pread64", "-e", f"inject=pread64:error=EIO:when={when}"]
     return ["strace", "-qq", "-o", os.devnull, "-Df", "-P", str(file), *inject]
 
@@ -391,6 +391,21 @@ def test_init_refuses_a_node_that_has_checkpoints_and_no_map(start_cluster: Star
     cluster.start()
     refused = cluster.run("init", "--nodes", "1", "--replicas", "1", "--timeout", "20", check=False)
     assert refused.returncode and "holds checkpoints" in refused.stderr, "init takes it for an empty node"
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_recover_finds_the_cluster_in_a_checkpoint_that_is_read_late(
+    start_cluster: StartCluster, nodes: int
+) -> None:
+    """Every log is lost, and at first no node can read the catalog's checkpoint."""
+    cluster = start_cluster(nodes, shards=1, replicas=nodes, init_arguments=IN_MEMORY)
+    add(cluster, 3)
+    for node in cluster.nodes:
+        assert node.stop() == 0
+        shutil.rmtree(node.data / "log")
+        node.wrapper = failing_reads(node, "1", "catalog")
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
 
 @pytest.mark.parametrize("fails_once", [False, True], ids=["at-once", "reread"])

@@ -22,7 +22,13 @@ BUGS = [
         "ages-while-pushes-wait",
         "A shard grows older while it leaves pushes unanswered.",
         [Edit(AGING, "waiting.any(|since| since < end)", "@ && false")],
-        RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "in line"),
+        story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
+    ),
+    Bug(
+        "ages-past-the-line",
+        "A leader does not tell the rule of aging about its oldest unanswered push.",
+        [Edit(f"{GROUP}/vetting.rs", "leader.oldest_unanswered()", "None")],
+        story("expiry", "a_row_outlives_the_line_in_which_its_push_waits", EXPIRED),
     ),
     Bug(
         "ages-while-pushes-are-declined",

@@ -124,7 +124,7 @@ impl World {
     }
 
     /// Sends a request, and does not wait for the response.
-    pub(crate) fn tell(&mut self, node: usize, op: Op) {
+    pub fn tell(&mut self, node: usize, op: Op) {
         self.question = (self.question.0 + 1, None);
         let cluster = self.map().map(|map| map.cluster).filter(|_| !matches!(op, Op::Init { .. }));
         self.request(Host::Operator, node, Request { cluster, relay: false, id: self.question.0, op });

@@ -219,6 +219,7 @@ impl Node {
             DiskEvent::Head { shard, ticket, head } => {
                 if self.is_readable_again(shard, ticket, head.is_ok()) {
                     self.checkpoints.extend(head.map(|head| (shard, head)));
+                    self.salvage_map();
                     self.salvage_tables(shard);
                     self.revive(shard);
                 }
@@ -260,6 +261,14 @@ impl Node {
         if let Some(replica) = Replica::revive(&mut self.cx, shard, self.checkpoints.get(&shard)) {
             self.replicas.insert(shard, replica);
             self.touched.insert(shard);
+        }
+    }
+
+    /// Without its log, and with no peer that has a map, the node would belong to no cluster until its next start.
+    fn salvage_map(&mut self) {
+        let head = self.checkpoints.get(&ShardId::CATALOG).filter(|_| self.cx.map.is_none());
+        if let Some(map) = head.and_then(map_in) {
+            self.adopt_map(map);
         }
     }
 

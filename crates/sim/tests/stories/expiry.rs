@@ -47,22 +47,22 @@ impl Pusher {
         head.chain(values.iter().flat_map(|value| value.to_le_bytes())).collect()
     }
 
+    fn push(&self, sequence: u64) -> Op {
+        Op::Push {
+            shard: SHARD,
+            tag: PushTag { session: self.session, sequence, answered_below: self.sequence },
+            writer: None,
+            claims: Default::default(),
+            tables_version: self.table.0,
+            batch: self.batch(&[-1.0]).into(),
+        }
+    }
+
     /// Sends each push until it is answered, and only then the next.
     fn push_for(&mut self, world: &mut World, span: Duration) {
         let end = world.now() + span;
         while world.now() < end {
-            let tag =
-                PushTag { session: self.session, sequence: self.sequence, answered_below: self.sequence };
-            let (tables_version, batch) = (self.table.0, self.batch(&[-1.0]).into());
-            let push = Op::Push {
-                shard: SHARD,
-                tag,
-                writer: None,
-                claims: Default::default(),
-                tables_version,
-                batch,
-            };
-            match world.leader(SHARD).and_then(|leader| world.ask(leader, push)) {
+            match world.leader(SHARD).and_then(|leader| world.ask(leader, self.push(self.sequence))) {
                 Some(Ok(Answer::Saved { claim, .. })) => {
                     (self.sequence, self.saved, self.claims) =
                         (self.sequence + 1, self.saved + 1, [claim].into());
@@ -119,6 +119,41 @@ fn a_row_outlives_a_leader_that_cannot_commit() {
                 pusher.push_for(world, TROUBLE);
             }
             pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
+/// Nothing is declined, and sweeps are committed, since they pass the line. Only the push's wait can hold up the age.
+#[test]
+fn a_row_outlives_the_line_in_which_its_push_waits() {
+    const AHEAD: u64 = 200;
+    tell(
+        // One push at a time is under way.
+        |plan| (plan.settings.shards, plan.limits.flight_bytes) = (1, 1),
+        |world| {
+            let mut pusher = Pusher::new(world);
+            // A new leader counts no seconds.
+            pusher.push_for(world, 2 * TROUBLE);
+            let cut = world.cut(&[0, 1].map(Host::Worker), &[0, 1, 2].map(Host::Node), true, None);
+            for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+                world.delay(a, b, Duration::from_millis(25));
+            }
+            let leader = cast(world)[0];
+            let other = Pusher { id: pusher.id + 1, claims: pusher.claims.clone(), ..pusher };
+            let (began, last) = (world.now(), pusher.sequence + AHEAD);
+            for push in (pusher.sequence..last).map(|it| other.push(it)).chain([pusher.push(last)]) {
+                world.tell(leader, push);
+                world.run_for(Duration::from_millis(1));
+            }
+            // It is repeated until it is answered, and counts once.
+            while !matches!(world.ask(leader, pusher.push(last)), Some(Ok(Answer::Saved { .. }))) {
+                assert!(world.now() < began + 6 * TROUBLE, "the line does not move");
+                world.run_for(PAUSE);
+            }
+            pusher.saved += 1;
+            assert!(world.now() > began + Duration::from_secs(8), "the line is too short");
+            pusher.assert_no_push_is_lost(world);
+            world.mend(cut);
         },
     );
 }

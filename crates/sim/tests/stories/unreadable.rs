@@ -87,3 +87,23 @@ fn unreadable_replicas_save_nothing_beside_a_new_history_that_nobody_has_heard_o
         assert_nothing_is_saved_without(world, a);
     });
 }
+
+/// The source is only silent, so the copies that have yielded must begin again.
+#[test]
+fn copies_that_yield_while_their_source_is_silent_begin_again() {
+    tell(slow_copies, |world| {
+        let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
+        give_until(world, a, &order, is_recorded);
+        let is_copying = |world: &World, node| world.replica(node, SHARD).is_some_and(|it| !it.whole);
+        assert!(world.run_until(ms(5000), |world| followers.iter().any(|it| is_copying(world, *it))));
+        world.run_for(ms(100));
+        world.isolate(&[a]);
+        world.run_for(ms(1000));
+        followers.into_iter().for_each(|node| world.set_unreadable(node, None));
+        let since = world.now();
+        world.run_for(ms(6000));
+        assert!(world.coverage().contains_key("stranded copy yields to a replica that reads again"));
+        assert_eq!(world.service(SHARD, since).pushes_saved, 0, "a replaced history saves pushes");
+        world.mend_all();
+    });
+}

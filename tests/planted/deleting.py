@@ -9,7 +9,7 @@ BUGS = [
     Bug(
         "giving-up-erases-the-log",
         "A replica whose checkpoint could not be read erases its log.",
-        [Edit(f"{GROUP}/given_up.rs", "self.shut_down(cx", "self.end(cx")],
+        [Edit(f"{GROUP}/given_up.rs", "self.shut_down(cx", "clear_record(cx, self.shard); @")],
         PythonTest(TESTS, "test_a_read_that_fails_once_at_a_start_deletes_no_log", "pushes are lost"),
     ),
     Bug(

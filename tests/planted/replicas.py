@@ -54,7 +54,11 @@ BUGS = [
         "first-copy-of-five-replaces",
         "A copy that makes two of five takes the place of a checkpoint with more pushes.",
         [Edit(f"{GROUP}/retirement.rs", "relic.updates > self.state.updates", "@ && false")],
-        story("retirement", "of_five_a_checkpoint_with_more_pushes_outlives_the_first_copy", "Stale|Lost"),
+        story(
+            "retirement",
+            "of_five_a_checkpoint_with_more_pushes_outlives_the_first_copy",
+            "Invented|Stale|Lost",
+        ),
     ),
     Bug(
         "swaps-voters-at-once",
@@ -196,7 +200,9 @@ BUGS = [
                 f"{REPLICA}/node/orders.rs",
                 "_ if !follows(&listed) => return refuse(OUTDATED_PLAN),",
                 "_ if true => {}",
-            )
+            ),
+            Edit(f"{REPLICA}/node/orders.rs", "self.check_source(&order)", "@.or(Ok::<(), &str>(()))"),
+            Edit(f"{REPLICA}/node/orders.rs", "match self.call_the_roll(&order)", "match Verdict::GoAhead"),
         ],
         story(
             "two_recovers",

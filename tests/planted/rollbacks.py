@@ -80,8 +80,13 @@ BUGS = [
             Edit(f"{GROUP}/mod.rs", "self.fate().is_some() || self.is_retiring()", "false"),
             Edit(
                 f"{GROUP}/retirement.rs",
-                "(self.meta.halted, self.recovery) = (None, None);",
-                "self.adopt_members(cx, members.clone());",
+                "} else {\n            self.retire(cx);",
+                "@ self.meta.halted = halted; self.adopt_members(cx, members.clone());",
+            ),
+            Edit(
+                f"{GROUP}/retirement.rs",
+                "if cx.is_held_by_majority(members)",
+                "let halted = self.meta.halted.clone();\n@",
             ),
         ],
         story("rollbacks", "a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history", "new history"),

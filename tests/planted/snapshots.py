@@ -77,6 +77,7 @@ BUGS = [
             "tests/test_backups.py",
             "test_a_second_attempt_with_the_same_metadata_does_not_finish_the_first",
             "DID NOT RAISE",
+            native=True,
         ),
     ),
     Bug(

@@ -15,4 +15,4 @@ Halting the shard first would lose no push at all, but workers would get errors 
 **Cost.** A forced run takes about 0.3 s longer. If it is interrupted in that time, the shard waits for another `recover`. The roll call has changed on the wire.
 
 **Attacked.** In 160 simulated runs, a forced order for a shard or the catalog was broken off after two to five requests, in both durabilities, with crashes and power cuts. One plain `recover` always sufficed, and lost nothing.
-A voter that is given up for a failed read does not retire: see [331](331-unreadable-beside-an-unknown-recover.md).
+A voter that is given up for a failed read did not retire: see [360](360-every-recover-retires-first.md).

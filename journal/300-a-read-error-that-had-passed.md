@@ -15,6 +15,6 @@ A failed read of the log's entries takes the same path, and has no test of its o
 
 **Cost.** While an error lasts, each such replica costs one read and a line in the node's log every 2 s, and the outlines of its entries stay in memory.
 
-**Attacked.** A replica that came back knew nothing of a `recover` in the meantime. That is [mended](330-an-unreadable-replica-missed-the-map.md) where the map has it, and [open](331-unreadable-beside-an-unknown-recover.md) where not.
+**Attacked.** A replica that came back knew nothing of a `recover` in the meantime. That is [mended](330-an-unreadable-replica-missed-the-map.md) where the map has it, and [later](360-every-recover-retires-first.md) also where not.
 Another reader had the read work again beside a successor, which lost a shard ([350](350-a-stranded-copy-hid-a-sound-replica.md)), and for a checkpoint with tables of its own ([351](351-the-tables-of-a-checkpoint-that-was-read-late.md)).
 The changed case `head` is as strict: its checks are the same, its fault is harder, and the old fault has tests of its own.

@@ -11,6 +11,6 @@ A copy that has a source is left alone, or a disk that fails now and then could 
 
 **Test.** `test_a_copy_that_has_lost_its_source_hides_nothing_that_the_disk_reads_again`. The planted bug `invitation-erases-the-log` is refitted.
 
-**Cost.** A copy whose sources were only silent for a while starts over then. If no map has the new history yet, the replica that returns is as ignorant of it as after a restart ([331](331-unreadable-beside-an-unknown-recover.md)).
+**Cost.** A copy whose sources were only silent for a while starts over then. If it missed the roll call and no map has the new history yet, the replica that returns is as ignorant of it as after a restart ([360](360-every-recover-retires-first.md)).
 
 **Attacked.** Copies yielded while their source was only cut off, at random moments and with restarts between. Nothing broke. The story `copies_that_yield_while_their_source_is_silent_begin_again` keeps one such run.

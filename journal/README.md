@@ -231,9 +231,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
 - [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
 - [330: Unreadable replicas came back in a history that the map had replaced](330-an-unreadable-replica-missed-the-map.md)
-- [331: Open: unreadable replicas can come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)
+- [331: Unreadable replicas could come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)
 - [350: A copy that had lost its source hid a replica that could be read again](350-a-stranded-copy-hid-a-sound-replica.md)
 - [351: `recover` dropped the table of a checkpoint that was read at the second attempt](351-the-tables-of-a-checkpoint-that-was-read-late.md)
 - [352: A leader forgot the pushes that it declined before it counted its first second](352-pushes-declined-before-the-first-second.md)
 - [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
 - [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
+- [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)

@@ -75,7 +75,7 @@ BUGS = [
     Bug(
         "forced-order-stops-nobody",
         "A forced history begins while the old one still saves pushes, and undoes them once it is heard of.",
-        [Edit(f"{REPLICA}/node/roll_call.rs", "self.ending.is_some() && may_save", "@ && false")],
+        [Edit(f"{REPLICA}/node/roll_call.rs", "self.is_forced && may_save", "@ && false")],
         PythonTest(
             PLANS,
             "test_pushes_outlive_a_forced_recover_whose_node_falls_silent_as_it_begins",
@@ -85,7 +85,7 @@ BUGS = [
     Bug(
         "late-order-stops-the-group",
         "A forced order that has waited in a socket stops a shard, though its command has long ended.",
-        [Edit(f"{REPLICA}/node/roll_call.rs", "|_| self.is_answered", "@ || true")],
+        [Edit(f"{REPLICA}/node/roll_call.rs", "self.is_ending && self.is_answered", "@ || true")],
         story("orders", "a_forced_order_that_nobody_repeats_changes_nothing", "nobody stands behind"),
     ),
     Bug(

@@ -42,7 +42,19 @@ BUGS = [
         "reopened-without-the-map",
         "Replicas that were unreadable during a `recover` serve the old history again.",
         [Edit(f"{GROUP}/load.rs", "replica.hear_members(cx, listed, Holder::Catalog);", "let _ = listed;")],
-        story("unreadable", "unreadable_replicas_that_the_map_has_replaced_save_nothing", "saves pushes"),
+        story(
+            "unreadable", "unreadable_replicas_that_missed_the_roll_call_learn_from_the_map", "saves pushes"
+        ),
+    ),
+    Bug(
+        "unreadable-does-not-retire",
+        "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
+        [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],
+        story(
+            "unreadable",
+            "unreadable_replicas_stay_retired_over_a_restart_until_the_new_history_returns",
+            "a replaced history",
+        ),
     ),
     Bug(
         "retires-without-its-log",

@@ -150,7 +150,7 @@ pub enum Note {
         nonce: u64,
         /// Names the order, if that is forced.
         forced: Option<ReplicaId>,
-        /// A replica of one of these histories retires.
+        /// A replica of one of these histories retires, unless it serves and the order is not forced.
         ending: Vec<HistoryId>,
     },
     /// Answers `RollCall`.

@@ -9,14 +9,16 @@
 //! - the map shows a majority that goes on without it, or
 //! - the disk has given wrong bytes and never an error, and the record has held the node's log up to its bound. The
 //!   entries cannot be replayed then, and would fill the disk for all other shards.
+//!
+//! Before `recover` replaces its history, the record is marked, so that the replica can come back only to [retire](super::retirement).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Membership, ShardId};
+use embedps_protocol::{HistoryId, Membership, ShardId};
 
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
-use crate::disk::{LogOp, Meta, Record, Ticket};
+use crate::disk::{LogOp, Meta, Origin, Record, Ticket};
 
 #[derive(Default)]
 pub(crate) struct GivenUp {
@@ -24,6 +26,8 @@ pub(crate) struct GivenUp {
     records: BTreeMap<ShardId, (Meta, u64)>,
     /// The shards of which the disk has failed a read.
     unreadable: BTreeSet<ShardId>,
+    /// The write that has marked a record as retiring. It counts even if the replica has come back since.
+    retirements: BTreeMap<ShardId, Ticket>,
 }
 
 impl GivenUp {
@@ -50,11 +54,36 @@ impl GivenUp {
         self.records.contains_key(&shard)
     }
 
+    /// Whether the shard's record could come back and help to save a push. If histories are `ending`, only they count.
+    pub(crate) fn may_save(&self, cx: &Context, shard: ShardId, ending: &[HistoryId]) -> bool {
+        self.active(shard).is_some_and(|meta| ending.is_empty() || ending.contains(&meta.members.history.id))
+            || self.retirements.get(&shard).is_some_and(|write| !cx.is_synced(*write))
+    }
+
+    /// The shard's record, if it would come back with its rows and enter its group.
+    fn active(&self, shard: ShardId) -> Option<&Meta> {
+        let (meta, _) = self.records.get(&shard)?;
+        let has_rows = matches!(meta.origin, Origin::Draft(_) | Origin::Checkpoint(_));
+        (has_rows && meta.halted.is_none()).then_some(meta)
+    }
+
     /// The shard's record is being cleared. Returns whether that is one of these.
     fn forget(&mut self, shard: ShardId) -> bool {
         self.unreadable.remove(&shard);
         self.records.remove(&shard).is_some()
     }
+}
+
+/// An order is about to replace these histories. The record's entries stay.
+pub(crate) fn retire_record(cx: &mut Context, shard: ShardId, ending: &[HistoryId]) {
+    let Some(meta) = cx.given_up.active(shard).filter(|it| ending.contains(&it.members.history.id)) else {
+        return;
+    };
+    let meta = Meta { origin: Origin::Retiring(meta.origin.position()), ..meta.clone() };
+    cx.cover("replica retires while it is given up");
+    let write = cx.write(Record::Meta(shard, meta.clone()));
+    cx.given_up.retirements.insert(shard, write);
+    cx.given_up.records.entry(shard).and_modify(|(kept, _)| *kept = meta);
 }
 
 /// At each tick.
@@ -106,6 +135,9 @@ impl Replica {
             let offset = if self.journal.is_open() { cx.log_offset - self.pinned_log_bytes(cx) } else { 0 };
             // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
             cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
+            if self.is_retiring() && !self.is_meta_synced(cx) {
+                cx.given_up.retirements.insert(self.shard, self.journal.last_meta_write());
+            }
         }
         if cx.given_up.unreadable.contains(&self.shard) {
             cx.rereads.schedule(cx.now, self.shard, self.last_read, self.journal.last_write());

@@ -53,7 +53,7 @@ use embedps_protocol::{
 };
 
 pub(crate) use self::founding::{FIRST_POSITION, Takeover};
-pub(crate) use self::given_up::{GivenUp, clear_useless_records};
+pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
 use self::leader::Leader;
 use self::load::Load;
 pub(crate) use self::load::{Flaw, describe_checkpoint};

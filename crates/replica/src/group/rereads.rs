@@ -1,7 +1,7 @@
 //! A read for which the disk gave an error is tried again, until it works or the replica has been replaced.
 //!
 //! Only that one read is repeated, so a bad sector costs little, and `recover` never finds such a replica loading. Once
-//! it works, the replica is opened as at a start. Nothing has touched its record since it was [given up](super::given_up).
+//! it works, the replica is opened as at a start. Its entries are as they were when it was [given up](super::given_up).
 //!
 //! A successor's copy goes on, unless it has lost its sources. It would then hide what may be all that is left from `recover`.
 

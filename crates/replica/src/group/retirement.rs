@@ -34,7 +34,7 @@ impl Replica {
         }
     }
 
-    /// A forced order is about to replace these histories. A replica that has halted saves nothing as it is.
+    /// An order is about to replace these histories. A replica that has halted saves nothing as it is.
     pub(crate) fn retire_from(&mut self, cx: &mut Context, ending: &[HistoryId]) {
         let is_active = self.fate().is_none() && self.takeover.is_none() && self.meta.halted.is_none();
         if is_active && ending.contains(&self.history().id) {

@@ -12,7 +12,7 @@ use embedps_protocol::{
 use super::Node;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
-use crate::group::{Flaw, Replica, Takeover, describe_checkpoint};
+use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, retire_record};
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
@@ -60,7 +60,11 @@ impl Node {
             Verdict::Pending => return Err(Decline::Behind),
             Verdict::Refuse(why) => {
                 self.cx.cover("recover refused by the group");
-                return refuse(&format!("{why}. {}", if order.force { UNHEARD } else { UNSEEN }));
+                return refuse(&format!("{why}. {UNSEEN}"));
+            }
+            Verdict::Unstopped(nodes) => {
+                self.cx.cover("recover refused by the group");
+                return refuse(&format!("{} cannot have it stopped on {nodes}. {UNHEARD}", self.cx.address));
             }
             Verdict::GoAhead => {}
         }
@@ -157,9 +161,15 @@ impl Node {
         let holds_out = own.is_some() && own < forced;
         if forced.is_some() && !holds_out {
             self.roll_calls.remove(&shard);
-            self.with(shard, |replica, cx| replica.retire_from(cx, ending));
         }
-        let may_save = holds_out || self.replicas.get(&shard).is_some_and(|it| it.may_save(&self.cx));
+        let objects = forced.is_none() && self.holding(shard) == Holding::Serving;
+        if !holds_out && !objects && !ending.is_empty() {
+            self.with(shard, |replica, cx| replica.retire_from(cx, ending));
+            retire_record(&mut self.cx, shard, ending);
+        }
+        let may_save = holds_out
+            || self.cx.given_up.may_save(&self.cx, shard, ending)
+            || self.replicas.get(&shard).is_some_and(|it| it.may_save(&self.cx));
         self.cx.send(to, Note::Present { shard, nonce, holding: self.holding(shard), may_save });
     }
 

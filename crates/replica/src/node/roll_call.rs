@@ -4,8 +4,9 @@
 //! every member of the group, and the order is refused if one still serves, or if a node that the order gives up
 //! holds a part of the group. Only silence towards both the operator and this node passes for death.
 //!
-//! A forced order meets no such objection, and has the voters retire instead. If they went on, and this node fell silent
-//! with its new history on the disk, its return would undo all that they had saved meanwhile.
+//! If nobody objects, those that could still save a push retire, even a replica that its disk does not read just now. If they
+//! went on, and this node fell silent with its new history on the disk, its return would undo all that they had saved meanwhile.
+//! A forced order meets no objection, and begins with that second round.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +17,7 @@ use crate::context::Context;
 
 /// A silent node is called this often. Counting calls, not time, keeps a pause of this node from passing for silence.
 const CALLS: u32 = 20;
-/// A forced order is refused after so many, if a voter answers and does not retire, or a majority are silent.
+/// An order is refused after so many if a majority have not retired. So is a forced one, if any voter answers and has not.
 const MAX_CALLS: u32 = 10 * CALLS;
 const CALL_TICKS: u32 = 4;
 
@@ -26,9 +27,14 @@ pub(super) struct RollCall {
     order: ReplicaId,
     nonce: u64,
     given_up: Vec<Address>,
-    /// If the order is forced, the histories that it replaces.
-    ending: Option<Vec<HistoryId>>,
+    is_forced: bool,
+    /// The histories that the order replaces.
+    ending: Vec<HistoryId>,
+    /// Whether this is the round in which they retire.
+    is_ending: bool,
     unheard: BTreeSet<Address>,
+    /// Those that have no objection, and are called again to retire.
+    active: BTreeSet<Address>,
     /// Only an order that is repeated after an answer has anybody retire. It may have waited in a socket for hours.
     is_answered: bool,
     calls: u32,
@@ -41,6 +47,8 @@ pub(super) struct RollCall {
 pub(super) enum Verdict {
     Pending,
     Refuse(String),
+    /// Names the nodes that have not retired.
+    Unstopped(String),
     GoAhead,
 }
 
@@ -54,7 +62,10 @@ impl RollCall {
             unheard: members.chain(order.given_up.iter().cloned()).filter(is_called).collect(),
             nonce: cx.nonce(),
             given_up: order.given_up.clone(),
-            ending: order.force.then(|| order.history.replaced.clone()),
+            is_forced: order.force,
+            ending: order.history.replaced.clone(),
+            is_ending: order.force,
+            active: BTreeSet::new(),
             is_answered: false,
             calls: 0,
             silent_calls: 0,
@@ -69,7 +80,7 @@ impl RollCall {
 
     /// Its order, if that is forced.
     pub(super) fn forced(&self) -> Option<ReplicaId> {
-        self.ending.is_some().then_some(self.order)
+        self.is_forced.then_some(self.order)
     }
 
     /// Whether its order is still being repeated, so that its answers are recent enough to act on.
@@ -83,16 +94,18 @@ impl RollCall {
         }
         self.is_answered = true;
         match holding {
-            _ if self.ending.is_some() && may_save => {
+            _ if self.is_forced && may_save => {
                 self.silent_calls = 0;
                 return;
             }
-            _ if self.ending.is_some() => {}
+            _ if self.is_forced => {}
             Holding::Serving => self.objection = Some(format!("it still serves, on {node}")),
             Holding::Remains if self.given_up.contains(node) => {
                 self.objection
                     .get_or_insert(format!("{node} would be given up, but is running and holds it"));
             }
+            _ if may_save && self.is_ending => return,
+            _ if may_save => _ = self.active.insert(node.clone()),
             Holding::Remains | Holding::Nothing => {}
         }
         self.unheard.remove(node);
@@ -103,18 +116,23 @@ impl RollCall {
             return Verdict::Refuse(why.clone());
         }
         let is_due = self.last_call.is_none_or(|at| cx.now - at >= cx.limits.tick * CALL_TICKS);
-        let could_go_on = self.ending.is_some() && self.unheard.len() >= cx.majority();
+        let could_go_on = self.is_ending && self.unheard.len() >= cx.majority();
         if self.unheard.is_empty() || (is_due && self.silent_calls >= CALLS && !could_go_on) {
-            return Verdict::GoAhead;
+            if self.active.is_empty() {
+                return Verdict::GoAhead;
+            }
+            (self.unheard, self.is_ending) = (std::mem::take(&mut self.active), true);
+            (self.calls, self.silent_calls, self.last_call) = (0, 0, None);
+            return self.poll(cx);
         }
         if is_due && self.calls == MAX_CALLS {
             let nodes: Vec<_> = self.unheard.iter().map(Address::to_string).collect();
-            return Verdict::Refuse(format!("{} cannot have it stopped on {}", cx.address, nodes.join(", ")));
+            return Verdict::Unstopped(nodes.join(", "));
         }
         if is_due {
             (self.calls, self.silent_calls) = (self.calls + 1, self.silent_calls + 1);
             self.last_call = Some(cx.now);
-            let ending = self.ending.clone().filter(|_| self.is_answered).unwrap_or_default();
+            let ending = if self.is_ending && self.is_answered { self.ending.clone() } else { Vec::new() };
             let call = Note::RollCall { shard: self.shard, nonce: self.nonce, forced: self.forced(), ending };
             self.unheard.iter().for_each(|node| cx.send(node, call.clone()));
         }

@@ -2,7 +2,7 @@
 
 use embedps_admin::{Force, RecoveryPlan};
 use embedps_protocol::{Op, Phase};
-use embedps_sim::{Host, Plan, World, ms};
+use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
 use crate::rollbacks::hide_from_workers;
 use crate::{SHARD, cast, tell};
@@ -51,12 +51,20 @@ fn is_recorded(world: &World) -> bool {
     !world.map().unwrap().placement(SHARD).unwrap().members.history.replaced.is_empty()
 }
 
-#[test]
-fn unreadable_replicas_that_the_map_has_replaced_save_nothing() {
+fn has_begun(world: &World, node: usize) -> bool {
+    world.replica(node, SHARD).unwrap().members.voters.len() == 1
+}
+
+fn come_back_after_the_map(miss_the_roll_call: bool) {
     tell(slow_copies, |world| {
         let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
         // They keep the map that they have.
         let hidden = hide_from_workers(world, &[0, 1, 2]);
+        if miss_the_roll_call {
+            let cut = world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
+            give_until(world, a, &order, |world| has_begun(world, a));
+            world.mend(cut);
+        }
         give_until(world, a, &order, is_recorded);
         world.run_for(ms(100));
         assert!(followers.iter().all(|it| world.replica(*it, SHARD).is_none_or(|it| !it.whole)));
@@ -73,18 +81,66 @@ fn unreadable_replicas_that_the_map_has_replaced_save_nothing() {
     });
 }
 
-/// Open bug: Unreadable replicas can come back beside a `recover` that nobody has heard of.
 #[test]
-#[should_panic = "a replaced history saves pushes"]
+fn unreadable_replicas_that_the_map_has_replaced_save_nothing() {
+    come_back_after_the_map(false);
+}
+
+#[test]
+fn unreadable_replicas_that_missed_the_roll_call_learn_from_the_map() {
+    come_back_after_the_map(true);
+}
+
+#[test]
 fn unreadable_replicas_save_nothing_beside_a_new_history_that_nobody_has_heard_of() {
     tell(slow_copies, |world| {
         let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
-        give_until(world, a, &order, |world| world.replica(a, SHARD).unwrap().members.voters.len() == 1);
+        give_until(world, a, &order, |world| has_begun(world, a));
         world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
         assert!(world.run_until(ms(5000), |world| world.replica(a, SHARD).unwrap().phase == Phase::Leading));
         world.crash(a);
         followers.into_iter().for_each(|node| world.set_unreadable(node, None));
         assert_nothing_is_saved_without(world, a);
+        // The crash came before the new replica's record was synced. So only checkpoints are left, which lack nothing.
+        world.run_for(ms(5000));
+        let reports = [0, 1, 2].map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
+        let plan = RecoveryPlan::draw(&world.map().unwrap(), &[reports.into()]);
+        for restart in &plan.restarts {
+            let node = (0..3).find(|it| world.report(*it).unwrap().address == restart.node).unwrap();
+            world.give_order(node, restart);
+        }
+    });
+}
+
+#[test]
+fn unreadable_replicas_stay_retired_over_a_restart_until_the_new_history_returns() {
+    tell(slow_copies, |world| {
+        let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
+        give_until(world, a, &order, |world| has_begun(world, a));
+        world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
+        followers.into_iter().for_each(|node| world.crash(node));
+        world.run_for(ms(2000));
+        world.crash(a);
+        for node in followers {
+            world.set_unreadable(node, None);
+            world.start(node);
+        }
+        assert_nothing_is_saved_without(world, a);
+    });
+}
+
+#[test]
+fn no_history_begins_until_unreadable_replicas_have_synced_that_they_retire() {
+    tell(slow_copies, |world| {
+        let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
+        followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Full));
+        for _ in 0..100 {
+            world.ask(a, order.clone());
+            assert!(!world.run_until(ms(100), |world| has_begun(world, a)), "it begins too early");
+        }
+        // A minority can save nothing.
+        world.set_disk(followers[0], DiskHealth::Sound);
+        give_until(world, a, &order, |world| has_begun(world, a));
     });
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::disk::{DiskEvent, LogOp, Record};
+use embedps_protocol::disk::{DiskEvent, LogOp, Origin, Record};
 use embedps_protocol::{Entry, ShardId};
 
 use super::format::{Contents, Location, MAX_PACKED_BYTES};
@@ -169,12 +169,15 @@ impl Queue<'_> {
     }
 
     /// The shards that wait to be discarded, and for no earlier write. That would bring a part of them back.
+    ///
+    /// A record that only says that the replica retires does no harm: whatever it brings back neither votes nor serves.
     fn discards(&self) -> BTreeSet<ShardId> {
         let (mut written, mut discards) = (BTreeSet::<&ShardId>::new(), BTreeSet::new());
         for op in &self.waiting {
             match op {
                 LogOp::Write { records, .. } => {
                     written.extend(records.iter().filter_map(|record| match record {
+                        Record::Meta(_, meta) if matches!(meta.origin, Origin::Retiring(_)) => None,
                         Record::Meta(shard, _) | Record::Entry(shard, _) => Some(shard),
                         Record::Map(_) | Record::Clear(_) => None,
                     }))

@@ -133,12 +133,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 
 ## Bugs mended after 0.2.0
 
-- [170: A leader that gets nothing done gives way](170-a-leader-with-a-full-log.md)
-- [171: A leader with a hung disk stayed while a follower recovered](171-a-hung-leader-and-a-recovering-follower.md)
-- [172: A new leader whose entries did not get through stayed](172-a-leader-that-never-takes-office.md)
-- [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
-- [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
-- [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
 - [120: `recover` started a shard empty after it had promised to lose nothing](120-an-order-names-its-source.md)
 - [121: `recover` preferred any replica, however old, to the newest checkpoint](121-an-old-replica-beat-a-new-checkpoint.md)
 - [122: `recover` of a catalog that was rolled back ignored the newest map](122-the-newest-map-was-ignored.md)
@@ -149,22 +143,27 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [127: `recover` waited out its timeout if the chosen node rebooted](127-recover-waited-for-a-rebooted-node.md)
 - [128: `recover --force all` exited with 0 though it had left shards alone](128-recover-succeeded-with-shards-left-alone.md)
 - [129: A checkpoint did not name its cluster](129-a-checkpoint-of-another-cluster.md)
+- [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
+- [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)
+- [142: `recover` had the other replicas deleted before it had a second](142-deleted-on-one-disks-word.md)
 - [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
+- [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
+- [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
+- [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
+- [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
+- [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)
+- [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
+- [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
+- [158: What justifies each deletion](158-what-justifies-each-deletion.md)
 - [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
-- [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
-- [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
-- [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
-- [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
-- [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
-- [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
-- [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
-- [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
-- [198: One dead writer made every snapshot useless for a new cluster](198-unknown-positions.md)
-- [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
-- [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
-- [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
-- [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
-- [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)
+- [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
+- [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
+- [170: A leader that gets nothing done gives way](170-a-leader-with-a-full-log.md)
+- [171: A leader with a hung disk stayed while a follower recovered](171-a-hung-leader-and-a-recovering-follower.md)
+- [172: A new leader whose entries did not get through stayed](172-a-leader-that-never-takes-office.md)
+- [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
+- [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
+- [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
 - [180: A flush hid another thread's failed push](180-a-flush-hid-another-threads-failure.md)
 - [181: Ctrl-C at the end of `close` swallowed its report](181-ctrl-c-in-close.md)
 - [182: A `multiprocessing` worker lost its last pushes](182-a-workers-last-pushes.md)
@@ -174,40 +173,36 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
 - [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
 - [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
-- [260: Tasks of one thread shared a batch number](260-tasks-shared-one-batch-number.md)
-- [261: A backward pass was taken for another thread's](261-a-pass-of-the-wrong-thread.md)
-- [262: A worker of a daemon thread seemed to be ending](262-a-worker-that-seemed-to-be-ending.md)
-- [263: A prefetch that could not deliver blocked its batch](263-a-prefetch-that-cannot-deliver.md)
-- [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
-- [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
-- [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
-- [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)
-- [142: `recover` had the other replicas deleted before it had a second](142-deleted-on-one-disks-word.md)
-- [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
-- [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
-- [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
-- [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
-- [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)
+- [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
+- [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
+- [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
+- [198: One dead writer made every snapshot useless for a new cluster](198-unknown-positions.md)
+- [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
+- [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
+- [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
+- [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
+- [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)
+- [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
+- [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
+- [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
+- [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
+- [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
+- [215: A client that was closed during the interpreter's last steps raised `ImportError`](215-closing-while-modules-are-torn-down.md)
+- [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
 - [240: The room for writers refused a restore](240-the-writers-room-refused-a-restore.md)
 - [241: One of several parts, killed while it renamed its files, kept the folder for good](241-a-killed-part-kept-its-folder.md)
 - [242: A second attempt with the same metadata finished the first](242-a-second-attempt-with-the-same-metadata.md)
 - [243: A snapshot in an `atexit` handler was not waited for](243-a-snapshot-on-the-way-out.md)
-- [215: A client that was closed during the interpreter's last steps raised `ImportError`](215-closing-while-modules-are-torn-down.md)
-- [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
-- [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
-- [158: What justifies each deletion](158-what-justifies-each-deletion.md)
-- [290: A new leader let rows expire whose pushes were waiting](290-a-new-leader-and-pushes-that-wait.md)
-- [291: A push of more IDs than a node can hold kept most of its rows for only 12 s](291-a-push-whose-ids-were-not-read.md)
-- [292: The kept log of an unreadable replica filled the disk for good](292-a-kept-log-filled-the-disk-for-good.md)
-- [293: An invitation erased a log that might have been sound](293-an-invitation-erased-an-unread-log.md)
-- [294: In memory mode, no replica was rebuilt without room for a checkpoint](294-no-rebuild-without-room-for-a-checkpoint.md)
-- [295: `recover` dropped a table that only another node's checkpoint knew](295-a-table-in-another-nodes-checkpoint.md)
-- [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
 - [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
 - [251: Shards that waited their turn for the reserve were kept electing](251-waiting-for-the-reserve.md)
 - [252: One client could make `status` say that a shard refuses pushes](252-a-client-made-status-unhealthy.md)
 - [253: A follower that caught up passed its log's limit](253-a-follower-passed-its-log-limit.md)
 - [254: A slow leader stayed while one follower was cut off from it](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)
+- [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)
+- [260: Tasks of one thread shared a batch number](260-tasks-shared-one-batch-number.md)
+- [261: A backward pass was taken for another thread's](261-a-pass-of-the-wrong-thread.md)
+- [262: A worker of a daemon thread seemed to be ending](262-a-worker-that-seemed-to-be-ending.md)
+- [263: A prefetch that could not deliver blocked its batch](263-a-prefetch-that-cannot-deliver.md)
 - [270: On Ray, the cluster was stopped before the driver's last pushes were saved](270-the-last-pushes-of-a-driver.md)
 - [271: A rank without modules brought other jobs' tables into a checkpoint](271-a-rank-without-modules.md)
 - [272: One new table stopped all pushes to a node that was over half full](272-counts-beside-the-rows.md)
@@ -217,24 +212,29 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
 - [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)
 - [284: Two forced runs of `recover` at once halted a sound shard](284-two-forced-runs-halted-a-shard.md)
-- [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
-- [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
-- [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
-- [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)
+- [290: A new leader let rows expire whose pushes were waiting](290-a-new-leader-and-pushes-that-wait.md)
+- [291: A push of more IDs than a node can hold kept most of its rows for only 12 s](291-a-push-whose-ids-were-not-read.md)
+- [292: The kept log of an unreadable replica filled the disk for good](292-a-kept-log-filled-the-disk-for-good.md)
+- [293: An invitation erased a log that might have been sound](293-an-invitation-erased-an-unread-log.md)
+- [294: In memory mode, no replica was rebuilt without room for a checkpoint](294-no-rebuild-without-room-for-a-checkpoint.md)
+- [295: `recover` dropped a table that only another node's checkpoint knew](295-a-table-in-another-nodes-checkpoint.md)
 - [300: `recover` lost pushes to a read error that had passed](300-a-read-error-that-had-passed.md)
 - [301: Two forced runs of `recover` halted a sound shard](301-two-forced-runs-halted-a-shard.md)
 - [302: A rebooted replica waited for a voter whose disk hung](302-a-hung-witness.md)
+- [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
+- [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
+- [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
 - [320: A ring of three followers wrote to the training cluster](320-a-ring-of-followers.md)
 - [321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](321-an-old-checkpoint-and-other-jobs.md)
 - [322: A suspended generator renumbered the block that had started it](322-a-generator-renumbered-a-block.md)
 - [323: Four cases that stay open](323-four-cases-that-stay-open.md)
-- [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
-- [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
 - [330: Unreadable replicas came back in a history that the map had replaced](330-an-unreadable-replica-missed-the-map.md)
 - [331: Unreadable replicas could come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)
+- [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
+- [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
 - [350: A copy that had lost its source hid a replica that could be read again](350-a-stranded-copy-hid-a-sound-replica.md)
 - [351: `recover` dropped the table of a checkpoint that was read at the second attempt](351-the-tables-of-a-checkpoint-that-was-read-late.md)
 - [352: A leader forgot the pushes that it declined before it counted its first second](352-pushes-declined-before-the-first-second.md)
 - [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
-- [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
 - [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)
+- [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)

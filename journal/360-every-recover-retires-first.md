@@ -18,3 +18,6 @@ The planted bug is `unreadable-does-not-retire`. The story of [330](330-an-unrea
 
 **What it does not cover.** A node that is silent throughout the roll call is taken for dead, as before, and learns of the new history only from a map or a replica.
 The second bug of [353](353-two-open-bugs-of-an-unread-log.md) stays open, and no fix was tried: the store has one place for a shard's log and one for its checkpoint, and the cure needs two.
+
+**Attacked.** A second reader broke orders off in each round, with a chosen node that lagged, and let the disks return at many moments around an order. No push was lost, and another `recover` always helped.
+A refusal could stop the shard ([375](375-a-refused-recover-had-stopped-the-shard.md)). The overtaking on a full disk was only read: a crash can leave a retiring record without entries, which neither votes nor serves.

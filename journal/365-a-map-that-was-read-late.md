@@ -10,3 +10,5 @@ Yet `status` and `recover` said that the nodes belonged to no cluster, until one
 **Test.** `test_recover_finds_the_cluster_in_a_checkpoint_that_is_read_late`.
 
 **Cost.** None.
+
+**Attacked.** Only by reading. The map passes the same checks as any other, and is taken only by a node that has none.

@@ -120,6 +120,10 @@ impl Node {
             return Verdict::Pending;
         }
         if !order.force && self.holding(shard) == Holding::Serving {
+            // The others may have retired since they vouched for it. Once the call has lapsed, it serves only if they have not.
+            if self.roll_calls.get(&shard).is_some_and(|it| it.is_ending() && it.is_recent(&self.cx)) {
+                return Verdict::Pending;
+            }
             return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
         }
         // Another order waits its turn. If each began afresh, no roll call would ever end.

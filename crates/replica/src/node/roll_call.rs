@@ -78,6 +78,10 @@ impl RollCall {
         self.order == order
     }
 
+    pub(super) fn is_ending(&self) -> bool {
+        self.is_ending
+    }
+
     /// Its order, if that is forced.
     pub(super) fn forced(&self) -> Option<ReplicaId> {
         self.is_forced.then_some(self.order)

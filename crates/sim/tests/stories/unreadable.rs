@@ -21,10 +21,14 @@ fn lose_sight_of_the_followers(world: &mut World) -> ([usize; 3], Op) {
     followers.into_iter().for_each(|node| world.start(node));
     world.run_for(ms(5000));
     world.expect_recover_of(SHARD);
-    let reports = nodes.map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
+    (nodes, order_in_spite_of_unreadable_replicas(world))
+}
+
+fn order_in_spite_of_unreadable_replicas(world: &World) -> Op {
+    let reports = [0, 1, 2].map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
     let map = world.map().unwrap();
     let plan = RecoveryPlan::draw_with(&map, &[reports.into()], &Force::Groups(Vec::new()));
-    (nodes, plan.restarts[0].op(77, map))
+    plan.restarts[0].op(77, map)
 }
 
 fn give_until(world: &mut World, node: usize, order: &Op, is_over: impl Fn(&World) -> bool) {
@@ -53,6 +57,19 @@ fn is_recorded(world: &World) -> bool {
 
 fn has_begun(world: &World, node: usize) -> bool {
     world.replica(node, SHARD).unwrap().members.voters.len() == 1
+}
+
+fn draw_plan(world: &World) -> RecoveryPlan {
+    let reports = [0, 1, 2].map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
+    RecoveryPlan::draw(&world.map().unwrap(), &[reports.into()])
+}
+
+/// That must lose no saved push.
+fn carry_out(world: &mut World, plan: &RecoveryPlan) {
+    for restart in &plan.restarts {
+        let node = (0..3).find(|it| world.report(*it).unwrap().address == restart.node).unwrap();
+        world.give_order(node, restart);
+    }
 }
 
 fn come_back_after_the_map(miss_the_roll_call: bool) {
@@ -103,12 +120,8 @@ fn unreadable_replicas_save_nothing_beside_a_new_history_that_nobody_has_heard_o
         assert_nothing_is_saved_without(world, a);
         // The crash came before the new replica's record was synced. So only checkpoints are left, which lack nothing.
         world.run_for(ms(5000));
-        let reports = [0, 1, 2].map(|node| world.report(node).unwrap()).map(|it| (it.address.clone(), it));
-        let plan = RecoveryPlan::draw(&world.map().unwrap(), &[reports.into()]);
-        for restart in &plan.restarts {
-            let node = (0..3).find(|it| world.report(*it).unwrap().address == restart.node).unwrap();
-            world.give_order(node, restart);
-        }
+        let plan = draw_plan(world);
+        carry_out(world, &plan);
     });
 }
 
@@ -162,4 +175,85 @@ fn copies_that_yield_while_their_source_is_silent_begin_again() {
         assert_eq!(world.service(SHARD, since).pushes_saved, 0, "a replaced history saves pushes");
         world.mend_all();
     });
+}
+
+/// The chosen node lags, so the followers have pushes that it lacks. The command ends after `repeats`, and its second round has `reached` so many.
+fn break_off_an_order(repeats: usize, reached: usize, reboot: bool) {
+    tell(slow_copies, |world| {
+        let [b, a, c] = cast(world);
+        let behind = world.isolate(&[a]);
+        world.run_for(ms(500));
+        for node in [b, c] {
+            world.crash(node);
+            world.set_unreadable(node, Some(SHARD));
+        }
+        world.mend(behind);
+        [b, c].into_iter().for_each(|node| world.start(node));
+        world.run_for(ms(5000));
+        let order = order_in_spite_of_unreadable_replicas(world);
+        for repeat in 0..repeats {
+            if repeat == 1 && reached == 1 {
+                world.cut(&[Host::Node(a)], &[Host::Node(c)], true, None);
+            }
+            world.ask(a, order.clone());
+            world.run_for(ms(50));
+        }
+        assert!(!has_begun(world, a));
+        assert_eq!(world.coverage().contains_key("replica retires while it is given up"), repeats > 1);
+        world.mend_all();
+        for node in [b, c] {
+            if reboot {
+                world.crash(node);
+            }
+            world.set_unreadable(node, None);
+            world.start(node);
+        }
+        world.run_for(ms(15_000));
+        let plan = draw_plan(world);
+        assert_eq!(plan.restarts.len(), usize::from(repeats > 1 && reached == 2));
+        carry_out(world, &plan);
+    });
+}
+
+#[test]
+fn an_order_that_ends_in_its_first_round_stops_nobody() {
+    break_off_an_order(1, 2, false);
+}
+
+#[test]
+fn a_shard_heals_by_itself_if_a_broken_off_order_has_retired_a_minority() {
+    [false, true].into_iter().for_each(|reboot| break_off_an_order(2, 1, reboot));
+}
+
+#[test]
+fn a_second_recover_loses_nothing_after_a_broken_off_order_has_retired_a_majority() {
+    [false, true].into_iter().for_each(|reboot| break_off_an_order(2, 2, reboot));
+}
+
+/// The followers come back at about the time of the order. They may vouch for its node's rows, and then retire.
+#[test]
+fn an_order_that_races_a_return_is_carried_out_or_leaves_the_shard_serving() {
+    for head_start in [0, 40, 80, 120, 400].map(ms) {
+        tell(slow_copies, |world| {
+            let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
+            for (x, y) in [(0, 1), (0, 2), (1, 2)] {
+                world.delay(x, y, ms(60));
+            }
+            for node in followers {
+                world.crash(node);
+                world.set_unreadable(node, None);
+                world.start(node);
+            }
+            world.run_for(head_start);
+            let answer = (0..300).find_map(|_| {
+                let answer = world.ask(a, order.clone()).and_then(Result::ok);
+                world.run_for(ms(100));
+                answer
+            });
+            world.mend_all();
+            world.run_for(ms(12_000));
+            assert!(answer.is_some(), "the order gets no answer");
+            assert!(draw_plan(world).restarts.is_empty(), "the order has stopped the shard: {answer:?}");
+        });
+    }
 }

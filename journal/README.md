@@ -238,4 +238,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
 - [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)
 - [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
+- [370: The checks of the first fixes, and what the fixes cost](370-checks-and-costs.md)
+- [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
+- [372: Open: a regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
 - [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)

@@ -23,6 +23,11 @@ BUGS = [
     ("Nodes never replace a connection among themselves that carries nothing", [12], ["stuck-nodes"]),
     ("Pushes of new rows take every replica past `--memory-limit`", [15, 20], ["growth", "growth-int8"]),
     ("The lag does not count what the destination has lost", [37], ["follow-lag"]),
+    (
+        "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",
+        [2, 5, 8, 25],
+        ["second-fault-five"],
+    ),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

@@ -387,7 +387,7 @@ impl Replica {
         let own = order(self.meta.id, &cx.address);
         let before = members.iter().filter(|voter| order(voter.id, &voter.node) < own).count();
         let is_poor = voters.is_slow(self.meta.id) || self.is_poor_candidate(cx);
-        (before + if is_poor { members.len() - 1 } else { 0 }) as u32
+        (before + if is_poor { members.len().saturating_sub(1) } else { 0 }) as u32
     }
 
     /// The replica that should lead need not wait for a timeout. If there is a leader, its trial vote just fails.

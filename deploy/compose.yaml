@@ -15,6 +15,8 @@ x-node: &node
   restart: unless-stopped
   # Time to hand over the shards that it leads, and with memory durability to write its rows out.
   stop_grace_period: 15m
+  # The three share one machine. Without a limit each would count on 80% of all its memory.
+  mem_limit: ${EMBEDPS_NODE_MEMORY:-2g}
   read_only: true
   cap_drop: [ALL]
 

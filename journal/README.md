@@ -242,3 +242,11 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
 - [372: Open: a regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
 - [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
+- [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
+- [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
+- [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)
+- [603: On Ray, one node that could not start kept a majority from starting](603-ray-one-node-kept-all-from-starting.md)
+- [604: On Ray, a spare whose node could not start kept its place](604-ray-a-spare-that-cannot-start.md)
+- [605: No alert fired for pods that were gone](605-no-alert-for-pods-that-are-gone.md)
+- [606: No alert fired for a node whose scrape job had another name](606-no-alert-under-another-job.md)
+- [607: The Compose file's three nodes each counted on 80% of their one machine](607-compose-nodes-share-a-machine.md)

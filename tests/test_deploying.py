@@ -52,6 +52,14 @@ def test_the_supplied_files_give_a_stop_the_time_to_save_its_rows() -> None:
     assert "TimeoutStopSec=15min" in (ROOT / "deploy/embedps.service").read_text().splitlines()
 
 
+def test_the_nodes_of_the_compose_file_share_their_machines_memory() -> None:
+    """A node takes 80% of its container's memory for its own, or of the machine's if that has no limit.
+    The three share one machine, so each needs a limit."""
+    for name, service in yaml.safe_load((ROOT / "deploy/compose.yaml").read_text())["services"].items():
+        limits = service.get("deploy", {}).get("resources", {}).get("limits", {})
+        assert "--memory-limit" in service["command"] or "mem_limit" in service or "memory" in limits, name
+
+
 def test_no_controller_stops_a_second_pod_while_one_is_down() -> None:
     objects = {found["kind"]: found["spec"] for found in yaml.safe_load_all(MANIFESTS[0].read_text())}
     assert objects["StatefulSet"]["updateStrategy"] == {"type": "OnDelete"}

@@ -10,6 +10,8 @@ from typing import Any
 from urllib.parse import urlencode
 
 import numpy as np
+import pytest
+import yaml
 
 from cluster import ROOT, Cluster, StartCluster, eventually
 from web import free_address, get, needs, open_http
@@ -27,6 +29,44 @@ def test_every_alert_has_a_story_and_a_place_in_the_runbook() -> None:
     for alert in re.findall(r"alert: (\w+)", RULES.read_text()):
         assert f'"{alert}"' in RULES.with_name("alerts_test.yml").read_text()
         assert f"`{alert}`" in (ROOT / "docs/monitoring.md").read_text()
+
+
+def assert_an_alert_fires(folder: Path, job: str, gone: str, up: str, minute: int) -> None:
+    """Of the pods a, b and c, those in `gone` end after five minutes. Their series `up` goes on as given."""
+    series = []
+    for pod in "abc":
+        for metric, before, later in [
+            ("up", 1, 1),
+            ("embedps_ready", 1, 1),
+            ("embedps_cluster_shards", 6, 6),
+            ("embedps_shards_led", 2, 3),
+            ("embedps_replicas_missing_a_voter", 0, 6),
+            ("embedps_replicas_without_majority", 0, 0),
+        ]:
+            rest = f"{later}x25" if pod not in gone else up if metric == "up" else "stale"
+            name = f'{metric}{{job="{job}", instance="{pod}"}}'
+            series.append({"series": name, "values": f"{before}x4 {rest}"})
+    firing = {
+        "expr": 'count(ALERTS{alertstate="firing"}) > bool 0',
+        "eval_time": f"{minute}m",
+        "exp_samples": [{"labels": "{}", "value": 1}],
+    }
+    story = {"interval": "1m", "input_series": series, "promql_expr_test": [firing]}
+    (folder / "story.yml").write_text(yaml.safe_dump({"rule_files": [str(RULES)], "tests": [story]}))
+    subprocess.run([needs("promtool"), "test", "rules", folder / "story.yml"], check=True)
+
+
+@pytest.mark.parametrize(
+    ("gone", "up"), [("c", "0x25"), ("c", "stale"), ("abc", "stale")], ids=["control", "one pod", "all pods"]
+)
+def test_an_alert_fires_for_pods_that_are_gone(tmp_path: Path, gone: str, up: str) -> None:
+    """A pod that is evicted and stays Pending is no target of Prometheus, so its `up` ends and is never 0."""
+    assert_an_alert_fires(tmp_path, "embedps", gone, up, minute=25)
+
+
+@pytest.mark.parametrize("job", ["embedps", "kubernetes-pods"], ids=["control", "kubernetes-pods"])
+def test_an_alert_fires_for_a_node_that_is_down_whatever_its_job_is_called(tmp_path: Path, job: str) -> None:
+    assert_an_alert_fires(tmp_path, job, "c", "0x25", minute=10)
 
 
 def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -61,6 +101,7 @@ def test_prometheus_has_data_for_every_panel_and_alert(start_cluster: StartClust
             try:
                 eventually(lambda: query("sum(up) == 3 and sum(embedps_rows) == 3000"), "three scraped nodes")
                 assert query("sum(embedps_pushed_rows_total) == 3000")
+                assert query("sum(embedps_replicas) == max(embedps_cluster_replicas)")
                 assert query("sum(embedps_push_seconds_count) >= 4")
                 for panel in json.loads(DASHBOARD.read_text())["panels"]:
                     for target in panel["targets"]:

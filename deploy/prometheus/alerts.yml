@@ -24,8 +24,11 @@ groups:
         annotations:
           summary: "Shards on {{ $labels.instance }} have lost acknowledged pushes and refuse everybody; see `embedps status`"
 
+      # A pod that is gone has no `up`, and a job may have any name, so a day's memory tells which jobs are clusters.
       - alert: EmbedpsNoNodeAnswers
-        expr: max by (job) (up{job=~"embedps.*"}) == 0
+        expr: |
+          max by (job) (up{job=~"embedps.*"}) == 0
+            or (count by (job) (last_over_time(embedps_ready[1d])) unless count by (job) (embedps_ready))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -40,7 +43,10 @@ groups:
 
       # A follower that is gone reports no lag.
       - alert: EmbedpsFollowerDown
-        expr: max by (job) (up{job=~"follow.*"}) == 0
+        expr: |
+          max by (job) (up{job=~"follow.*"}) == 0
+            or (count by (job) (last_over_time(embedps_follow_lag_seconds[1d]))
+              unless count by (job) (embedps_follow_lag_seconds))
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -61,11 +67,21 @@ groups:
           summary: "The disk of {{ $labels.instance }} is full or does not answer"
 
       - alert: EmbedpsNodeDown
-        expr: up{job=~"embedps.*"} == 0
+        expr: up{job=~"embedps.*"} == 0 or (up == 0 and on (job, instance) last_over_time(embedps_ready[1d]))
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+
+      # The others speak for a node that is no target any more, both before and after they have given it up.
+      - alert: EmbedpsReplicasMissing
+        expr: |
+          max by (job) (embedps_replicas_missing_a_voter) > 0
+            or max by (job) (embedps_cluster_replicas) > sum by (job) (embedps_replicas)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards of {{ $labels.job }} lack replicas; see `embedps status`"
 
       - alert: EmbedpsNodeNotReady
         expr: embedps_ready == 0

@@ -135,3 +135,25 @@ tests:
         exp_samples:
           - {labels: '{alertname="EmbedpsFollowerBehind", job="follow", table="stuck"}', value: 1}
           - {labels: '{alertname="EmbedpsFollowerDown", job="follow-gone"}', value: 1}
+
+  - name: pods are gone from jobs of any name
+    interval: 1m
+    input_series:
+      # The two that are left have given the third up, and miss no voter.
+      - {series: 'embedps_cluster_replicas{job="short", instance="a"}', values: 18x20}
+      - {series: 'embedps_replicas{job="short", instance="a", phase="following"}', values: 6x20}
+      - {series: 'embedps_replicas{job="short", instance="b", phase="following"}', values: 6x20}
+      - {series: 'embedps_replicas{job="short", instance="c", phase="following"}', values: 6x4 stale}
+      # This one has only got another address, and another program's pod is down.
+      - {series: 'embedps_ready{job="moved", instance="a"}', values: 1x4 stale}
+      - {series: 'embedps_ready{job="moved", instance="b"}', values: _x5 1x15}
+      - {series: 'up{job="moved", instance="z"}', values: 0x20}
+      - {series: 'embedps_ready{job="gone", instance="a"}', values: 1x4 stale}
+      - {series: 'embedps_follow_lag_seconds{job="copies", instance="f"}', values: 0x4 stale}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="EmbedpsReplicasMissing", job="short"}', value: 1}
+          - {labels: '{alertname="EmbedpsNoNodeAnswers", job="gone"}', value: 1}
+          - {labels: '{alertname="EmbedpsFollowerDown", job="copies"}', value: 1}

@@ -1,4 +1,5 @@
-# One job for each cluster, with a name that starts with "embedps". The targets are the nodes' --http addresses.
+# One job for each cluster. The targets are the nodes' --http addresses.
+# With a name that starts with "embedps", the alerts also know nodes that have not answered for over a day.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

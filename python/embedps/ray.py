@@ -1,18 +1,23 @@
 """Runs a cluster on an existing Ray cluster, one node to a machine. Needs the extra: `embedps[ray]`.
 
 On each machine an actor owns an ordinary `embedps serve` process. A thread in the caller's process starts
-again whatever dies, and puts a node on a spare machine when Ray loses one. Replication does the rest.
+again whatever dies, gives a node to every machine that holds data, and to a spare one when too few run.
+Replication does the rest.
+
+Another actor reserves the node's CPUs, so a node with data never waits for those that tasks have taken.
 """
 
 import atexit
 import json
 import logging
 import os
+import re
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -38,6 +43,10 @@ _START_TIMEOUT_S = 300.0
 _ZONE_LABEL = "ray.io/availability-zone"
 # So that a node finds the cluster even if some of those that it is told of are gone.
 _JOIN_NODES = 5
+# A node that has ended so often in so long a time cannot start. It is still tried, but is not counted on.
+_FAILING_ENDS, _FAILING_PERIOD_S = 3, 60.0
+# A node's folder is named after its IP address and port.
+_FOLDER_NAME = re.compile(r"([\d.]+|\[.+\])-\d+")
 
 _log = logging.getLogger(__name__)
 
@@ -51,9 +60,6 @@ class _Server:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
-
-    def is_placed(self) -> bool:
-        return True
 
     def keep_running(self, arguments: list[str], environment: dict[str, str]) -> int | None:
         """Returns the exit code of the node, if it had ended and has been started again."""
@@ -75,6 +81,13 @@ class _Server:
             self._process = None
 
 
+class _Reservation:
+    """An actor that only keeps tasks off a node's CPUs."""
+
+    def is_placed(self) -> bool:
+        return True
+
+
 class _Machine(NamedTuple):
     node_id: str
     zone: str
@@ -84,9 +97,14 @@ class _Machine(NamedTuple):
         return NodeAffinitySchedulingStrategy(self.node_id, soft=False)
 
 
-def _has_data(folder: str) -> bool:
-    """Runs on the machine that is asked about."""
-    return os.path.isdir(folder) and bool(os.listdir(folder))
+def _folders_in(data: str) -> dict[str, int]:
+    """The nodes' folders that are not empty, with their inodes. Runs on the machine that is asked about."""
+    folders = Path(data).iterdir() if os.path.isdir(data) else ()
+    return {
+        str(folder): folder.stat().st_ino
+        for folder in folders
+        if _FOLDER_NAME.fullmatch(folder.name) and folder.is_dir() and os.listdir(folder)
+    }
 
 
 class Cluster:
@@ -104,6 +122,10 @@ class Cluster:
             raise ValueError(f"cannot start {self._size} nodes on {found} machines that have {cpus} CPUs")
         # By address. It is replaced and never changed, so any thread may read it.
         self._servers: dict[str, tuple[_Machine, Any]] = {}
+        self._reservations: dict[str, Any] = {}
+        self._ends_s: dict[str, deque[float]] = {}
+        # By Ray's node ID: the call that lists the machine's folders, or None once it has been answered.
+        self._listings: dict[str, Any] = {}
         self._stopping = threading.Event()
         atexit.register(self._stop_at_exit)
         self._watcher = threading.Thread(target=self._watch, name="embedps-ray", daemon=True)
@@ -123,6 +145,7 @@ class Cluster:
         ray.wait([actor.stop.remote() for actor in actors], num_returns=len(actors), timeout=_STOP_TIMEOUT_S)
         for actor in actors:
             ray.kill(actor)
+        self._release(self._reservations)
 
     def _stop_at_exit(self) -> None:
         """The machines may go as soon as the driver has, so it waits until the rows are written."""
@@ -152,66 +175,125 @@ class Cluster:
     def _folder(self, address: str) -> str:
         return str(Path(self._data, address.replace(":", "-")))
 
-    def _find_data(self) -> dict[str, _Machine]:
-        """A machine that cannot be asked is an error, as it may be the one with the data."""
-        machines, ask = self._machines(), ray.remote(_has_data)
-        calls = [
-            ask.options(num_cpus=0, scheduling_strategy=machine.pinned()).remote(self._folder(address))
-            for address, machine in machines.items()
-        ]
+    def _list_folders(self, machine: _Machine) -> Any:
+        task = ray.remote(_folders_in).options(num_cpus=0, scheduling_strategy=machine.pinned())
+        return task.remote(self._data)
+
+    def _find_data(self) -> tuple[dict[str, _Machine], list[str]]:
+        """The machines that have their own folder, and the folders that are no such machine's own.
+
+        A machine that cannot be asked is an error, as it may be the one with the data.
+        """
+        machines = self._machines()
         try:
-            answers = ray.get(calls, timeout=_PLACEMENT_TIMEOUT_S)
+            answers = ray.get(list(map(self._list_folders, machines.values())), timeout=_PLACEMENT_TIMEOUT_S)
         except RayError as error:
             raise Error(f"cannot find out which machines hold data in {self._data}: {error}") from error
-        return dict(machine for machine, has_data in zip(machines.items(), answers, strict=True) if has_data)
+        self._listings = dict.fromkeys(machine.node_id for machine in machines.values())
+        seen = dict(zip(machines, answers, strict=True))
+        holders = {address: it for address, it in machines.items() if self._folder(address) in seen[address]}
+        # Machines may share a file system, and then see each other's folders.
+        owned = {(self._folder(address), seen[address][self._folder(address)]) for address in holders}
+        strays = {
+            folder: f"{folder} on {address.rpartition(':')[0]}"
+            for address, folders in seen.items()
+            for folder, inode in folders.items()
+            if (folder, inode) not in owned
+        }
+        return holders, sorted(strays.values())
+
+    def _returned(self, machines: dict[str, _Machine]) -> dict[str, _Machine]:
+        """Those that have come into Ray with their folder. One that is slow to say so holds up no other."""
+        self._listings = {
+            it.node_id: self._listings[it.node_id] if it.node_id in self._listings else self._list_folders(it)
+            for it in machines.values()
+        }
+        returned = {}
+        for address, machine in machines.items():
+            if (call := self._listings[machine.node_id]) and ray.wait([call], timeout=0)[0]:
+                try:
+                    if self._folder(address) in ray.get(call) and address not in self._servers:
+                        returned[address] = machine
+                    self._listings[machine.node_id] = None
+                except RayError as error:
+                    _log.warning("cannot find out whether %s holds data of embedps: %s", address, error)
+                    del self._listings[machine.node_id]
+        return returned
 
     def _place(self, machines: dict[str, _Machine]) -> None:
-        """Puts an actor on each. One that finds no room is given up, so that another machine can be tried."""
-        actors = {
-            address: ray.remote(_Server)
-            .options(num_cpus=self._cpus, max_restarts=-1, scheduling_strategy=machine.pinned())
-            .remote()
-            for address, machine in machines.items()
+        server = ray.remote(_Server)
+        self._servers = self._servers | {
+            address: (
+                it,
+                server.options(num_cpus=0, max_restarts=-1, scheduling_strategy=it.pinned()).remote(),
+            )
+            for address, it in machines.items()
         }
-        calls = {actor.is_placed.remote(): address for address, actor in actors.items()}
-        for call in ray.wait(list(calls), num_returns=len(calls), timeout=_PLACEMENT_TIMEOUT_S)[1]:
-            ray.kill(actors.pop(calls[call]))
-        self._servers = self._servers | {address: (machines[address], it) for address, it in actors.items()}
+
+    def _reserve(self, address: str, machine: _Machine) -> Any:
+        """The actor gets its CPUs as soon as they are free."""
+        options = {"num_cpus": min(self._cpus, machine.cpus), "scheduling_strategy": machine.pinned()}
+        self._reservations[address] = ray.remote(_Reservation).options(max_restarts=-1, **options).remote()
+        return self._reservations[address]
+
+    def _release(self, addresses: Iterable[str]) -> None:
+        for address in list(addresses):
+            ray.kill(self._reservations.pop(address))
+
+    def _ended(self, times: int) -> set[str]:
+        """The nodes that have lately ended so many times."""
+        since = time.monotonic() - _FAILING_PERIOD_S
+        return {address for address, ends in self._ends_s.items() if sum(at > since for at in ends) >= times}
 
     def _fill_up(self) -> None:
-        """Restores the number of actors, as far as spare machines have CPUs free."""
+        """Restores the number of nodes that run, as far as spare machines have CPUs free."""
         alive = {node["NodeID"] for node in ray.nodes() if node["Alive"]}
         kept = {address: server for address, server in self._servers.items() if server[0].node_id in alive}
         for address in self._servers.keys() - kept.keys():
             _log.warning("Ray has lost the machine of the embedps node %s", address)
-        self._servers = kept
-        if len(kept) < self._size:
+            self._ends_s.pop(address, None)
+        self._release(self._reservations.keys() - kept.keys())
+        self._servers, machines = kept, self._machines()
+        self._place(self._returned(machines))
+        # Or a fault that all machines share would in the end reserve CPUs on every one.
+        running = self._servers.keys() - self._ended(_FAILING_ENDS)
+        self._release(self._reservations.keys() - running)
+        for address in running - self._reservations.keys():
+            self._reserve(address, self._servers[address][0])
+        if len(running) < self._size:
             free = available_resources_per_node()
             spares = [
                 (address, machine)
-                for address, machine in self._machines().items()
-                if address not in kept and free.get(machine.node_id, {}).get("CPU", 0) >= self._cpus
+                for address, machine in machines.items()
+                if address not in self._servers and free.get(machine.node_id, {}).get("CPU", 0) >= self._cpus
             ]
-            self._place(dict(spares[: self._size - len(kept)]))
+            self._take(dict(spares[: self._size - len(running)]))
 
-    def _tend(self) -> list[str]:
-        """Keeps a node running in each actor. Names the nodes that had ended."""
+    def _take(self, spares: dict[str, _Machine]) -> None:
+        """One that has no room after all is given up, so that another machine can be tried."""
+        calls = {self._reserve(address, it).is_placed.remote(): address for address, it in spares.items()}
+        placed, crowded = ray.wait(list(calls), num_returns=len(calls), timeout=_PLACEMENT_TIMEOUT_S)
+        self._release(calls[call] for call in crowded)
+        taken = {calls[call] for call in placed}
+        self._place({address: machine for address, machine in spares.items() if address in taken})
+
+    def _tend(self, timeout_s: float = _CALL_TIMEOUT_S) -> None:
+        """Keeps a node running in each actor."""
         servers = self._servers
         join = ",".join(list(servers)[:_JOIN_NODES])
-        calls, ended = {}, []
+        calls = {}
         for address, (machine, actor) in servers.items():
             folder = self._folder(address)
             arguments = ["--listen", address, "--join", join, "--data", folder, "--zone", machine.zone]
             arguments += ["--threads", str(self._cpus), *self._arguments]
             calls[actor.keep_running.remote(arguments, self._environment)] = address
-        for call in ray.wait(list(calls), num_returns=len(calls), timeout=_CALL_TIMEOUT_S)[0]:
+        for call in ray.wait(list(calls), num_returns=len(calls), timeout=timeout_s)[0]:
             try:
                 if (code := ray.get(call)) is not None:
-                    ended.append(calls[call])
+                    self._ends_s.setdefault(calls[call], deque(maxlen=_FAILING_ENDS)).append(time.monotonic())
                     _log.warning("the embedps node %s ended with %d, and is started again", calls[call], code)
             except RayError as error:
                 _log.warning("the actor of the embedps node %s has failed: %s", calls[call], error)
-        return ended
 
     def _watch(self) -> None:
         while not self._stopping.wait(_WATCH_PERIOD_S) and ray.is_initialized():
@@ -222,19 +304,21 @@ class Cluster:
                 _log.warning("cannot watch the embedps nodes just now: %s", error)
 
     def _launch(self) -> None:
-        self._tend()
+        self._tend(_PLACEMENT_TIMEOUT_S)
         # A node that cannot start, for want of a secret or a port, should not take minutes to show.
         self._stopping.wait(_WATCH_PERIOD_S)
-        if ended := self._tend():
-            raise Error(
-                f"{', '.join(ended)} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set, and have the "
-                "nodes of an earlier driver finished stopping?"
-            )
+        self._tend()
 
     def _form(self, arguments: Sequence[str]) -> None:
-        holders = self._find_data()
+        holders, strays = self._find_data()
         # These start alone at first, so that a start that fails leaves no folder on any other machine.
         is_new = not (holders and self._resume(holders))
+        if is_new and strays:
+            raise Error(
+                f"{self._data} holds the data of nodes with other IP addresses or another port: "
+                f"{', '.join(strays)}. A node's address cannot change, so start them under those that they "
+                "had. For a new, empty cluster, give another `data`, or remove these folders"
+            )
         deadline = time.monotonic() + _PLACEMENT_TIMEOUT_S
         self._fill_up()
         while is_new and len(self._servers) < self._size:
@@ -243,6 +327,8 @@ class Cluster:
             self._stopping.wait(_WATCH_PERIOD_S)
             self._fill_up()
         self._launch()
+        if is_new and (ended := self._ended(1)):
+            raise Error(_did_not_start(ended))
         self._watcher.start()
         if is_new:
             done = _run("init", "--address", self.address, "--nodes", str(len(self._servers)), *arguments)
@@ -253,17 +339,18 @@ class Cluster:
 
     def _resume(self, holders: dict[str, _Machine]) -> bool:
         """Starts the nodes that have data. Returns false if all they have is left from before any `init`."""
-        self._place({address: machine for address, machine in holders.items() if machine.cpus >= self._cpus})
-        crowded = sorted(holders.keys() - self._servers.keys())
-        no_room = (
-            f"{', '.join(crowded)} hold data, but do not have {self._cpus} CPUs free. " if crowded else ""
-        )
+        self._place(holders)
         self._launch()
-        deadline, unused = time.monotonic() + _START_TIMEOUT_S, set[str]()
-        while unused != self._servers.keys():
-            for address in self._servers.keys() - unused:
+        deadline, unused, said = time.monotonic() + _START_TIMEOUT_S, set[str](), ""
+        while unused != holders.keys():
+            failing = self._ended(_FAILING_ENDS) - unused
+            if unused | failing == holders.keys():
+                raise Error(_did_not_start(failing))
+            # Where a node has ended, what answers may be that of another driver.
+            for address in holders.keys() - unused - self._ended(1):
                 done = _run("status", "--json", "--address", address)
-                if "belongs to no cluster" in done.stderr:
+                said = done.stderr
+                if "belongs to no cluster" in said:
                     unused.add(address)
                 elif done.returncode == 0:
                     status = json.loads(done.stdout)
@@ -271,20 +358,26 @@ class Cluster:
                     if all(2 * len(group["missing"]) < len(group["replicas"]) for group in groups):
                         return True
                     down = [node["address"] for node in status["nodes"] if not node["up"]]
-                    if self._servers.keys().isdisjoint(down):
+                    if (holders.keys() - failing).isdisjoint(down):
                         raise Error(
                             f"the machines that hold data in {self._data} are no majority for every shard. "
-                            f"{no_room}Bring {', '.join(down) or 'the other disks'} back into Ray; if "
-                            "that is impossible, start these with `embedps serve` and run `embedps recover`"
+                            f"Bring {', '.join(down) or 'the other disks'} back into Ray; if that is "
+                            "impossible, start these with `embedps serve` and run `embedps recover`"
+                            + (f". {_did_not_start(failing)}" if failing else "")
                         )
                     break
             if time.monotonic() > deadline:
-                raise Error(f"the nodes that hold data do not all answer; see Ray's logs\n{done.stderr}")
+                raise Error(f"the nodes that hold data do not all answer; see Ray's logs\n{said}")
             self._stopping.wait(_WATCH_PERIOD_S)
             self._tend()
-        if crowded:
-            raise Error(f"{no_room}Free some, or lower `cpus`")
         return False
+
+
+def _did_not_start(addresses: set[str]) -> str:
+    return (
+        f"{', '.join(sorted(addresses))} did not start; Ray's logs say why. Is EMBEDPS_TOKEN set, and "
+        "have the nodes of an earlier driver finished stopping?"
+    )
 
 
 def _cpus_of(node: dict[str, Any]) -> float:
@@ -306,7 +399,8 @@ def start(
 ) -> Cluster:
     """Starts a cluster on the Ray cluster that `ray.init` has connected to, or starts it again on its data.
 
-    Every machine that holds data gets a node, even beyond `nodes`. The cluster is new only if none does.
+    Every machine that holds data gets a node, even beyond `nodes`, and even if it comes into Ray later.
+    The cluster is new only if none does.
 
     The nodes get this process's `EMBEDPS_*` variables, and Ray carries those unencrypted. With
     `EMBEDPS_TOKEN_FILE` it carries only the path, and each node reads the secret on its own machine.
@@ -321,8 +415,8 @@ def start(
         init_arguments: Added to `embedps init`, such as `["--shards", "64"]`.
 
     Raises:
-        Error: The cluster did not form, or the machines with its data are no majority. Nothing is left
-            running.
+        Error: The cluster did not form, the machines with its data are no majority, or that data is of
+            other IP addresses or another port. Nothing is left running.
     """
     cluster = Cluster(nodes, data, port, cpus, serve_arguments)
     try:

@@ -93,8 +93,10 @@ fn register_node(registry: &mut Registry, view: &View) {
     let pulled = node.activity.loads.iter().map(|(shard, load)| (load.pulled_rows_per_s as u64, *shard));
     let (busiest_rows_per_s, busiest) = pulled.max().unwrap_or((0, ShardId(0)));
     let groups = view.map.as_ref().map_or(0, |map| map.placements().count() as u64);
+    let replicas = view.map.as_ref().map_or(0, |map| u64::from(map.settings.replicas));
     for (name, value, help) in [
         ("cluster_shards", groups, "In the whole cluster, the catalog included; 0 before init"),
+        ("cluster_replicas", groups * replicas, "The least that all nodes together should have; 0 before init"),
         ("certificate_expiry_timestamp_seconds", view.certificate_expiry_s.unwrap_or(0),
             "When the certificate in use ends; 0 without TLS"),
         ("credentials_rejected", view.are_credentials_rejected.into(),

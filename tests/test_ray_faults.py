@@ -49,9 +49,6 @@ def rows(address: str, timeout: float = PATIENCE_S) -> list[float]:
         return list(np.unique(client.table("t", dim=1, timeout=timeout).pull(IDS, timeout=timeout)))
 
 
-@pytest.mark.open_bug(
-    "On Ray, new IP addresses or another port give a new, empty cluster beside the data", but=["control"]
-)
 @pytest.mark.parametrize("change", ["control", "new IP addresses", "another port"])
 def test_no_empty_cluster_is_formed_beside_the_data(
     machines: Any, tmp_path: Path, port: int, change: str
@@ -75,9 +72,6 @@ def test_no_empty_cluster_is_formed_beside_the_data(
             assert rows(cluster.address) == [1]
 
 
-@pytest.mark.open_bug(
-    "On Ray, machines that return with their data get no node once spares have their places", but=["control"]
-)
 @pytest.mark.parametrize("spares", [0, 2], ids=["control", "spares"])
 def test_machines_that_return_with_their_data_get_nodes(
     machines: Any, tmp_path: Path, port: int, spares: int
@@ -101,9 +95,6 @@ def test_machines_that_return_with_their_data_get_nodes(
         assert rows(cluster.address, timeout=30) == [1]
 
 
-@pytest.mark.open_bug(
-    "On Ray, a node whose actor dies stays down while tasks wait for CPUs", but=["control"], always=False
-)
 @pytest.mark.parametrize("tasks", [0, 100], ids=["control", "tasks wait for CPUs"])
 def test_a_node_whose_actor_dies_is_started_again(
     machines: Any, tmp_path: Path, port: int, tasks: int, monkeypatch: pytest.MonkeyPatch
@@ -127,9 +118,6 @@ def test_a_node_whose_actor_dies_is_started_again(
             eventually(lambda: pid_of(address, tmp_path) not in (None, pid), f"{address} to run again", 40)  # noqa: B023
 
 
-@pytest.mark.open_bug(
-    "On Ray, one node that cannot start keeps a sound majority from starting", but=["control"]
-)
 @pytest.mark.parametrize("fault", ["control", "one node cannot start"])
 def test_a_majority_is_enough_to_start(machines: Any, tmp_path: Path, port: int, fault: str) -> None:
     """One of the three machines that hold data cannot run its node: here its port is taken.
@@ -140,3 +128,40 @@ def test_a_majority_is_enough_to_start(machines: Any, tmp_path: Path, port: int,
     taken = nullcontext() if fault == "control" else socket.create_server((host, port))
     with taken, start(str(tmp_path), nodes=3, port=port) as cluster:
         assert rows(cluster.address) == [1]
+
+
+@pytest.mark.parametrize("spare", ["control", "its port is taken"])
+def test_a_spare_whose_node_cannot_start_gives_way_to_another(
+    machines: Any, tmp_path: Path, port: int, spare: str
+) -> None:
+    """Ray loses a machine, and has two spares. The node on the first one ends at every start.
+    The cluster must get its third node all the same."""
+    add_machine(machines, "127.0.0.7")
+    taken = nullcontext() if spare == "control" else socket.create_server(("127.0.0.6", port))
+    with taken, start(str(tmp_path), nodes=3, port=port, init_arguments=SHAPE):
+        machines.remove_node(machine_of(machines, "127.0.0.5:"))
+        sound = f"127.0.0.{6 if spare == 'control' else 7}:{port}"
+        eventually(lambda: pid_of(sound, tmp_path), "a node on a sound spare", 45)
+
+
+def test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_its_cpus(
+    machines: Any, tmp_path: Path, port: int
+) -> None:
+    @ray.remote(num_cpus=1)  # type: ignore[untyped-decorator]
+    def train() -> None:
+        time.sleep(3 * PATIENCE_S)
+
+    with start(str(tmp_path), nodes=3, port=port) as cluster:
+        late = cluster.address.split(",")[0]
+    machines.remove_node(machine_of(machines, late))
+    with start(str(tmp_path), nodes=3, cpus=2, port=port):
+        _running = [train.remote() for _ in range(10)]
+        add_machine(machines, late.partition(":")[0])
+        eventually(lambda: pid_of(late, tmp_path), "a node on the machine that has returned")
+
+
+def test_a_second_start_does_not_take_the_nodes_of_the_first_for_its_own(
+    machines: Any, tmp_path: Path, port: int
+) -> None:
+    with start(str(tmp_path), nodes=3, port=port), pytest.raises(embedps.Error, match="did not start"):
+        start(str(tmp_path), nodes=3, port=port)

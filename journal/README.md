@@ -250,3 +250,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [605: No alert fired for pods that were gone](605-no-alert-for-pods-that-are-gone.md)
 - [606: No alert fired for a node whose scrape job had another name](606-no-alert-under-another-job.md)
 - [607: The Compose file's three nodes each counted on 80% of their one machine](607-compose-nodes-share-a-machine.md)
+- [610: `embedps.torch.load` ran code from the folder](610-load-ran-code.md)
+- [611: `load` gave a model of two steps without a word](611-a-model-of-two-steps.md)
+- [612: A PyTorch save that had failed could not be repeated under its name](612-a-failed-save-kept-its-name.md)
+- [613: If one rank's dense half failed to load, the others waited](613-ranks-waited-for-a-failed-load.md)
+- [614: `prefetch` served old rows without end, and overwritten batches](614-prefetched-rows-without-end.md)
+- [615: `EmbeddingBagCollection` ignored `inverse_indices`](615-inverse-indices.md)

@@ -1,9 +1,6 @@
 """What tokens, certificates and checkpoints must not be able to do. Each test asserts the right behaviour."""
 
-import hashlib
-import json
 import os
-import pickle
 import secrets
 import threading
 import time
@@ -270,38 +267,6 @@ def test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal(
     is_forged = forged in cluster.nodes[0].log.read_text().splitlines()
     is_escaped = "\x1b" in cluster.run("status").stdout
     assert (is_forged, is_escaped) == (False, False)
-
-
-class _Creates:
-    """Unpickling it creates a folder."""
-
-    def __init__(self, path: Path) -> None:
-        self.path = str(path)
-
-    def __reduce__(self) -> Any:
-        return os.mkdir, (self.path,)
-
-
-@pytest.mark.open_bug("`embedps.torch.load` runs code from the checkpoint's folder")
-def test_loading_a_checkpoint_runs_none_of_its_code(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """Whoever can write to a checkpoint's folder swaps the metadata of its dense half, and its checksum.
-    `load`, which holds the cluster's secret, must not run that."""
-    torch = pytest.importorskip("torch")
-    from embedps.torch import load, save
-
-    folder, sign, state = tmp_path / "checkpoint", tmp_path / "code-has-run", {"weight": torch.ones(2)}
-    with start_cluster(1, replicas=1).connect() as client:
-        client.table("t", dim=2)
-        save(state, folder, client, tables=["t"]).result(PATIENCE_S)
-        (dense,) = folder.glob("dense-*")
-        (dense / ".metadata").write_bytes(code := pickle.dumps(_Creates(sign)))
-        sums = json.loads((dense / "_sha256.json").read_text())
-        (dense / "_sha256.json").write_text(
-            json.dumps({**sums, ".metadata": hashlib.sha256(code).hexdigest()})
-        )
-        with suppress(Exception):
-            load(state, folder, client)
-    assert not sign.exists()
 
 
 @pytest.mark.open_bug("A TLS file that hangs keeps a withdrawn secret valid")

@@ -7,7 +7,6 @@ sum of its gradients. Where refusing is as good as getting it right, a test acce
 # ruff: noqa: E501
 
 import time
-import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from datetime import timedelta
@@ -16,7 +15,7 @@ from pathlib import Path
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster
+from cluster import PATIENCE_S, Cluster
 from load import STALENESS_S
 
 pytest.importorskip("torch")
@@ -25,7 +24,7 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.optim import SGD, lr_scheduler
 
-from embedps.torch import Embedding, attach, load, save
+from embedps.torch import Embedding, attach
 
 IDS = torch.tensor([7])
 REFUSALS = (RuntimeError, TypeError, ValueError)
@@ -34,31 +33,6 @@ REFUSALS = (RuntimeError, TypeError, ValueError)
 def row(module: Embedding) -> float:
     embedps.Client(module.table._connection).flush(PATIENCE_S)
     return float(module.table.pull([7], PATIENCE_S).item())
-
-
-@pytest.mark.open_bug(
-    "`embedps.torch.load` does not say if a checkpoint lacks some of the model's tables", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "left out of tables", "in another cluster"])
-def test_load_takes_all_rows_of_the_model_back_or_says_so(
-    start_cluster: StartCluster, tmp_path: Path, way: str
-) -> None:
-    """One of a model's two tables is not in the snapshot. `load` takes the dense layers and the other table back.
-    `save` or `load` must then raise or warn, since the model is of two steps."""
-    cluster = start_cluster(1, replicas=1)
-    second = start_cluster(1, replicas=1) if way == "in another cluster" else cluster
-    with cluster.connect() as client, second.connect() as far:
-        users = Embedding(client.table("users", 1))
-        videos = Embedding((client if second is cluster else far).table("videos", 1))
-        model = nn.ModuleList([users, videos, nn.Linear(1, 1)])
-        with warnings.catch_warnings(), suppress(UserWarning, embedps.SnapshotError, *REFUSALS):
-            warnings.filterwarnings("error", ".*videos")
-            tables = ["users"] if way == "left out of tables" else None
-            save({"model": model}, tmp_path, client, tables=tables).result()
-            (users(IDS) + videos(IDS)).backward()
-            assert (row(users), row(videos)) == (-1, -1)
-            load({"model": model}, tmp_path, client)
-            assert (row(users), row(videos)) == (0, 0)
 
 
 @pytest.mark.open_bug(

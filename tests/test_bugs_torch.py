@@ -5,7 +5,6 @@ Where refusing is as good as getting it right, a test accepts an error that come
 """
 
 import gc
-import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator
@@ -17,18 +16,17 @@ from typing import Any
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+from cluster import PATIENCE_S, Cluster, StartCluster
 from load import STALENESS_S
 
 pytest.importorskip("torch")
 
 import torch
 from torch import Tensor, distributed, nn
-from torch.distributed.checkpoint.api import CheckpointException
 from torch.optim import SGD, lr_scheduler
 from torch.utils.checkpoint import checkpoint
 
-from embedps.torch import Embedding, EmbeddingBagCollection, accumulate, attach, load, prefetch, save
+from embedps.torch import Embedding, accumulate, attach
 
 IDS = torch.tensor([7])
 REFUSALS = (RuntimeError, TypeError, ValueError)
@@ -488,70 +486,6 @@ def test_a_loop_without_attach_is_told_that_its_rows_are_not_clipped(counter: Em
 # Lookups.
 
 
-@pytest.mark.open_bug(
-    "`prefetch` can serve old rows without end, and train on overwritten batches", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "the iterator is kept"])
-def test_lookups_after_training_are_fresh(client: embedps.Client, counter: Embedding, way: str) -> None:
-    """Training takes three batches from `prefetch` with `next`, flushes, and then evaluates.
-    That lookup must hold all of the client's acknowledged pushes."""
-    batches = prefetch([IDS] * 10, lambda batch: {counter: batch})
-    for _ in range(3):
-        counter(next(batches)).backward()
-    if way == "control":
-        del batches
-    assert saved(client, counter) == -3
-    time.sleep(5 * STALENESS_S)
-    with torch.no_grad():
-        assert counter.eval()(IDS).item() == -3
-
-
-@pytest.mark.open_bug(
-    "`prefetch` can serve old rows without end, and train on overwritten batches", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "prefetch"])
-def test_prefetch_serves_a_loader_that_fills_one_buffer_again(
-    client: embedps.Client, counter: Embedding, way: str
-) -> None:
-    """The loader yields the same tensor each time, with the next batch's IDs in it.
-    Each batch must be trained on once, as without `prefetch`, or the loop must be refused."""
-    buffer = torch.zeros(1, dtype=torch.int64)
-    batches = (buffer.fill_(row) for row in range(4))
-    expected = [-1] * 4
-    try:
-        for batch in batches if way == "control" else prefetch(batches, lambda batch: {counter: batch}):
-            counter(batch).backward()
-    except REFUSALS:
-        expected = [0] * 4
-    assert [saved(client, counter, row) for row in range(4)] == expected
-
-
-@pytest.mark.open_bug("`EmbeddingBagCollection` ignores `inverse_indices`", but=["control"])
-@pytest.mark.parametrize(
-    "order", [[0, 1, 2], [2, 0, 1], [0, 1, 1, 2]], ids=["control", "permuted", "repeated"]
-)
-def test_the_collection_follows_inverse_indices(client: embedps.Client, name: str, order: list[int]) -> None:
-    """A `KeyedJaggedTensor` of deduplicated bags says by `inverse_indices` which bag each sample has.
-    The output must be TorchRec's, or the input must be refused."""
-    torchrec = pytest.importorskip("torchrec")
-    configs = [torchrec.EmbeddingBagConfig(4, 2, name, feature_names=["user"])]
-    ours, plain = (
-        EmbeddingBagCollection.from_configs(client, configs),
-        torchrec.EmbeddingBagCollection(configs),
-    )
-    plain.embedding_bags[name].weight.data.copy_(torch.from_numpy(ours.tables["user"].pull(range(4))))
-    features = torchrec.KeyedJaggedTensor(
-        keys=["user"],
-        values=torch.tensor([1, 2, 3]),
-        lengths=torch.tensor([1, 1, 1]),
-        stride_per_key_per_rank=[[3]],
-        inverse_indices=(["user"], torch.tensor([order])),
-    )
-    expected = plain(features).values()
-    with suppress(ValueError):
-        torch.testing.assert_close(ours(features).values(), expected)
-
-
 @pytest.mark.open_bug("A lookup in a reentrant activation checkpoint pushes by itself", but=["control"])
 @pytest.mark.parametrize("is_reentrant", [False, True], ids=["control", "reentrant"])
 def test_a_row_takes_one_step_with_activation_checkpoints(
@@ -589,49 +523,3 @@ def test_backward_pushes_whatever_else_hooks_into_it(
 
 
 # Checkpoints.
-
-
-class Faulty:
-    """Dense state that calls `on_load` when it is loaded."""
-
-    def __init__(self, on_load: Callable[[], Any] = tuple) -> None:
-        self.on_load = on_load
-
-    def state_dict(self) -> dict[str, Any]:
-        return {"weight": torch.ones(1)}
-
-    def load_state_dict(self, _: dict[str, Any]) -> None:
-        self.on_load()
-
-
-@pytest.mark.open_bug("A PyTorch save that has failed cannot be repeated under its name")
-def test_a_save_that_failed_can_be_repeated(
-    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
-) -> None:
-    """Writing the dense half fails, as for a full disk or a killed job, and the rows are written meanwhile.
-    The job comes to that step again. Saving it under the same name must work."""
-    with pytest.raises((CheckpointException, embedps.SnapshotError)):
-        save({"dense": {"cannot be pickled": threading.Lock()}}, tmp_path, client, tables=[name])
-    eventually(lambda: all(it.name != "embedps-snapshot" for it in threading.enumerate()), "the rows")
-    with pytest.raises(embedps.SnapshotError):
-        load({"dense": Faulty()}, tmp_path, client)
-    save({"dense": Faulty()}, tmp_path, client, tables=[name]).result(PATIENCE_S)
-    load({"dense": Faulty()}, tmp_path, client)
-
-
-def _fail_to_load(rank: int, address: str, name: str, path: Path) -> None:
-    with embedps.connect(address) as client:
-        save({"dense": Faulty()}, path / "step", client, tables=[name]).result(PATIENCE_S)
-        distributed.barrier()
-        with pytest.raises(Exception):  # noqa: B017
-            load({"dense": Faulty(on_load=lambda: 1 / rank)}, path / "step", client)
-        (path / f"raised-{rank}").touch()
-        eventually(lambda: (path / f"raised-{1 - rank}").exists(), "load to raise on the other rank", 20)
-
-
-@pytest.mark.open_bug("If one rank's dense half fails to load, the others wait")
-@pytest.mark.usefixtures("counter")
-def test_load_raises_on_all_ranks_if_one_fails(cluster: Cluster, name: str, tmp_path: Path) -> None:
-    """One rank's `load_state_dict` raises, and that rank lives on, as to try an older checkpoint.
-    The other rank's `load` must raise too, and not wait for it."""
-    on_two_ranks(_fail_to_load, tmp_path, cluster.address, name, tmp_path)

@@ -264,3 +264,27 @@ def test_outputs_follow_the_model(client: embedps.Client, name: str, device: str
     torch.cat(outputs).sum().backward()
     client.flush()
     assert table.pull([7]).tolist() == [[-4] * DIM]
+
+
+@pytest.mark.parametrize(
+    "order", [[0, 1, 2], [2, 0, 1], [0, 1, 1, 2]], ids=["control", "permuted", "repeated"]
+)
+def test_the_collection_follows_inverse_indices(client: embedps.Client, name: str, order: list[int]) -> None:
+    """A `KeyedJaggedTensor` of deduplicated bags says by `inverse_indices` which bag each sample has.
+    The output must be TorchRec's."""
+    torchrec = pytest.importorskip("torchrec")
+    configs = [torchrec.EmbeddingBagConfig(4, 2, name, feature_names=["user"])]
+    ours, plain = (
+        embedps.torch.EmbeddingBagCollection.from_configs(client, configs),
+        torchrec.EmbeddingBagCollection(configs),
+    )
+    plain.embedding_bags[name].weight.data.copy_(torch.from_numpy(ours.tables["user"].pull(range(4))))
+    features = torchrec.KeyedJaggedTensor(
+        keys=["user"],
+        values=torch.tensor([1, 2, 3]),
+        lengths=torch.tensor([1, 1, 1]),
+        stride_per_key_per_rank=[[3]],
+        inverse_indices=(["user"], torch.tensor([order])),
+    )
+    expected = plain(features).values()
+    torch.testing.assert_close(ours(features).values(), expected)

@@ -1,18 +1,24 @@
-"""A prefetch that cannot deliver holds up no lookup: that then pulls by itself."""
+"""A prefetch that cannot deliver holds up no lookup, and its rows serve only the batch that they are for."""
 
 import time
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
 
+import numpy as np
 import pytest
 
 import embedps
-from cluster import StartCluster
+from cluster import PATIENCE_S, StartCluster
+from load import STALENESS_S
 
 pytest.importorskip("torch")
 
 import torch
 
 from embedps.torch import Embedding, prefetch
-from test_torch_flushes import IDS, saved
+from test_torch_flushes import IDS, REFUSALS, saved
+from test_torch_loop import counter as counter
 
 
 @pytest.mark.parametrize("way", ["control", "prefetch"])
@@ -64,3 +70,73 @@ def test_one_failed_prefetch_fails_one_lookup_however_many_modules_share_it(
             cluster.nodes[0].resume()
             assert saved(client, modules[0]) == 0
             assert [module(batch).item() for module in modules] == [0, 0]
+
+
+@pytest.mark.parametrize("way", ["control", "the iterator is kept"])
+def test_lookups_after_training_are_fresh(client: embedps.Client, counter: Embedding, way: str) -> None:
+    """Training takes three batches from `prefetch` with `next`, flushes, and then evaluates.
+    That lookup must hold all of the client's acknowledged pushes."""
+    batches = prefetch([IDS] * 10, lambda batch: {counter: batch})
+    for _ in range(3):
+        counter(next(batches)).backward()
+    if way == "control":
+        del batches
+    assert saved(client, counter) == -3
+    time.sleep(5 * STALENESS_S)
+    with torch.no_grad():
+        assert counter.eval()(IDS).item() == -3
+
+
+@pytest.mark.parametrize("way", ["control", "prefetch"])
+def test_prefetch_serves_a_loader_that_fills_one_buffer_again(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    """The loader yields the same tensor each time, with the next batch's IDs in it.
+    Each batch must be trained on once, as without `prefetch`, or the loop must be refused."""
+    buffer = torch.zeros(1, dtype=torch.int64)
+    batches = (buffer.fill_(row) for row in range(4))
+    expected = [-1] * 4
+    try:
+        for batch in batches if way == "control" else prefetch(batches, lambda batch: {counter: batch}):
+            counter(batch).backward()
+    except REFUSALS:
+        expected = [0] * 4
+    assert [saved(client, counter, row) for row in range(4)] == expected
+
+
+def test_a_loop_that_stands_still_gives_no_old_rows_without_end(
+    client: embedps.Client, counter: Embedding
+) -> None:
+    batches = prefetch([IDS] * 3, lambda batch: {counter: batch})
+    counter(next(batches)).backward()
+    client.flush(PATIENCE_S)
+    with torch.no_grad():
+        assert counter(IDS).item() == -1
+    assert [counter(IDS).item() for _ in range(10)][-1] == -1
+
+
+def test_no_prefetched_row_outlasts_a_restore(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+    counter(IDS).backward()
+    client.flush(PATIENCE_S)
+    for step, batch in enumerate(prefetch([IDS] * 3, lambda batch: {counter: batch})):
+        assert counter(batch).item() == (0 if step else -1)
+        if step == 0:
+            client.restore(tmp_path)
+
+
+@pytest.mark.parametrize("reused", ["nothing", "an array of IDs", "the labels", "the dict"])
+def test_prefetch_refuses_other_ways_to_overwrite_a_batch(counter: Embedding, reused: str) -> None:
+    array, labels, slices, one = np.zeros(1, np.int64), torch.zeros(1), torch.zeros(4, 1), dict[str, Any]()
+
+    def make(row: int) -> dict[str, Any]:
+        array[:], batch = row, one if reused == "the dict" else {}
+        batch["ids"] = torch.from_numpy(array if reused == "an array of IDs" else array.copy())
+        batch["labels"] = (labels if reused == "the labels" else slices[row]).fill_(row)
+        return batch
+
+    with nullcontext() if reused == "nothing" else pytest.raises(ValueError, match="overwritten"):
+        for row, batch in enumerate(prefetch(map(make, range(4)), lambda batch: {counter: batch["ids"]})):
+            assert batch["ids"].item() == batch["labels"].item() == row

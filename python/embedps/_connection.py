@@ -89,6 +89,7 @@ class Connection:
         self._closed = False
         self.batches = Batches()
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
+        self.cluster = self._first.cluster
         self._by_process: dict[int, _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
         self.tables: set[weakref.ref[Any]] = set()

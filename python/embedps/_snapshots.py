@@ -22,6 +22,12 @@ MAX_PATIENCE_S = 1e9
 Location = str | os.PathLike[str]
 
 
+def names_of(tables: Iterable[Table | str]) -> list[str]:
+    if isinstance(tables, str):
+        raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
+    return [it.name if isinstance(it, Table) else it for it in tables]
+
+
 def snapshot(
     connection: Connection,
     path: Location,
@@ -31,9 +37,7 @@ def snapshot(
     timeout: float,
     dense: str | None = None,
 ) -> Handle[None]:
-    if isinstance(tables, str):
-        raise TypeError(f"tables must be a list of tables or names, such as [{tables!r}]")
-    names = None if tables is None else [it.name if isinstance(it, Table) else it for it in tables]
+    names = None if tables is None else names_of(tables)
     text = json.dumps({} if metadata is None else metadata, allow_nan=False)
     location, (index, count) = os.fspath(path), map(operator.index, part)
     connection.flush(timeout)

@@ -60,6 +60,11 @@ impl Client {
         Self::connect(py, config, timeout)
     }
 
+    #[getter]
+    fn cluster(&self) -> String {
+        self.cluster.to_string()
+    }
+
     /// A new client of the same cluster. It is the one method that a forked child may call.
     fn reconnect(&self, py: Python, timeout: f64) -> PyResult<Self> {
         let new = Self::connect(py, self.config.clone(), timeout)?;

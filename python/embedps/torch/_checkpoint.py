@@ -1,23 +1,21 @@
 """Saves and loads a model's dense parameters and its rows together, as of one step.
 
-The dense ones go through `torch.distributed.checkpoint`, into a subfolder with a name of its own. The
-snapshot's manifests name it, so the two halves of different saves are never taken for a pair.
+The dense ones come first, and go into a subfolder with a name of its own. The snapshot's manifests name it,
+so the two halves of different saves are never taken for a pair, and no rows are published without their half.
 """
 
-import dataclasses
-import hashlib
 import json
 import os
+import re
 import sys
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from pathlib import Path
-from typing import Any, TypeVar
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 import fsspec
-from fsspec.implementations.local import LocalFileSystem
-from torch import Tensor, distributed
+from torch import Tensor
 
 from embedps import _native, _snapshots
 from embedps._arguments import as_seconds
@@ -26,14 +24,15 @@ from embedps._errors import SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
+from embedps.torch._dense import Dense, is_stand_in, unwrap
 from embedps.torch._optimizer import living_modules
+from embedps.torch._ranks import Ranks
 
-T = TypeVar("T")
-
-# Written last, so it also says that the dense half is complete.
-CHECKSUMS = "_sha256.json"
 # That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v2-"
+# Where a save goes if an earlier one has got as far as to claim the folder, and has not finished.
+_NEXT_ATTEMPT = "again"
+_CLAIM, _MANIFEST = "_claim.json", re.compile(r"_manifest-\d+-of-(\d+)\.json")
 
 
 def save(
@@ -49,36 +48,40 @@ def save(
     """Saves `state_dict` and takes a snapshot, between two steps. Every rank must call it.
 
     It returns once the dense parameters are written. Each rank goes on writing its share of the rows, and the
-    checkpoint is complete when every rank's handle is done.
+    checkpoint is complete when every rank's handle is done. One that never was can be saved again under its
+    name.
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.save`.
         tables: By default those of the embedps modules in any rank's `state_dict`, so that `load` takes back
-            no table of another job. If no rank's has any, those of this client's modules.
+            no table of another job. If no rank's has any, those of this client's modules. Only the tables
+            of frozen modules may be left out.
         metadata: Rank 0's is kept. It and the other arguments are as for `Client.snapshot`.
     """
-    # It takes a second to import.
-    from torch.distributed.checkpoint.state_dict_saver import save as save_dense
-
-    ranks, timeout = _Ranks(process_group), as_seconds(timeout)
+    ranks, timeout = Ranks(process_group), as_seconds(timeout)
     ranks.together(lambda: client.flush(timeout))
-    state_dict = ranks.together(lambda: _unwrap(state_dict))
-    if tables is None:
-        tables = _tables_of(state_dict, client, ranks)
-        if not tables:
-            raise ValueError(
-                "the state_dict has no module of embedps.torch; name what to save with `tables=`"
-            )
-    dense, metadata = ranks.gather((f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata))[0]
-    part = ranks.own, ranks.count
-    handle = ranks.together(
-        lambda: _snapshots.snapshot(client._connection, path, metadata, tables, part, timeout, dense)
-    )
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "torch.distributed is disabled")
-        save_dense(state_dict, checkpoint_id=os.path.join(path, dense), process_group=process_group)
-    _Dense(path, dense).seal(ranks)
-    return handle
+    state_dict = ranks.together(lambda: unwrap(state_dict))
+    names = _tables_of(state_dict, client, ranks) if tables is None else _snapshots.names_of(tables)
+    if not names:
+        raise ValueError("the state_dict has no module of embedps.torch; name what to save with `tables=`")
+
+    def prepare() -> str:
+        if lacking := _lacking(state_dict, client, names):
+            raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
+        return _folder_to_save_in(os.fspath(path))
+
+    plan = ranks.together(prepare), f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata
+    folder, name, metadata = ranks.gather(plan)[0]
+    dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
+    try:
+        dense.save(state_dict, ranks)
+        return ranks.together(
+            lambda: _snapshots.snapshot(client._connection, folder, metadata, names, part, timeout, name)
+        )
+    except Exception:
+        if ranks.own == 0:
+            dense.discard()
+        raise
 
 
 def load(
@@ -86,6 +89,7 @@ def load(
     path: Location,
     client: Client,
     *,
+    weights_only: bool = True,
     process_group: Any = None,
     timeout: float = PATIENCE_S,
 ) -> Any:
@@ -99,22 +103,25 @@ def load(
 
     Args:
         state_dict: As for `torch.distributed.checkpoint.load`.
+        weights_only: As for `torch.load`. If it is false, whoever can write to the folder can run code here.
     """
-    ranks, timeout = _Ranks(process_group), as_seconds(timeout)
+    ranks, timeout = Ranks(process_group), as_seconds(timeout)
 
     def prepare() -> tuple[str, str, list[str]]:
         native, left_s = client._connection.in_order(timeout)
         native.settle(left_s)
-        metadata, dense, tables = _native.snapshot_notes(os.fspath(path))
+        metadata, dense, tables = _native.snapshot_notes(folder)
         if dense is None:
-            raise SnapshotError(f"the snapshot at {path} has no dense parameters; use client.restore")
-        _Dense(path, dense).check(ranks)
+            raise SnapshotError(f"the snapshot at {folder} has no dense parameters; use client.restore")
+        if lacking := _lacking(state, client, tables):
+            raise SnapshotError(f"nothing was restored, since the checkpoint lacks {lacking}")
+        Dense(os.path.join(folder, dense)).check(ranks)
         return metadata, dense, tables
 
     def restore(doubtful: set[str]) -> None:
         spared = sorted(doubtful.intersection(client.tables(timeout)))
         if len(spared) < len(tables):
-            _snapshots.restore(client._connection, path, timeout, spared)
+            _snapshots.restore(client._connection, folder, timeout, spared)
         if spared:
             print(
                 f"embedps: WARNING: the tables {spared} were not restored. A checkpoint of 0.2.0 holds other "
@@ -127,41 +134,60 @@ def load(
         for table in client.tables(timeout).values():
             renew(client._connection, table._native)
 
-    metadata, dense, tables = ranks.together(prepare)
-    meant = tables
-    if not dense.startswith(DENSE_PREFIX):
-        meant = _tables_of(ranks.together(lambda: _unwrap(state_dict)), client, ranks)
+    state = ranks.together(lambda: unwrap(state_dict))
+    folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
+    metadata, name, tables = ranks.together(prepare)
+    meant = tables if name.startswith(DENSE_PREFIX) else _tables_of(state, client, ranks)
     # Neither half can be undone. The dense one can be tried out, and so comes last.
-    _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=True)
+    dense = Dense(os.path.join(folder, name))
+    dense.load(state_dict, ranks, weights_only, is_trial=True)
     ranks.together(lambda: restore({*tables} - {*meant}) if ranks.own == 0 else None)
-    _load_dense(state_dict, os.path.join(path, dense), process_group, is_trial=False)
+    dense.load(state_dict, ranks, weights_only, is_trial=False)
     ranks.together(renew_all)
     return json.loads(metadata)
 
 
-def _unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
-    """Asks each module or other object for its state. That may be collective, so all ranks keep one order."""
-    from torch.distributed.checkpoint.stateful import Stateful
+def _attempts(folder: str) -> Iterator[tuple[str, bool]]:
+    """Those that have claimed a folder, oldest first, and whether each has finished.
 
-    return {
-        key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
-    }
+    None is ever cleared away, since no folder can tell a run that is dead from one that is slow.
+    """
+    while True:
+        files, place = fsspec.url_to_fs(folder)
+        files.invalidate_cache(place)
+        try:
+            names = [os.path.basename(it) for it in files.ls(place, detail=False)]
+        except FileNotFoundError:
+            return
+        parts = Counter(int(match[1]) for match in map(_MANIFEST.fullmatch, names) if match)
+        if not parts and _CLAIM not in names:
+            return
+        yield folder, any(found == count for count, found in parts.items())
+        folder = os.path.join(folder, _NEXT_ATTEMPT)
 
 
-def _is_stand_in(key: object) -> bool:
-    return str(key).rpartition(".")[2] == "stand_in"
+def _folder_to_save_in(path: str) -> str:
+    for folder, is_finished in _attempts(path):
+        if is_finished:
+            raise SnapshotError(f"{folder} already holds a finished snapshot; name an empty folder")
+        path = os.path.join(folder, _NEXT_ATTEMPT)
+    return path
+
+
+def _folder_to_load(path: str) -> str:
+    return [path, *(folder for folder, is_finished in _attempts(path) if is_finished)][-1]
 
 
 def _stand_ins(state: Any) -> Iterator[Tensor]:
     if isinstance(state, Mapping | list | tuple):
         for key, value in state.items() if isinstance(state, Mapping) else enumerate(state):
-            if _is_stand_in(key) and isinstance(value, Tensor):
+            if is_stand_in(key) and isinstance(value, Tensor):
                 yield value
             else:
                 yield from _stand_ins(value)
 
 
-def _tables_of(state_dict: dict[str, Any], client: Client, ranks: "_Ranks") -> list[str]:
+def _tables_of(state_dict: dict[str, Any], client: Client, ranks: Ranks) -> list[str]:
     """A module is known by the memory of its stand-in. A copy of that could be any module's."""
     modules = living_modules()
     places = {it.data_ptr() for it in _stand_ins(state_dict)}
@@ -171,106 +197,22 @@ def _tables_of(state_dict: dict[str, Any], client: Client, ranks: "_Ranks") -> l
     return sorted(set().union(*ranks.gather({table.name for it in chosen for table in it._link.tables})))
 
 
-def _load_dense(state_dict: dict[str, Any], folder: str, process_group: Any, is_trial: bool) -> None:
-    """A trial compares the names and shapes, and changes nothing."""
-    from torch.distributed.checkpoint.api import CheckpointException
-    from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
-    from torch.distributed.checkpoint.planner import LoadPlan
-    from torch.distributed.checkpoint.state_dict_loader import load as load_dense
+def _lacking(state_dict: dict[str, Any], client: Client, held: list[str]) -> str | None:
+    """Says which tables the model trains that would not go back with it. Of a doubtful one it only warns."""
 
-    class Planner(DefaultLoadPlanner):
-        def create_local_plan(self) -> LoadPlan:
-            # Checkpoints of 0.2.0 have no stand-ins.
-            for key in self.state_dict.keys() - self.metadata.state_dict_metadata.keys():
-                if _is_stand_in(key):
-                    del self.state_dict[key]
-            return super().create_local_plan()
+    def of(modules: Iterable[Any]) -> list[str]:
+        tables = [table for it in modules if it.stand_in.requires_grad for table in it._link.tables]
+        cluster = client._connection.cluster
+        return sorted({it.name for it in tables if it.name not in held or it._connection.cluster != cluster})
 
-        def finish_plan(self, new_plan: LoadPlan) -> LoadPlan:
-            return dataclasses.replace(new_plan, items=[]) if is_trial else new_plan
-
-    failure = "the rows are restored, but the dense half could not be loaded; call load again"
-    if is_trial:
-        state_dict, failure = _unwrap(state_dict), "nothing was restored: the dense half does not fit"
-    with warnings.catch_warnings():
-        warnings.filterwarnings("ignore", "torch.distributed is disabled|load_state_dict restores no rows")
-        try:
-            load_dense(state_dict, checkpoint_id=folder, planner=Planner(), process_group=process_group)
-        except (CheckpointException, Exception) as error:
-            raise SnapshotError(f"{failure}: {error}") from error
-
-
-class _Dense:
-    """The folder of the dense half. PyTorch would load a damaged file without a word."""
-
-    def __init__(self, path: Location, name: str) -> None:
-        self._files, self._folder = fsspec.url_to_fs(os.path.join(path, name))
-
-    def seal(self, ranks: "_Ranks") -> None:
-        def sum_share() -> dict[str, str]:
-            names = sorted(os.path.basename(file) for file in self._files.ls(self._folder, detail=False))
-            return {name: self._sha256(name) for name in names[ranks.own :: ranks.count]}
-
-        sums = {name: it for share in ranks.gather(ranks.together(sum_share)) for name, it in share.items()}
-        text = json.dumps(sums, indent=1).encode()
-        ranks.together(lambda: self._write_seal(text) if ranks.own == 0 else None)
-
-    def _write_seal(self, text: bytes) -> None:
-        self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text)
-        if isinstance(self._files, LocalFileSystem):
-            # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
-            seal = Path(self._folder, CHECKSUMS)
-            for path in seal, *(it for it in seal.parents if os.access(it, os.R_OK | os.W_OK)):
-                descriptor = os.open(path, os.O_RDONLY)
-                try:
-                    os.fsync(descriptor)
-                finally:
-                    os.close(descriptor)
-
-    def check(self, ranks: "_Ranks") -> None:
-        """This rank's share of the files."""
-        try:
-            sums = json.loads(self._files.cat_file(f"{self._folder}/{CHECKSUMS}"))
-            for name in sorted(sums)[ranks.own :: ranks.count]:
-                if self._sha256(name) != sums[name]:
-                    raise ValueError(f"{name} does not match its checksum")
-        except (OSError, ValueError) as error:
-            raise SnapshotError(
-                f"nothing was restored: the dense half is unfinished or damaged: {error}"
-            ) from error
-
-    def _sha256(self, name: str) -> str:
-        digest = hashlib.sha256()
-        with self._files.open(f"{self._folder}/{name}", "rb") as file:
-            while block := file.read(1 << 20):
-                digest.update(block)
-        return digest.hexdigest()
-
-
-class _Ranks:
-    """Those of a process group, or this process alone if there is none."""
-
-    def __init__(self, group: Any) -> None:
-        self._group = group
-        is_one_of_many = distributed.is_available() and distributed.is_initialized()
-        self.own = distributed.get_rank(group) if is_one_of_many else 0
-        self.count = distributed.get_world_size(group) if is_one_of_many else 1
-
-    def gather(self, value: T) -> list[T]:
-        values = [value] * self.count
-        if self.count > 1:
-            distributed.all_gather_object(values, value, group=self._group)
-        return values
-
-    def together(self, step: Callable[[], T]) -> T:
-        """Waits until every rank has taken the step. If one fails all do, so none waits for it later."""
-        try:
-            result = step()
-        except Exception as error:
-            self.gather(str(error))
-            raise
-        failures: list[str | None] = self.gather(None)
-        for rank, failure in enumerate(failures):
-            if failure is not None:
-                raise SnapshotError(f"rank {rank} has failed: {failure}")
-        return result
+    modules, places = living_modules(), {it.data_ptr() for it in _stand_ins(state_dict)}
+    if names := of(it for it in modules if it.stand_in.data_ptr() in places):
+        return (
+            f"the tables {names}, which the model trains. Name them in `tables=`; give a module of another "
+            "cluster a checkpoint of its own; or, if the model only reads them, call requires_grad_(False) "
+            "on their modules"
+        )
+    has_copies = not places <= {it.stand_in.data_ptr() for it in modules}
+    if has_copies and (names := of(it for it in modules if it._link.connection is client._connection)):
+        warnings.warn(f"the checkpoint lacks the tables {names}, which may be this model's", stacklevel=1)
+    return None

@@ -232,6 +232,11 @@ class EmbeddingBagCollection(_Collection):
         for key, (places, rows) in self._rows(inputs).items():
             _, offsets, weights = bags[key]
             pooled[key] = pool(places, rows, offsets, weights, self.modes[key])
+        # A deduplicated batch has each bag once, and says which one each sample has.
+        if inverse := getattr(features, "inverse_indices_or_none", lambda: None)():
+            bags_of_samples = dict(zip(*inverse, strict=True))
+            for key, it in pooled.items():
+                pooled[key] = it.index_select(0, bags_of_samples[self._features[key]].to(it.device))
         return KeyedTensor(pooled, self.stand_in.dtype)
 
     def _read(self, value: Any) -> _Bags:

@@ -62,16 +62,16 @@ class Link:
     def look_up(self, lookups: Sequence[Lookup], stand_in: Tensor | None) -> list[Found]:
         """Given the module's stand-in, the rows are pushed whenever that gets a gradient."""
         raise_failed_push(self.connection)
-        found = self._find(lookups)
+        found = self._find(lookups, trains=stand_in is not None)
         if stand_in is None:
             return found
         self._watch(stand_in)
         rows = _Rows.apply(stand_in, self, lookups, found)
         return [Found(each.ids, tracked, each.places) for each, tracked in zip(found, rows, strict=True)]
 
-    def _find(self, lookups: Sequence[Lookup]) -> list[Found]:
+    def _find(self, lookups: Sequence[Lookup], trains: bool) -> list[Found]:
         ids = Download([lookup.ids for lookup in lookups]).wait()
-        if self.prefetched is not None and self.prefetched.is_of_use():
+        if self.prefetched is not None and self.prefetched.is_of_use(lookups, trains):
             early = self.prefetched.find(lookups, ids)
             missed = [lookup.table.name for lookup, each in zip(lookups, early, strict=True) if each is None]
             if not missed:

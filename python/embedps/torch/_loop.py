@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from torch import nn
 
 from embedps._connection import Connection
+from embedps.torch._buffers import Buffers
 from embedps.torch._link import Link
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pulling import Lookup, Prefetched
@@ -24,10 +25,12 @@ def prefetch(
     That pull starts before this batch's push, so the rows lack it: they are one step older than without
     `prefetch`. Another thread brings them to the module's device, and their gradients are pushed from another
     thread too. Lookups find them by ID, so a batch may be moved to another device or, more slowly, split up.
-    A lookup of an ID that `ids` did not name warns, and pulls as usual.
+    A lookup of an ID that `ids` did not name warns, and pulls as usual. So do, with no warning,
+    an evaluation that follows the batch's step, and any lookup after a restore.
 
     Args:
-        batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch.
+        batches: A `DataLoader`, or any iterable. Call `prefetch` anew for each epoch. It reads ahead, so
+            each batch needs memory of its own, or `ValueError` is raised.
         ids: Given a batch, says what each module will look up: its IDs, or for a collection its input.
             For a module that is called several times, give a list with one of those for each call.
         depth: How many batches ahead to pull. Raise it if a pull takes longer than a step.
@@ -42,8 +45,14 @@ def prefetch(
     if depth < 1:
         raise ValueError(f"depth must be at least 1, not {depth}")
     ahead: deque[tuple[Batch, dict[Link, Prefetched]]] = deque()
+    earlier: deque[Buffers] = deque(maxlen=depth)
     for batch in batches:
-        ahead.append((batch, _start_pulls(ids(batch))))
+        given = ids(batch)
+        last = Buffers(batch, given)
+        for buffers in earlier:
+            buffers.refuse_reuse(last)
+        earlier.append(last)
+        ahead.append((batch, _start_pulls(given)))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft())
     while ahead:

@@ -79,6 +79,12 @@ class RemoteModule(nn.Module):
             stacklevel=1,
         )
 
+    def train(self, mode: bool = True) -> Any:
+        if mode != self.training:
+            # What follows is no longer the step of the batch that `prefetch` has yielded.
+            self._link.prefetched = None
+        return super().train(mode)
+
     def _lookups(self, input: Any) -> list[Lookup]:
         """What a call with this input looks up."""
         raise NotImplementedError

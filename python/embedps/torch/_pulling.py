@@ -5,7 +5,7 @@ stay in the form in which they crossed the network until they are on the device.
 """
 
 import os
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -23,6 +23,8 @@ from embedps._table import Table
 from embedps.torch._devices import Download, adopt, has_streams, to_device, uploading
 
 SignedIds = NDArray[np.int64]
+# How often a step may look its batch up in prefetched rows, as for a second loss or a recomputation.
+_MAX_TRAINING_PASSES = 4
 
 
 class Lookup(NamedTuple):
@@ -108,6 +110,11 @@ class Prefetched:
     def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
         self._background, self._process = connection.background, os.getpid()
         download = Download([lookup.ids for lookup in lookups])
+        self._natives = {lookup.table: lookup.table._native for lookup in lookups}
+        # Of IDs, by table.
+        self._named, self._served = Counter[Table](), Counter[Table]()
+        for lookup in lookups:
+            self._named[lookup.table] += lookup.ids.numel()
 
         def job() -> dict[Table, list[_Answer]]:
             # Copies, so that IDs that are changed in place later are not taken for these.
@@ -118,14 +125,23 @@ class Prefetched:
 
         self._pull = self._background.pull(job, timeout)
 
-    def is_of_use(self) -> bool:
-        """A forked child lacks the thread that pulls, and a lookup may succeed where that has failed."""
+    def is_of_use(self, lookups: Sequence[Lookup], trains: bool) -> bool:
+        """The rows are for one batch, and not for whatever is looked up while its loop stands still."""
+        for table in self._named.keys() & {lookup.table for lookup in lookups}:
+            most = self._named[table] * (_MAX_TRAINING_PASSES if trains else 1)
+            if self._served[table] >= max(most, 1) or table._native.replaces(self._natives[table]):
+                return False
+        # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
         return self._process == os.getpid() and not (self._pull.done() and self._pull.exception())
 
     def find(self, lookups: Sequence[Lookup], ids: Sequence[SignedIds]) -> list[Found | None]:
         """Gives nothing for a lookup unless all its IDs were prefetched."""
         answers = self._background.wait_for_pull(self._pull)
-        return [_find(answers[it.table], it, given) for it, given in zip(lookups, ids, strict=True)]
+        found = [_find(answers[it.table], it, given) for it, given in zip(lookups, ids, strict=True)]
+        if all(each is not None for each in found):
+            for lookup in lookups:
+                self._served[lookup.table] += lookup.ids.numel()
+        return found
 
 
 def _find(answers: list[_Answer], lookup: Lookup, ids: SignedIds) -> Found | None:

@@ -1,0 +1,230 @@
+"""The dense half of a checkpoint: a folder of `torch.distributed.checkpoint`, with checksums.
+
+PyTorch would load a damaged file without a word, and would run whatever code the folder's pickles name.
+Here the first is refused, and nothing is unpickled but data.
+"""
+
+import contextlib
+import dataclasses
+import hashlib
+import io
+import json
+import os
+import pickle
+import warnings
+from pathlib import Path, PurePath
+from typing import Any
+
+import fsspec
+import torch
+from fsspec.implementations.local import LocalFileSystem
+
+from embedps._errors import SnapshotError
+from embedps.torch._ranks import Ranks
+
+# Written last, so it also says that the dense half is complete.
+CHECKSUMS = "_sha256.json"
+# All that the file `.metadata` is made of, but for dtypes and a path.
+_DESCRIPTIONS = {
+    "torch": {"Size"},
+    "torch.serialization": {"_get_layout"},
+    "torch.distributed.checkpoint.filesystem": {"_StorageInfo"},
+    "torch.distributed.checkpoint.metadata": {
+        "BytesStorageMetadata",
+        "ChunkStorageMetadata",
+        "Metadata",
+        "MetadataIndex",
+        "StorageMeta",
+        "TensorProperties",
+        "TensorStorageMetadata",
+        "_MEM_FORMAT_ENCODING",
+    },
+}
+_TO_TRUST = (
+    "allow its classes with torch.serialization.add_safe_globals, or, if you trust everybody who can write "
+    "to the folder, give load weights_only=False"
+)
+
+
+def unwrap(state_dict: dict[str, Any]) -> dict[str, Any]:
+    """Asks each module or other object for its state. That may be collective, so all ranks keep one order."""
+    from torch.distributed.checkpoint.stateful import Stateful
+
+    return {
+        key: it.state_dict() if isinstance(it, Stateful) else it for key, it in sorted(state_dict.items())
+    }
+
+
+def is_stand_in(key: object) -> bool:
+    return str(key).rpartition(".")[2] == "stand_in"
+
+
+class _MetadataUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if module.partition(".")[0] == "pathlib":
+            return PurePath
+        is_dtype = module == "torch" and isinstance(vars(torch).get(name), torch.dtype)
+        if not is_dtype and name not in _DESCRIPTIONS.get(module, ()):
+            raise pickle.UnpicklingError(f".metadata would run {module}.{name}, which no checkpoint needs")
+        return super().find_class(module, name)
+
+
+class Dense:
+    def __init__(self, location: str) -> None:
+        self._location = location
+        self._files, self._folder = fsspec.url_to_fs(location)
+
+    def save(self, state: dict[str, Any], ranks: Ranks) -> None:
+        # They take a second to import.
+        from torch.distributed.checkpoint.api import CheckpointException
+        from torch.distributed.checkpoint.default_planner import DefaultSavePlanner
+        from torch.distributed.checkpoint.state_dict_saver import save
+
+        objects = []
+
+        class Planner(DefaultSavePlanner):
+            def resolve_data(self, write_item: Any) -> Any:
+                if isinstance(data := super().resolve_data(write_item), io.BytesIO):
+                    try:
+                        torch.load(io.BytesIO(data.getvalue()), "cpu", weights_only=True)
+                    except pickle.UnpicklingError:
+                        objects.append(write_item.index.fqn)
+                return data
+
+        def write() -> None:
+            with warnings.catch_warnings():
+                warnings.filterwarnings("ignore", "torch.distributed is disabled")
+                try:
+                    save(state, checkpoint_id=self._location, planner=Planner(), process_group=ranks.group)
+                except CheckpointException as error:
+                    raise SnapshotError(f"the dense half could not be saved: {error}") from error
+            if objects:
+                warnings.warn(
+                    f"load will refuse {objects}, which are not plain data; {_TO_TRUST}", stacklevel=1
+                )
+
+        ranks.together(write)
+        self._seal(ranks)
+
+    def discard(self) -> None:
+        """For one that no snapshot names. It only takes room."""
+        with contextlib.suppress(OSError):
+            self._files.rm(self._folder, recursive=True)
+
+    def load(self, state_dict: dict[str, Any], ranks: Ranks, weights_only: bool, is_trial: bool) -> None:
+        """A trial compares the names and shapes, reads all that is no tensor, and changes nothing."""
+        from torch.distributed.checkpoint.api import CheckpointException
+        from torch.distributed.checkpoint.state_dict_loader import load
+        from torch.distributed.checkpoint.stateful import Stateful
+
+        def read() -> None:
+            planner = _planner(weights_only, is_trial)
+            try:
+                load(state, storage_reader=reader, planner=planner, process_group=ranks.group)
+            except CheckpointException as error:
+                raise SnapshotError(str(error)) from error
+
+        def hand_over() -> None:
+            for key, loaded in state.items():
+                if isinstance(state_dict[key], Stateful):
+                    state_dict[key].load_state_dict(loaded)
+                else:
+                    state_dict[key] = loaded
+
+        with warnings.catch_warnings():
+            warnings.filterwarnings(
+                "ignore", "torch.distributed is disabled|load_state_dict restores no rows"
+            )
+            try:
+                state, reader = ranks.together(lambda: (unwrap(state_dict), self._reader(weights_only)))
+                ranks.together(read)
+                if not is_trial:
+                    ranks.together(hand_over)
+            except Exception as error:
+                failure = "the rows are restored, but the dense half could not be loaded; call load again"
+                if is_trial:
+                    failure = "nothing was restored: the dense half does not fit"
+                raise SnapshotError(f"{failure}: {error}") from error
+
+    def _reader(self, weights_only: bool) -> Any:
+        from torch.distributed.checkpoint._fsspec_filesystem import FsspecReader
+        from torch.distributed.checkpoint.filesystem import FileSystemReader
+
+        if weights_only and torch.__version__ < "2.6":
+            raise SnapshotError(
+                "before 2.6, PyTorch cannot load safely; upgrade it, or give weights_only=False"
+            )
+        metadata = _MetadataUnpickler(io.BytesIO(self._files.cat_file(f"{self._folder}/.metadata"))).load()
+        is_local = isinstance(self._files, LocalFileSystem)
+        reader: Any = FileSystemReader(self._folder) if is_local else FsspecReader(self._location)
+        reader.read_metadata = lambda: metadata
+        return reader
+
+    def _seal(self, ranks: Ranks) -> None:
+        def sum_share() -> dict[str, str]:
+            names = sorted(os.path.basename(file) for file in self._files.ls(self._folder, detail=False))
+            return {name: self._sha256(name) for name in names[ranks.own :: ranks.count]}
+
+        sums = {name: it for share in ranks.gather(ranks.together(sum_share)) for name, it in share.items()}
+        text = json.dumps(sums, indent=1).encode()
+        ranks.together(lambda: self._write_seal(text) if ranks.own == 0 else None)
+
+    def _write_seal(self, text: bytes) -> None:
+        self._files.pipe_file(f"{self._folder}/{CHECKSUMS}", text)
+        if isinstance(self._files, LocalFileSystem):
+            # PyTorch syncs its files, but not their names, nor those of the folders that it may have made.
+            seal = Path(self._folder, CHECKSUMS)
+            for path in seal, *(it for it in seal.parents if os.access(it, os.R_OK | os.W_OK)):
+                descriptor = os.open(path, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+
+    def check(self, ranks: Ranks) -> None:
+        """This rank's share of the files."""
+        try:
+            sums = json.loads(self._files.cat_file(f"{self._folder}/{CHECKSUMS}"))
+            for name in sorted(sums)[ranks.own :: ranks.count]:
+                if self._sha256(name) != sums[name]:
+                    raise ValueError(f"{name} does not match its checksum")
+        except (OSError, ValueError) as error:
+            raise SnapshotError(
+                f"nothing was restored: the dense half is unfinished or damaged: {error}"
+            ) from error
+
+    def _sha256(self, name: str) -> str:
+        digest = hashlib.sha256()
+        with self._files.open(f"{self._folder}/{name}", "rb") as file:
+            while block := file.read(1 << 20):
+                digest.update(block)
+        return digest.hexdigest()
+
+
+def _planner(weights_only: bool, is_trial: bool) -> Any:
+    from torch.distributed.checkpoint._traverse import set_element
+    from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
+    from torch.distributed.checkpoint.planner import LoadItemType, LoadPlan, ReadItem
+
+    class Planner(DefaultLoadPlanner):
+        def create_local_plan(self) -> LoadPlan:
+            # Checkpoints of 0.2.0 have no stand-ins.
+            for key in self.state_dict.keys() - self.metadata.state_dict_metadata.keys():
+                if is_stand_in(key):
+                    del self.state_dict[key]
+            return super().create_local_plan()
+
+        def finish_plan(self, new_plan: LoadPlan) -> LoadPlan:
+            items = [it for it in new_plan.items if not is_trial or it.type == LoadItemType.BYTE_IO]
+            return dataclasses.replace(new_plan, items=items)
+
+        def load_bytes(self, read_item: ReadItem, value: io.BytesIO) -> None:
+            key = read_item.dest_index.fqn
+            try:
+                loaded = torch.load(value, weights_only=weights_only)
+            except pickle.UnpicklingError as error:
+                raise SnapshotError(f"{key!r} is not plain data; {_TO_TRUST}") from error
+            if not is_trial:
+                set_element(self.original_state_dict, self.mappings[key], loaded)
+
+    return Planner()

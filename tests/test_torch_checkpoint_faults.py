@@ -1,0 +1,165 @@
+"""Checkpoints that fail, lack a table, or were tampered with."""
+
+import hashlib
+import json
+import os
+import pickle
+import threading
+import warnings
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster, eventually
+
+pytest.importorskip("torch")
+
+import torch
+from torch import distributed, nn
+from torch.distributed.checkpoint.api import CheckpointException
+
+from embedps.torch import Embedding, load, save
+from test_bugs_torch import on_two_ranks
+from test_torch_flushes import IDS, REFUSALS, saved
+from test_torch_loop import counter as counter
+
+
+class Faulty:
+    """Dense state that calls `on_load` when it is loaded."""
+
+    def __init__(self, on_load: Callable[[], Any] = tuple) -> None:
+        self.on_load = on_load
+
+    def state_dict(self) -> dict[str, Any]:
+        return {"weight": torch.ones(1)}
+
+    def load_state_dict(self, _: dict[str, Any]) -> None:
+        self.on_load()
+
+
+def test_a_save_that_failed_can_be_repeated(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    """Writing the dense half fails, as for a full disk or a killed job, and the rows are written meanwhile.
+    The job comes to that step again. Saving it under the same name must work."""
+    with pytest.raises((CheckpointException, embedps.SnapshotError)):
+        save({"dense": {"cannot be pickled": threading.Lock()}}, tmp_path, client, tables=[name])
+    eventually(lambda: all(it.name != "embedps-snapshot" for it in threading.enumerate()), "the rows")
+    with pytest.raises(embedps.SnapshotError):
+        load({"dense": Faulty()}, tmp_path, client)
+    save({"dense": Faulty()}, tmp_path, client, tables=[name]).result(PATIENCE_S)
+    load({"dense": Faulty()}, tmp_path, client)
+
+
+def _fail_to_load(rank: int, address: str, name: str, path: Path) -> None:
+    with embedps.connect(address) as client:
+        save({"dense": Faulty()}, path / "step", client, tables=[name]).result(PATIENCE_S)
+        distributed.barrier()
+        with pytest.raises(Exception):  # noqa: B017
+            load({"dense": Faulty(on_load=lambda: 1 / rank)}, path / "step", client)
+        (path / f"raised-{rank}").touch()
+        eventually(lambda: (path / f"raised-{1 - rank}").exists(), "load to raise on the other rank", 20)
+
+
+@pytest.mark.usefixtures("counter")
+def test_load_raises_on_all_ranks_if_one_fails(cluster: Cluster, name: str, tmp_path: Path) -> None:
+    """One rank's `load_state_dict` raises, and that rank lives on, as to try an older checkpoint.
+    The other rank's `load` must raise too, and not wait for it."""
+    on_two_ranks(_fail_to_load, tmp_path, cluster.address, name, tmp_path)
+
+
+@pytest.mark.parametrize("way", ["control", "left out of tables", "in another cluster"])
+def test_load_takes_all_rows_of_the_model_back_or_says_so(
+    start_cluster: StartCluster, tmp_path: Path, way: str
+) -> None:
+    """One of a model's two tables is not in the snapshot. `load` takes the dense layers and the other
+    table back. `save` or `load` must then raise or warn, since the model is of two steps."""
+    cluster = start_cluster(1, replicas=1)
+    second = start_cluster(1, replicas=1) if way == "in another cluster" else cluster
+    with cluster.connect() as client, second.connect() as far:
+        users = Embedding(client.table("users", 1))
+        videos_client = client if second is cluster else far
+        videos = Embedding(videos_client.table("videos", 1))
+        model = nn.ModuleList([users, videos, nn.Linear(1, 1)])
+        with warnings.catch_warnings(), suppress(UserWarning, embedps.SnapshotError, *REFUSALS):
+            warnings.filterwarnings("error", ".*videos")
+            tables = ["users"] if way == "left out of tables" else None
+            save({"model": model}, tmp_path, client, tables=tables).result()
+            (users(IDS) + videos(IDS)).backward()
+            assert (saved(client, users), saved(videos_client, videos)) == (-1, -1)
+            load({"model": model}, tmp_path, client)
+            assert (saved(client, users), saved(videos_client, videos)) == (0, 0)
+
+
+class _Creates:
+    """Unpickling it creates a folder."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = str(path)
+
+    def __reduce__(self) -> Any:
+        return os.makedirs, (self.path, 0o777, True)
+
+
+def test_loading_a_checkpoint_runs_none_of_its_code(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """Whoever can write to a checkpoint's folder swaps the metadata of its dense half, and its checksum.
+    `load`, which holds the cluster's secret, must not run that."""
+    folder, sign, state = tmp_path / "checkpoint", tmp_path / "code-has-run", {"weight": torch.ones(2)}
+    with start_cluster(1, replicas=1).connect() as client:
+        client.table("t", dim=2)
+        save(state, folder, client, tables=["t"]).result(PATIENCE_S)
+        (dense,) = folder.glob("dense-*")
+        (dense / ".metadata").write_bytes(code := pickle.dumps(_Creates(sign)))
+        sums = json.loads((dense / "_sha256.json").read_text())
+        (dense / "_sha256.json").write_text(
+            json.dumps({**sums, ".metadata": hashlib.sha256(code).hexdigest()})
+        )
+        with suppress(Exception):
+            load(state, folder, client)
+    assert not sign.exists()
+
+
+def test_a_value_that_is_no_plain_data_is_loaded_only_on_request(
+    client: embedps.Client, counter: Embedding, tmp_path: Path
+) -> None:
+    folder, sign = tmp_path / "checkpoint", tmp_path / "code-has-run"
+    with pytest.warns(UserWarning, match="load will refuse .*extra"):
+        save({"rows": counter, "extra": _Creates(sign)}, folder, client).result(PATIENCE_S)
+    counter(IDS).backward()
+    with pytest.raises(embedps.SnapshotError, match=r"(?s)nothing was restored.*weights_only=False"):
+        load({"rows": counter, "extra": 0}, folder, client)
+    assert saved(client, counter) == -1 and not sign.exists()
+    load({"rows": counter, "extra": 0}, folder, client, weights_only=False)
+    assert saved(client, counter) == 0 and sign.exists()
+
+
+def test_a_module_that_the_checkpoint_lacks_must_be_frozen(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    save({"model": nn.ModuleList([counter])}, tmp_path, client).result(PATIENCE_S)
+    counter(IDS).backward()
+    model = nn.ModuleList([counter, Embedding(client.table(f"{name}-added", 1))])
+    with pytest.raises(embedps.SnapshotError, match=r"nothing was restored.*-added"):
+        load({"model": model}, tmp_path, client)
+    assert saved(client, counter) == -1
+    model[1].requires_grad_(False)
+    load({"model": model}, tmp_path, client)
+    assert saved(client, counter) == 0
+
+
+def test_a_save_is_repeated_beside_the_parts_of_a_job_that_was_killed(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    """Of two ranks, only the first had finished its part."""
+    client.snapshot(tmp_path, {"step": 5}, tables=[name], part=(0, 2)).result(PATIENCE_S)
+    save({"rows": counter}, tmp_path, client, metadata={"step": 5}).result(PATIENCE_S)
+    counter(IDS).backward()
+    before = sorted(tmp_path.rglob("*"))
+    with pytest.raises(embedps.SnapshotError, match="finished snapshot"):
+        save({"rows": counter}, tmp_path, client, metadata={"step": 6})
+    assert sorted(tmp_path.rglob("*")) == before
+    assert load({"rows": counter}, tmp_path, client) == {"step": 5} and saved(client, counter) == 0

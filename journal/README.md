@@ -256,3 +256,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [613: If one rank's dense half failed to load, the others waited](613-ranks-waited-for-a-failed-load.md)
 - [614: `prefetch` served old rows without end, and overwritten batches](614-prefetched-rows-without-end.md)
 - [615: `EmbeddingBagCollection` ignored `inverse_indices`](615-inverse-indices.md)
+- [616: A forked child with the number of an ancestor hung](616-a-child-with-an-ancestors-number.md)
+- [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
+- [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)

@@ -492,22 +492,6 @@ def test_a_worker_that_cannot_reach_one_leader_reads_changes_and_takes_snapshots
 # Writers.
 
 
-@pytest.mark.open_bug("`resume` waits for all shards before it tells a fenced client so")
-def test_resume_tells_a_fenced_client_so_at_once(start_cluster: StartCluster) -> None:
-    """The client has been told that it is fenced, and then a shard goes down.
-    `resume` must raise `Fenced` at once, and not `ShardUnavailable`, after which a worker tries again."""
-    cluster = start_cluster(3, shards=2, replicas=1)
-    old = embedps.connect(cluster.address, PATIENCE_S, writer="w")
-    table = old.table("t", 1)
-    embedps.connect(cluster.address, PATIENCE_S, writer="w").close()
-    count(table, batch=0)
-    with pytest.raises(embedps.Fenced):
-        old.flush(PATIENCE_S)
-    cluster.leader(1).kill()
-    with pytest.raises(embedps.Fenced):
-        old.resume(table, timeout=3)
-
-
 @pytest.mark.open_bug("A restore that fails leaves the names of the snapshot's writers behind")
 def test_a_restore_that_fails_leaves_no_writers_behind(start_cluster: StartCluster, tmp_path: Path) -> None:
     """A snapshot with a damaged file is restored, and that fails with "nothing was restored".

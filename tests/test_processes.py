@@ -191,3 +191,37 @@ def test_calls_that_wait_release_the_gil_and_yield_to_ctrl_c(start_cluster: Star
     code, stdout, stderr = finish(worker)
     assert (code, stdout) == (0, "interrupted\n" * 8), stderr
     assert "in doubt" in stderr
+
+
+SAME_NUMBER = """
+import ctypes, os, sys
+import numpy as np, embedps
+
+client = embedps.connect()
+table = client.table("t", 1)
+table.pull([7])
+print("parent", os.getpid(), flush=True)
+if sys.argv[1] != "control":
+    assert ctypes.CDLL(None).unshare(0x20000000) == 0  # CLONE_NEWPID
+if os.fork() == 0:
+    print("child", os.getpid(), flush=True)
+    table.push([7], np.full((1, 1), -1, np.float32), timeout=5).result(5)
+    print("saved", flush=True)
+    os._exit(0)
+os.wait()
+os._exit(0)
+"""
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("number", ["control", "that of an ancestor"])
+def test_a_forked_child_works_whatever_its_process_number(start_cluster: StartCluster, number: str) -> None:
+    """A child has the number of the process that connected: here both are the first of a PID namespace.
+    It must work as a new worker, as any other child does."""
+    cluster = start_cluster(1, replicas=1)
+    command = ["unshare", "--pid", "--fork", "--kill-child", sys.executable, "-c", SAME_NUMBER, number]
+    try:
+        done = subprocess.run(command, env=cluster.environment, capture_output=True, text=True, timeout=30)
+    except subprocess.TimeoutExpired as hang:
+        pytest.fail(f"it still hung after 30 s, with timeouts of 5 s: {hang.stdout!r}", pytrace=False)
+    assert "saved" in done.stdout, done.stdout + done.stderr

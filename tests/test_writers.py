@@ -263,3 +263,18 @@ def test_a_replay_gives_a_recovered_shard_what_it_lost(start_cluster: StartClust
             table.push(IDS, ONES, batch=batch)
         worker.flush()
         assert counts(table) == [4]
+
+
+def test_resume_tells_a_fenced_client_so_at_once(start_cluster: StartCluster) -> None:
+    """The client has been told that it is fenced, and then a shard goes down.
+    `resume` must raise `Fenced` at once, and not `ShardUnavailable`, after which a worker tries again."""
+    cluster = start_cluster(3, shards=2, replicas=1)
+    old = embedps.connect(cluster.address, PATIENCE_S, writer="w")
+    table = old.table("t", 1)
+    embedps.connect(cluster.address, PATIENCE_S, writer="w").close()
+    table.push(np.arange(3000), np.full((3000, 1), -1, np.float32), PATIENCE_S, batch=0)
+    with pytest.raises(embedps.Fenced):
+        old.flush(PATIENCE_S)
+    cluster.leader(1).kill()
+    with pytest.raises(embedps.Fenced):
+        old.resume(table, timeout=3)

@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 import inspect
-import os
 import sys
 import threading
 import traceback
 from collections.abc import Collection, Iterable, Iterator
 from threading import Thread
 from types import FrameType
+
+from embedps import _native
 
 # The modules whose frames lie between a `with` statement and its block.
 _ON_THE_WAY = ("contextlib", "embedps._client", __name__)
@@ -60,7 +61,7 @@ class Batches:
         self._has_had_block = False
         self._open: set[_Block] = set()
         # A forked child is no writer.
-        self._process = os.getpid()
+        self._process = _native.this_process()
 
     def note_resume(self, tables: Iterable[str]) -> None:
         self.resumes += 1
@@ -86,7 +87,7 @@ class Batches:
             )
         number = numbers.pop()
         is_due = self._has_had_block or not self._resumed.isdisjoint(tables)
-        if number is None and is_due and self._process == os.getpid():
+        if number is None and is_due and self._process == _native.this_process():
             raise ValueError(
                 "nothing was pushed, because a push without a number would count again after a restart; "
                 "put `with client.batch(n):` around what pushes, in the thread and task that call it: "

@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
-from embedps._errors import Error, TableConflict, TableNotFound
+from embedps._errors import Error, ShardUnavailable, TableConflict, TableNotFound
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location, restore, snapshot
 from embedps._table import Pull, Table, _native_table, push, renew
@@ -24,6 +24,9 @@ from embedps._table import Pull, Table, _native_table, push, renew
 MAX_DIM = 1024
 # How long a `with` block that Ctrl-C has ended still waits for its pushes.
 INTERRUPTED_CLOSE_S = 1.0
+
+# As long as opening a table waits for the catalog, if the client knows the table.
+_CATALOG_PATIENCE_S = 2.0
 
 
 def connect(
@@ -112,7 +115,7 @@ class Client:
             TableNotFound: There is no such table, and `dim` is not given.
             TableConflict: The table has another definition.
         """
-        native, timeout = self._connection.native, as_seconds(timeout)
+        native, timeout = self._connection.within(as_seconds(timeout))
         _check_definition(name, dim, optimizer, init, seed, lifetime)
         arguments = {
             "dim": dim,
@@ -137,8 +140,8 @@ class Client:
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""
-        tables = self._connection.native.tables(as_seconds(timeout))
-        return {table.name: Table(self._connection, table) for table in tables}
+        native, left_s = self._connection.within(as_seconds(timeout))
+        return {table.name: Table(self._connection, table) for table in native.tables(left_s)}
 
     def drop_table(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Deletes a table and its rows. A new table of the same name receives none of its pushes."""
@@ -211,15 +214,19 @@ class Client:
         if not tables:
             raise TypeError("resume() needs the tables that the writer's batches go to")
         natives = [_native_table(self._connection, table) for table in tables]
+        deadline = time.monotonic() + as_seconds(timeout)
         native, left_s = self._connection.in_order(as_seconds(timeout))
         batch = native.resume(natives, left_s)
         # That is also the answer for a table that has been replaced, whose positions went with it.
         if batch == 0:
+            # One request brings the client's map up to date. Without the catalog, that map has to do.
+            with suppress(ShardUnavailable):
+                self.tables(min(_CATALOG_PATIENCE_S, max(0.0, deadline - time.monotonic())))
             for table in tables:
-                if not self.table(table.name, timeout=left_s)._native.shares_origin(table._native):
+                if not self.table(table.name, timeout=0)._native.shares_origin(table._native):
                     raise TableNotFound(f"table {table.name!r} has been dropped; open it again by its name")
             if any(table._native.replaces(old) for table, old in zip(tables, natives, strict=True)):
-                return self.resume(*tables, timeout=left_s)
+                return self.resume(*tables, timeout=max(0.0, deadline - time.monotonic()))
         self._connection.batches.note_resume(table.name for table in tables)
         return batch
 
@@ -242,7 +249,8 @@ class Client:
 
         That is `None` where a restore has left the position unknown.
         """
-        return self._connection.native.writers(as_seconds(timeout))
+        native, left_s = self._connection.within(as_seconds(timeout))
+        return native.writers(left_s)
 
     def forget_writer(self, name: str, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Frees the room of a name that is no longer used, and fences its process if that still runs.
@@ -250,7 +258,8 @@ class Client:
         Batches that are pushed under the name afterwards count anew. If this raises, some shards may have
         forgotten the name: call it again.
         """
-        self._connection.native.forget_writer(name, as_seconds(timeout))
+        native, left_s = self._connection.within(as_seconds(timeout))
+        native.forget_writer(name, left_s)
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_S) -> None:
         """Waits until every push so far is saved.

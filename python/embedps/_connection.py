@@ -5,8 +5,8 @@ its parent. A client that nobody closes is flushed when it is collected or its p
 """
 
 import math
-import os
 import sys
+import time
 import weakref
 from collections.abc import Callable, MutableMapping
 from dataclasses import dataclass, field
@@ -19,6 +19,9 @@ from embedps._arguments import DEFAULT_TIMEOUT_S
 from embedps._background import Background, still_unsent
 from embedps._batches import Batches
 from embedps._errors import Error
+
+# A forked child's first call may take so long to connect, or one that must not wait could never succeed.
+_MIN_RECONNECT_S = 1.0
 
 
 @dataclass
@@ -90,7 +93,7 @@ class Connection:
         self.batches = Batches()
         self._first = _native.Client(addresses, timeout, max_unacknowledged)
         self.cluster = self._first.cluster
-        self._by_process: dict[int, _Own] = {}
+        self._by_process: dict[tuple[int, int], _Own] = {}
         # The `Table` objects that are in use, for a restore to renew.
         self.tables: set[weakref.ref[Any]] = set()
         self._adopt(self._first)
@@ -103,10 +106,15 @@ class Connection:
     def background(self) -> Background:
         return self._own().background
 
+    def within(self, timeout: float) -> tuple[_native.Client, float]:
+        """Also returns the seconds left, since a forked child may have to connect first."""
+        own, left_s = self._own_within(timeout)
+        return own.native, left_s
+
     def in_order(self, timeout: float, is_flush: bool = False) -> tuple[_native.Client, float]:
         """For a call that must not overtake a push in the background. Also returns the seconds left."""
-        own = self._own()
-        left_s = own.background.wait_for_push(timeout)
+        own, connected_s = self._own_within(timeout)
+        left_s = own.background.wait_for_push(connected_s)
         if left_s is None:
             # If it is shards that hold the push up, this names them.
             own.native.settle(0.0)
@@ -116,7 +124,7 @@ class Connection:
 
     def push_in_background(self, send: Callable[[], Late | None], timeout: float) -> None:
         """If this raises, the push is not accepted. Otherwise it stays its caller's."""
-        own, makers = self._own(), _callers.threads()
+        (own, timeout), makers = self._own_within(timeout), _callers.threads()
 
         def job() -> None:
             with _callers.on_behalf_of(makers):
@@ -126,7 +134,8 @@ class Connection:
         own.background.push(job, lambda: self.in_order(timeout))
 
     def raise_late(self) -> None:
-        self._own().raise_late()
+        if own := self._by_process.get(_native.this_process()):
+            own.raise_late()
 
     def flush(self, timeout: float) -> None:
         native, left_s = self.in_order(timeout, is_flush=True)
@@ -134,7 +143,7 @@ class Connection:
 
     def close(self, timeout: float) -> None:
         self._closed = True
-        own = self._by_process.get(os.getpid())
+        own = self._by_process.get(_native.this_process())
         if own is None:
             return
         try:
@@ -144,18 +153,23 @@ class Connection:
             raise
 
     def _own(self) -> _Own:
-        own = self._by_process.get(os.getpid())
+        return self._own_within(math.inf)[0]
+
+    def _own_within(self, timeout: float) -> tuple[_Own, float]:
+        own = self._by_process.get(_native.this_process())
         if own is not None:
-            return own
+            return own, timeout
         if self._closed:
             raise Error("the client is closed")
-        return self._adopt(self._first.reconnect(self._timeout))
+        deadline = time.monotonic() + timeout
+        own = self._adopt(self._first.reconnect(min(self._timeout, max(timeout, _MIN_RECONNECT_S))))
+        return own, max(0.0, deadline - time.monotonic())
 
     def _adopt(self, native: _native.Client) -> _Own:
         own = _Own(native)
         _ending.close_with(self, partial(own.close_or_warn, DEFAULT_TIMEOUT_S))
         # Threads may race to connect. No lock settles that, because a child could inherit it locked.
-        return self._by_process.setdefault(os.getpid(), own)
+        return self._by_process.setdefault(_native.this_process(), own)
 
 
 def warn(error: Exception) -> None:

@@ -12,19 +12,21 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from multiprocessing import util
 
+from embedps import _native
+
 
 class OwnThread(threading.Thread):
     """One of the package's. The interpreter waits for it, but it keeps no client open."""
 
 
 # With each, the process that may call it, and the reference that calls it at a collection.
-_open: dict[Callable[[], None], tuple[int, weakref.ref[object]]] = {}
+_open: dict[Callable[[], None], tuple[tuple[int, int], weakref.ref[object]]] = {}
 _finalizer: util.Finalize | None = None
 
 
 def close_with(owner: object, close: Callable[[], None]) -> None:
     """Calls `close` once, and in this process alone. It must not hold on to `owner`."""
-    _open[close] = os.getpid(), weakref.ref(owner, lambda _: _close(close))
+    _open[close] = _native.this_process(), weakref.ref(owner, lambda _: _close(close))
     _arm()
     # The finalizers may be over. In the main process the threads then are too.
     if util.is_exiting() and _users():
@@ -57,7 +59,7 @@ def _arm(_: object = None) -> None:
 
 
 def _at_exit() -> None:
-    if not any(process == os.getpid() for process, _ in _open.copy().values()):
+    if not any(process == _native.this_process() for process, _ in _open.copy().values()):
         return
     if set(_users()) <= {threading.current_thread()}:
         close_all()
@@ -86,8 +88,9 @@ def close_all() -> None:
 
 
 def _close(close: Callable[[], None]) -> None:
-    if (entry := _open.pop(close, None)) and entry[0] == os.getpid():
+    if (entry := _open.pop(close, None)) and entry[0] == _native.this_process():
         close()
 
 
+os.register_at_fork(after_in_child=_native.note_fork)
 util.register_after_fork(OwnThread, _arm)

@@ -243,7 +243,8 @@ class Table:
         Raises:
             ShardUnavailable: Some shards did not answer within `timeout` seconds. The cursor stays good.
         """
-        return Changes(**self._connection.native.changes(self.name, cursor, wire, as_seconds(timeout)))
+        native, left_s = self._connection.within(as_seconds(timeout))
+        return Changes(**native.changes(self.name, cursor, wire, left_s))
 
     def shard_of(self, ids: ArrayLike) -> NDArray[np.int64]:
         """Returns each ID's shard number, int64 `[len(ids)]`. It is fixed, and the same in all tables."""
@@ -267,7 +268,8 @@ class Pull:
     ) -> None:
         batches = [(_native_table(connection, table), as_ids(keys)) for table, keys in ids.items()]
         self._tables = list(ids)
-        self.native = connection.native.pull(batches, partial, False, timeout)
+        native, left_s = connection.within(timeout)
+        self.native = native.pull(batches, partial, False, left_s)
 
     def rows(self) -> dict[Table, Rows]:
         return {table: self.native.rows(nth).reshape(-1, table.dim) for nth, table in enumerate(self._tables)}

@@ -102,7 +102,13 @@ BUGS = [
     Bug(
         "fork-keeps-client",
         "A forked child goes on with its parent's client.",
-        [Edit("python/embedps/_connection.py", "self._first.reconnect(self._timeout)", "self._first")],
+        [
+            Edit(
+                "python/embedps/_connection.py",
+                "self._adopt(self._first.reconnect(",
+                "self._adopt((lambda _: self._first)(",
+            )
+        ],
         PythonTest("tests/test_processes.py", "test_forked_children_are_workers_of_their_own", "fork"),
     ),
     Bug(

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
+use std::time::Instant;
 
 use embedps_client::{CallId, Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
 use embedps_follow::Reader;
@@ -233,9 +234,10 @@ impl Client {
 
     /// By the names of writers and tables. `None` is an unknown position.
     fn writers(&self, py: Python, timeout: f64) -> PyResult<BTreeMap<String, BTreeMap<String, Option<u64>>>> {
-        let client = self.client.get()?;
+        let (client, started) = (self.client.get()?, Instant::now());
         let writers = block_on(py, client.writers(seconds(timeout)))?.map_err(exception)?;
-        let tables = block_on(py, client.tables(seconds(timeout)))?.map_err(exception)?;
+        let left = seconds(timeout).saturating_sub(started.elapsed());
+        let tables = block_on(py, client.tables(left))?.map_err(exception)?;
         let known =
             |position: &u64| Some(*position).filter(|it| *it != embedps_protocol::Batch::UNKNOWN_POSITION);
         let named = |positions: &BTreeMap<_, u64>| {

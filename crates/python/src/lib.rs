@@ -31,6 +31,8 @@ mod _native {
     #[pymodule_export]
     use crate::ids::are_same_ids;
     #[pymodule_export]
+    use crate::process::{note_fork, this_process};
+    #[pymodule_export]
     use crate::snapshots::{Transfer, snapshot_notes};
     #[pymodule_export]
     use crate::table::Table;

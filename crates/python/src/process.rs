@@ -7,6 +7,7 @@
 
 use std::num::NonZero;
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -20,25 +21,43 @@ const MAX_THREADS: usize = 4;
 /// How long a signal may go unnoticed.
 const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
 
+/// A number alone is not enough: a child can have that of an ancestor, as in a new PID namespace.
+type Process = (u32, u64);
+
+/// How many forks lie between the process that loaded this module and this one.
+static FORKS: AtomicU64 = AtomicU64::new(0);
+
+/// Differs from that of every ancestor.
+#[pyfunction]
+pub(crate) fn this_process() -> Process {
+    (std::process::id(), FORKS.load(Ordering::Relaxed))
+}
+
+/// For a child to call first of all.
+#[pyfunction]
+pub(crate) fn note_fork() {
+    FORKS.fetch_add(1, Ordering::Relaxed);
+}
+
 /// A value that only the process that made it may use or drop.
 pub(crate) struct Local<T> {
-    process: u32,
+    process: Process,
     value: Option<T>,
 }
 
 impl<T> Local<T> {
     pub(crate) fn new(value: T) -> Self {
-        Self { process: std::process::id(), value: Some(value) }
+        Self { process: this_process(), value: Some(value) }
     }
 
     pub(crate) fn get(&self) -> PyResult<&T> {
-        self.value.as_ref().filter(|_| self.process == std::process::id()).ok_or_else(errors::inherited)
+        self.value.as_ref().filter(|_| self.process == this_process()).ok_or_else(errors::inherited)
     }
 }
 
 impl<T> Drop for Local<T> {
     fn drop(&mut self) {
-        if self.process != std::process::id() {
+        if self.process != this_process() {
             std::mem::forget(self.value.take());
         }
     }
@@ -47,15 +66,15 @@ impl<T> Drop for Local<T> {
 /// The runtime that this process's clients share. Python forks only while holding the GIL, and the lock is
 /// taken only while holding it too, so no child inherits it locked.
 pub(crate) fn runtime(_gil: Python) -> PyResult<&'static Runtime> {
-    static RUNTIME: Mutex<Option<(u32, &Runtime)>> = Mutex::new(None);
+    static RUNTIME: Mutex<Option<(Process, &Runtime)>> = Mutex::new(None);
     let mut current = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some((_, runtime)) = current.filter(|(process, _)| *process == std::process::id()) {
+    if let Some((_, runtime)) = current.filter(|(process, _)| *process == this_process()) {
         return Ok(runtime);
     }
     let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let runtime =
         Builder::new_multi_thread().worker_threads(threads).thread_name("embedps").enable_all().build()?;
-    Ok(current.insert((std::process::id(), Box::leak(Box::new(runtime)))).1)
+    Ok(current.insert((this_process(), Box::leak(Box::new(runtime)))).1)
 }
 
 /// Runs the future on this thread, without the GIL. A signal handler that raises drops it.

@@ -4,7 +4,6 @@ The client finds the distinct IDs anyway, to ask for each once, so nothing here 
 stay in the form in which they crossed the network until they are on the device.
 """
 
-import os
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -108,7 +107,8 @@ class Prefetched:
     """One client's rows for a batch. Another thread brings them all the way to their devices."""
 
     def __init__(self, connection: Connection, lookups: Sequence[Lookup], timeout: float) -> None:
-        self._background, self._process = connection.background, os.getpid()
+        _, timeout = connection.within(timeout)
+        self._background, self._process = connection.background, _native.this_process()
         download = Download([lookup.ids for lookup in lookups])
         self._natives = {lookup.table: lookup.table._native for lookup in lookups}
         # Of IDs, by table.
@@ -132,7 +132,7 @@ class Prefetched:
             if self._served[table] >= max(most, 1) or table._native.replaces(self._natives[table]):
                 return False
         # A forked child lacks the thread that pulls, and a lookup may succeed where that has failed.
-        return self._process == os.getpid() and not (self._pull.done() and self._pull.exception())
+        return self._process == _native.this_process() and not (self._pull.done() and self._pull.exception())
 
     def find(self, lookups: Sequence[Lookup], ids: Sequence[SignedIds]) -> list[Found | None]:
         """Gives nothing for a lookup unless all its IDs were prefetched."""

@@ -1,6 +1,5 @@
 """From gradients on a device to one push for each client. No failure of a push goes unreported."""
 
-import os
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
@@ -64,7 +63,7 @@ def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
 # and a batch also with the client's count of resumes: after one more it is pushed again if need be.
 # A native handle does not keep its connection open, as a `Handle` would.
 _unchecked: MutableMapping[
-    Connection, dict[_native.Ack | _native.Pull | _native.Transfer, tuple[int, int | None]]
+    Connection, dict[_native.Ack | _native.Pull | _native.Transfer, tuple[tuple[int, int], int | None]]
 ] = weakref.WeakKeyDictionary()
 
 
@@ -119,7 +118,7 @@ def _push(
         for table, lr in rates.items():
             table.set_lr(lr, timeout)
         ack = Client(connection).push_many(batches, timeout, batch=batch)
-        _unchecked.setdefault(connection, {})[ack._native] = os.getpid(), resumes
+        _unchecked.setdefault(connection, {})[ack._native] = _native.this_process(), resumes
 
     def send_late() -> Late | None:
         try:
@@ -168,7 +167,7 @@ def raise_failed_push(connection: Connection) -> None:
     connection.raise_late()
     acks = _unchecked.get(connection, {})
     for ack, (process, resumes) in acks.copy().items():
-        if process != os.getpid() or resumes not in (None, connection.batches.resumes):
+        if process != _native.this_process() or resumes not in (None, connection.batches.resumes):
             acks.pop(ack, None)
         # Of two threads that see it end, one raises.
         elif ack.wait(0.0) and acks.pop(ack, None) is not None:

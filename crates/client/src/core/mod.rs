@@ -188,10 +188,19 @@ impl Core {
     pub fn writers(&mut self, now: Time, what: WriterCall, timeout: Duration) -> CallId {
         let call = self.begin(now);
         let started = self.check(&[]).and_then(|()| {
+            if matches!(what, WriterCall::Resume(_)) {
+                self.refuse_if_fenced()?;
+            }
             self.writers.start(&mut self.cx, self.pushes.writer.as_ref(), (call, what), now + timeout)
         });
         self.cx.outputs.extend(started.err().map(|error| Output::Writers(call, Err(error))));
         call
+    }
+
+    /// Fails once some shard has said that this client's name has gone to another.
+    pub fn refuse_if_fenced(&self) -> Result<(), Error> {
+        let fenced = self.pushes.writer.as_ref().filter(|writer| writer.is_fenced);
+        fenced.map_or(Ok(()), |writer| Err(Error::Fenced(writer.name.clone())))
     }
 
     /// Forgets a call. A push cannot be taken back.

@@ -37,6 +37,7 @@ impl Client {
     /// tables. Their numbers may then begin again, and only others that made them are still told of their failed batches.
     pub async fn resume(&self, tables: &[Table], timeout: Duration) -> Result<u64, Error> {
         let (started, ids) = (Instant::now(), tables.iter().map(|table| table.id).collect::<Vec<_>>());
+        self.driver().lock().core.refuse_if_fenced()?;
         self.settle(timeout).await?;
         let positions = self
             .ask_shards(WriterCall::Resume(ids.clone()), timeout.saturating_sub(started.elapsed()))

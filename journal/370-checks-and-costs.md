@@ -8,12 +8,13 @@ Somebody who had not read the source ran all 129 scenarios, on a machine that ot
 |---|---|---|---|---|---|
 | ba21fdd | 365405 | 115 | 249,116 | 632,607 | the 14 that `known.py` listed |
 | da9b1c2 | 642057 | 114 | 276,676 | 685,162 | 12 of those as before, and the three below |
+| dd880b0 | 312454 | 116 | 277,568 | 708,266 | 13 that `known.py` listed |
 
 - `second-fault-five` found [a new bug](372-a-regrowing-shard-shows-too-much.md).
 - In `full-memory` a batch was rightly refused because the one before it had been. The scenario does not allow for that error.
 - In `unequal-memory` the checker's own receipts filled the small node, which rightly refused pushes.
 
-The last two are mistakes of the checker, and are not mended yet. P44 to P46, P48 and P49 are still not exercised.
+The last two are mistakes of the checker, which [620](620-the-second-checks.md) mends.
 
 ## Other checks
 

@@ -259,3 +259,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [616: A forked child with the number of an ancestor hung](616-a-child-with-an-ancestors-number.md)
 - [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
 - [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
+- [620: The checks of the second round of fixes](620-the-second-checks.md)

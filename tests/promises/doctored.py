@@ -3,7 +3,7 @@ named."""
 
 import numpy as np
 
-from oracle import Oracle
+from oracle import OVERTAKES, Oracle
 from record import RECEIPTS, amount
 
 
@@ -104,6 +104,11 @@ def restored(t, values, stray=False):
     return event("restored", t + 0.001, who="b/0", began=t, values=values, stray=stray)
 
 
+def refused_batch(number: int, t: float, shards: list[int], text: str) -> list[dict]:
+    return push(number, t, batch=True, saved=sorted({0, 1} - set(shards)), refused=shards, text=text)
+
+
+GAP = [event("start", 0, safe=[], may_fail=["full"]), *refused_batch(0, 1, [0], "full")]
 CASES = {
     "honest": (
         [],
@@ -145,6 +150,12 @@ CASES = {
     "a push is in doubt without a cause": (
         [9],
         [*record(), *push(3, 4, saved=[], in_doubt=[0, 1], text="in doubt"), final(0, 1, 2)],
+    ),
+    "a batch is refused behind a gap": ([], [*GAP, *refused_batch(1, 2, [0], OVERTAKES)]),
+    "a batch is refused behind another shard's gap": ([9], [*GAP, *refused_batch(1, 2, [0, 1], OVERTAKES)]),
+    "a batch is refused behind a gap that was filled": (
+        [9],
+        [*GAP, *push(0, 2, batch=True), *refused_batch(1, 3, [0], OVERTAKES)],
     ),
     "a shard without a majority answers": (
         [4, 5, 10],

@@ -112,6 +112,23 @@ class Network:
         )
 
 
+class Hosts:
+    """The sandbox's own /etc/hosts."""
+
+    lines: ClassVar[dict[str, str]] = {}
+
+    @classmethod
+    def lead(cls, folder: Path, names: dict["Node", "Node"]) -> None:
+        """From now on the name of each key leads to the machine of its value."""
+        if not (path := folder / "hosts").exists():
+            path.touch()
+            sh("mount", "--bind", path, "/etc/hosts")
+        for node, target in names.items():
+            cls.lines[node.name] = f"{target.machine.ip:15} {node.name}.test\n"
+        with path.open("r+") as file:  # in place and never shorter, so that no lookup finds it empty
+            file.write("".join(cls.lines.values()))
+
+
 class Switches:
     """The switches of switches.c in one node. They outlast its restarts."""
 
@@ -158,10 +175,23 @@ class Node:
     numbers = itertools.count()
 
     def __init__(
-        self, folder: Path, record: Writer, memory=None, threads=None, log="128MiB", ext4=None, switches=False
+        self,
+        folder: Path,
+        record: Writer,
+        memory=None,
+        threads=None,
+        log="128MiB",
+        ext4=None,
+        switches=False,
+        named: bool = False,
+        descriptors: int | None = None,
+        environment: dict[str, str] | None = None,
     ):
         self.name, self.record, self.machine = f"n{next(Node.numbers)}", record, Machine()
-        self.address, self.join = f"{self.machine.ip}:7400", None
+        self.seed, self.join = f"{self.machine.ip}:7400", None
+        self.address = f"{self.name}.test:7400" if named else self.seed
+        self.limits = ["prlimit", f"--nofile={descriptors}"] if descriptors else []
+        self.environment = environment or {}
         self.disk, self.marks, self.log = (
             folder / "disks" / self.name,
             folder / "marks" / self.name,
@@ -177,6 +207,9 @@ class Node:
             "--http",
             f"{self.machine.ip}:7480",
         ]
+        if named:
+            self.options += ["--advertise", self.address]
+            Hosts.lead(folder, {self: self})
         self.disk.mkdir(parents=True)
         self.switches = Switches(folder, self) if switches else None
         if ext4:  # a real file system of so many MiB, which can fill up and lose power
@@ -202,10 +235,11 @@ class Node:
                 [
                     *self.machine.inside,
                     *self.clock,
+                    *self.limits,
                     PROGRAM,
                     "serve",
                     "--listen",
-                    self.address,
+                    self.seed,
                     "--data",
                     self.data,
                     "--join",
@@ -218,6 +252,7 @@ class Node:
                 env={
                     **os.environ,
                     "EMBEDPS_MARK_DIR": str(self.marks),
+                    **self.environment,
                     **(self.switches.environment if self.switches else {}),
                 },
             )
@@ -428,7 +463,7 @@ class Cluster:
         self.nodes = [
             Node(folder, record, **{**options, **dict(enumerate(each)).get(n, {})}) for n in range(nodes)
         ]
-        self.seeds = ",".join(node.address for node in self.nodes[:3])
+        self.seeds = ",".join(node.seed for node in self.nodes[:3])
         for node in self.nodes:
             node.join = self.seeds
             node.start()
@@ -451,7 +486,7 @@ class Cluster:
 
     @property
     def address(self) -> str:
-        return ",".join(node.address for node in self.nodes if node.process) or self.seeds
+        return ",".join(node.seed for node in self.nodes if node.process) or self.seeds
 
     def add(self, join=None, **options) -> Node:
         node = Node(self.folder, self.record, **{**self.options, **options})

@@ -14,6 +14,7 @@ import numpy as np
 from record import RECEIPTS, amount
 
 FRESH = 0.2
+OVERTAKES = "earlier batch was not saved"
 TIMEOUT_SLACK = 3.0  # for a busy machine
 NEVER = 2**32 - 1  # in microseconds since the run began
 BY_SOURCE = {"snapshot": [32], "export": [40], "changes": [39], "copy": [37], "final copy": [36]}
@@ -291,6 +292,7 @@ class Oracle:
             for o in self.of["outcome"]
             if (o["refused"] or o["in_doubt"])
             and not any(reason in o["text"] for reason in ("not sent", *self.start["may_fail"]))
+            and not self.behind_a_gap(o)
         ]
         self.verdict.judge(
             [9],
@@ -301,6 +303,29 @@ class Oracle:
                 for o in odd[:1]
             ],
         )
+
+    def behind_a_gap(self, outcome: dict) -> bool:
+        """Whether a batch was rightly refused so as not to overtake (P29): each shard that refused it lacked
+        an earlier batch of that client, whose own failure is judged like any other."""
+        if OVERTAKES not in outcome["text"] or outcome["in_doubt"]:
+            return False
+        sends = [e for e in self.of["sent"] if e["who"] == outcome["who"] and e["t"] < outcome["t"]]
+        this = next(e for e in reversed(sends) if e["number"] == outcome["number"])
+        last_tries = {
+            e["number"]: e["t"]
+            for e in sends
+            if e["batch"]
+            and e["table"] == this["table"]
+            and e["number"] < this["number"]
+            and e["t"] < this["t"]
+        }
+        lacking = set()
+        for number, sent in last_tries.items():
+            ends = [
+                o for o in self.outcomes[this["column"], number] if o["who"] == this["who"] and o["t"] > sent
+            ]
+            lacking.update(shard for o in ends[:1] for shard in (*o["refused"], *o["in_doubt"]))
+        return set(outcome["refused"]) <= lacking
 
     def no_majority(self) -> None:
         for window in self.of["refuses"]:

@@ -24,10 +24,16 @@ SERVE_S, HEAL_S = 40, 90  # far above what the documents say, so that a busy mac
 TRAINERS = [{"timeout": 150}, {}, {"available": True}, {"pulls": False, "window": 300, "rows": 30}]
 
 
+def holding(token: str | Path) -> dict[str, str]:
+    """The environment of a process that has only this token, or this file of tokens."""
+    rest = {key: value for key, value in os.environ.items() if not key.startswith("EMBEDPS_TOKEN")}
+    return {**rest, "EMBEDPS_TOKEN_FILE" if isinstance(token, Path) else "EMBEDPS_TOKEN": str(token)}
+
+
 class Process:
     """One process of workers.py, on a machine of its own."""
 
-    def __init__(self, run: "Run", name: str, settings: dict, token: str, only=None):
+    def __init__(self, run: "Run", name: str, settings: dict, token: str | Path, only=None):
         self.run, self.name, self.settings, self.machine, self.frozen = run, name, settings, Machine(), None
         self.clients = [f"{name}/{index}" for index in range(settings.get("clients", 1))]
         self.trains = settings.get("role", "train") == "train" and not {"shards", "steps"} & set(
@@ -47,7 +53,7 @@ class Process:
                 ],
                 stdout=log,
                 stderr=log,
-                env={**os.environ, "EMBEDPS_TOKEN": token},
+                env=holding(token),
             )
 
     def __repr__(self) -> str:
@@ -147,7 +153,7 @@ class Run:
         return self.workers[-1]
 
     def reader_at(self, node, pause=0.06) -> Process:
-        return self.worker(role="read", only=[node], address=node.address, timeout=0.5, pause=pause)
+        return self.worker(role="read", only=[node], address=node.seed, timeout=0.5, pause=pause)
 
     def visitor(self, **settings) -> Worker:
         """A client in this process, which reaches every node."""

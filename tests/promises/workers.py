@@ -40,6 +40,7 @@ DEFAULTS = {
     "may_fail": False,  # whether the faults excuse a snapshot that fails
     "available": False,
     "pulls": True,
+    "receipts": True,  # each takes a new row; without them, only the sums tell how often a push was applied
     "window": 16,
     "writer": None,
     "steps": math.inf,
@@ -155,7 +156,7 @@ class Worker:
         table, large = self.open[name], self.large and number % self.every == 0
         op = str(rng.choice(["push", "assign", "delete"], p=[0.6, 0.2, 0.2])) if name == "life" else "push"
         keys = np.unique(self.keys(name, self.large if large else self.rows, rng, large, self.column))
-        if op != "delete":  # one receipt for each shard that it touches
+        if op != "delete" and self.receipts:  # one receipt for each shard that it touches
             fresh = (
                 RECEIPTS
                 + (self.column << 30)

@@ -5,7 +5,21 @@ rest.
 `may_fail` has words from the errors that it gives pushes a cause for.
 """
 
-from . import checkpoints, faults, lasting, life, loads, old_disks, recovering, refusals, transfers  # noqa: F401
+from . import (  # noqa: F401
+    checkpoints,
+    clocks,
+    faults,
+    lasting,
+    life,
+    loads,
+    models,
+    names,
+    old_disks,
+    recovering,
+    refusals,
+    security,
+    transfers,
+)
 from .common import SCENARIOS
 
 __all__ = ["SCENARIOS"]

@@ -44,7 +44,10 @@ def early_pause(run):
 @scenario("unequal-memory-control", {"small": 4096})
 def unequal_memory(run, small):
     """Two nodes have 4 GiB, and the third less. Pushes are of 12 MB, and all rows take 15 MB. It must keep
-    up, and stand in for a dead one."""
+    up, and stand in for a dead one.
+
+    The large pushes carry no receipts, which at 4 KiB each would soon outgrow the small node. Each adds to
+    nearly every row, so the sums show one that is lost or doubled."""
     cluster = run.begin(
         shards=2,
         dim=1024,
@@ -57,13 +60,24 @@ def unequal_memory(run, small):
         load={"universe": 3000, "rows": 20, "pause": 0.5},
     )
     heavy = [
-        run.worker(tables=["sum"], large=10_000, every=1, universe=3000, pause=0, timeout=30, pulls=False)
+        run.worker(
+            tables=["sum"],
+            large=10_000,
+            every=1,
+            universe=3000,
+            pause=0,
+            timeout=30,
+            pulls=False,
+            receipts=False,
+        )
         for _ in range(2)
     ]
     run.sleep(3)
     harm(run, cluster.nodes[2:], ["pause"], seconds=(3, 3))
     run.sleep(2)
     run.must_heal("the third node was paused for 3 s", within=20)
+    taken = max(node.get("row_bytes") or 0 for node in cluster.status()["nodes"])
+    assert taken < 32 << 20, f"rows take {taken >> 20} MiB, over half of the small node's room for them"
     cluster.nodes[0].kill()
     run.must_serve("a large node was killed")
     each(heavy, "kill")

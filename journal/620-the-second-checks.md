@@ -1,0 +1,17 @@
+# 620: The checks of the second round of fixes
+
+## The promises
+
+Each run was made by somebody who had not read the source, on a machine that other tests kept busy.
+
+| commit | seed | held | pushes | reads | broken |
+|---|---|---|---|---|---|
+| dd880b0 | 850957056 | 114 of 129 | 257,427 | 706,906 | the 15 that `known.py` listed |
+
+That checker added 18 scenarios, for TLS and secrets (P44), floods (P45), names and seeds (P46), PyTorch (P48), clocks (P49) and network delay. All held with two seeds.
+They leave out PyTorch's collections, several ranks, and tokens' limits on tables and sizes.
+
+It also mended two mistakes of the checker. A second reader, who had written neither, read both changes.
+
+- In `full-memory`, "an earlier batch was not saved" is excused only where that shard really lacked one. Three doctored records test that, of which two must fail.
+- In `unequal-memory` the large pushes carry no receipts, which had filled the small node. Their sums still show a push that is lost or doubled, and the scenario still showed its bug.

@@ -260,3 +260,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
 - [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
 - [620: The checks of the second round of fixes](620-the-second-checks.md)
+- [415: A schedule trusted its own memory of the table's rate](415-a-schedule-trusted-its-memory.md)
+- [416: A scheduler undid a `set_lr`](416-a-scheduler-undid-set-lr.md)
+- [417: With a scheduler, training stopped when only the catalog was down](417-a-scheduler-needed-the-catalog.md)
+- [418: A schedule was followed only roughly, and by other workers late](418-a-schedule-was-followed-roughly.md)
+- [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
+- [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
+- [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)

@@ -304,18 +304,3 @@ def test_a_push_ends_after_a_rollback_though_the_last_leader_that_it_knew_is_gon
         eventually(lambda: cluster.status()["shards"][0]["leader"], "an heir")
         with pytest.raises(embedps.Error):
             table.push(IDS, MINUS_ONES).result(30)
-
-
-@pytest.mark.open_bug("Without the catalog, a table does not open with a part of its definition")
-def test_without_the_catalog_a_table_opens_with_a_part_of_its_definition(start_cluster: StartCluster) -> None:
-    """What a caller leaves out of a definition is not compared, and a worker can start without the catalog.
-    So both together must work, though the table's optimizer is not the default."""
-    cluster = start_cluster(3, shards=6, replicas=1)
-    with cluster.connect() as client:
-        client.table("counts", dim=2, optimizer=embedps.Adagrad(lr=0.1)).push(IDS, MINUS_ONES)
-    time.sleep(1)
-    for node in cluster.nodes[1:]:
-        node.kill()
-    with cluster.connect() as client:
-        assert client.table("counts", timeout=15).dim == 2
-        assert client.table("counts", dim=2, timeout=15).dim == 2

@@ -22,7 +22,7 @@ pytest.importorskip("torch")
 
 import torch
 from torch import Tensor, distributed, nn
-from torch.optim import SGD, lr_scheduler
+from torch.optim import SGD
 
 from embedps.torch import Embedding, attach
 
@@ -141,23 +141,3 @@ def test_a_model_in_half_is_unscaled_whatever_its_norm(client: embedps.Client, n
     with suppress(*REFUSALS):
         optimizer.step()
     assert row(module) in (pytest.approx(-1, rel=1e-2), 0)
-
-
-@pytest.mark.open_bug("A scheduler undoes a `set_lr`", but=["control"])
-@pytest.mark.parametrize("lr", [1.0, 0.01], ids=["control", "set_lr"])
-def test_a_scheduler_changes_the_rate_that_was_set_by_its_factor(
-    client: embedps.Client, name: str, lr: float
-) -> None:
-    """A table's rate is lowered with `set_lr`, as for fine-tuning, and a scheduler then halves the dense rate.
-    The second step must move the row half as far as the first."""
-    module = Embedding(client.table(name, 1))
-    module.table.set_lr(lr)
-    optimizer = attach(SGD(module.parameters(), 0.1))
-    scheduler, rows = lr_scheduler.ExponentialLR(optimizer, 0.5), []
-    for _ in range(2):
-        optimizer.zero_grad()
-        module(IDS).backward()
-        optimizer.step()
-        scheduler.step()
-        rows.append(row(module))
-    assert rows == pytest.approx([-lr, -1.5 * lr])

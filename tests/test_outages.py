@@ -167,3 +167,17 @@ def test_without_the_catalog_a_worker_can_start_but_not_create_a_table(outage: O
             assert len(ids) and (table.pull(ids) == 1).all()
         with pytest.raises(embedps.ShardUnavailable, match="catalog"):
             client.table("new", dim=4, timeout=1)
+
+
+def test_without_the_catalog_a_table_opens_with_a_part_of_its_definition(start_cluster: StartCluster) -> None:
+    """What a caller leaves out of a definition is not compared, and a worker can start without the catalog.
+    So both together must work, though the table's optimizer is not the default."""
+    cluster = start_cluster(3, shards=6, replicas=1)
+    with cluster.connect() as client:
+        client.table("counts", dim=2, optimizer=embedps.Adagrad(lr=0.1)).push(IDS, MINUS_ONES[:, :2])
+    time.sleep(1)
+    for node in cluster.nodes[1:]:
+        node.kill()
+    with cluster.connect() as client:
+        assert client.table("counts", timeout=15).dim == 2
+        assert client.table("counts", dim=2, timeout=15).dim == 2

@@ -32,14 +32,14 @@ def one_step(module: Embedding, ids: Tensor, gradient: float = 1.0) -> None:
 
 @pytest.fixture
 def late_pushes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    push_many, threads = embedps.Client.push_many, []
+    push_arrays, threads = embedps._table.push, []
 
     def late(*args: Any, **options: Any) -> Any:
         threads.append(threading.current_thread())
         time.sleep(0.2)
-        return push_many(*args, **options)
+        return push_arrays(*args, **options)
 
-    monkeypatch.setattr(embedps.Client, "push_many", late)
+    monkeypatch.setattr("embedps.torch._pushing.push_arrays", late)
     yield
     assert threads and threading.current_thread() not in threads
 
@@ -61,8 +61,9 @@ def test_nothing_overtakes_a_push(cluster: Cluster, client: embedps.Client, name
 def test_a_process_that_just_ends_has_pushed(cluster: Cluster, counter: Embedding, name: str) -> None:
     script = f"""if True:
         import time, torch, embedps
-        push_many = embedps.Client.push_many
-        embedps.Client.push_many = lambda *args, **named: time.sleep(0.5) or push_many(*args, **named)
+        from embedps.torch import _pushing
+        push = _pushing.push_arrays
+        _pushing.push_arrays = lambda *args, **named: time.sleep(0.5) or push(*args, **named)
         module = embedps.torch.Embedding(embedps.connect({cluster.address!r}).table({name!r}))
         for batch in embedps.torch.prefetch([torch.tensor([7])], lambda batch: {{module: batch}}):
             module(batch).backward()

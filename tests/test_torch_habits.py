@@ -16,7 +16,6 @@ import torch
 from torch import Tensor, distributed, nn
 
 from embedps.torch import Embedding, attach, prefetch
-from embedps.torch._optimizer import RATE_PERIOD_S, Schedule
 from test_torch import DIM, LR, ROWS, new_table, rows_of
 from test_torch import device as device
 from test_torch_loop import counter as counter
@@ -83,29 +82,6 @@ def test_a_step_with_a_closure_pushes(client: embedps.Client, counter: Embedding
     assert saved(client, counter) == -1
     optimizer.step(closure=lambda: counter(ids).backward())
     assert saved(client, counter) == -2
-
-
-@pytest.mark.parametrize(("schedule", "moved"), [(True, -0.5), (False, -1.0)])
-def test_a_schedule_can_be_left_to_another_worker(
-    client: embedps.Client, counter: Embedding, ids: Tensor, schedule: bool, moved: float
-) -> None:
-    optimizer = attach(torch.optim.SGD(counter.parameters(), 0.1), schedule=schedule)
-    optimizer.param_groups[0]["lr"] /= 2
-    counter(ids).backward()
-    optimizer.step()
-    assert saved(client, counter) == moved
-
-
-def test_a_schedule_is_followed_with_few_calls() -> None:
-    schedule, told, calls = Schedule(2.0, 0.0), 1.0, 0
-    for step in range(10_000):
-        lr = 2.0 * 0.9995**step
-        if (factor := schedule.due(lr, step / 1000)) is not None:
-            told, calls = factor, calls + 1
-        assert lr / 2.0 == pytest.approx(told, rel=0.101)
-    assert calls < 50
-    assert schedule.due(2.02 * told, 10 + RATE_PERIOD_S) == pytest.approx(1.01 * told)
-    assert Schedule(2.0, 0.0).due(2.0, 10 * RATE_PERIOD_S) is None
 
 
 def test_a_grad_scaler_alone_is_refused(client: embedps.Client, counter: Embedding, ids: Tensor) -> None:

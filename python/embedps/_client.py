@@ -115,7 +115,8 @@ class Client:
             TableNotFound: There is no such table, and `dim` is not given.
             TableConflict: The table has another definition.
         """
-        native, timeout = self._connection.within(as_seconds(timeout))
+        deadline = time.monotonic() + as_seconds(timeout)
+        native, _ = self._connection.within(as_seconds(timeout))
         _check_definition(name, dim, optimizer, init, seed, lifetime)
         arguments = {
             "dim": dim,
@@ -128,15 +129,27 @@ class Client:
         }
         given: dict[str, Any] = {key: value for key, value in arguments.items() if value is not None}
 
-        def create_or_compare(defaults: Definition) -> Table:
-            return renew(self._connection, native.create_table(name, replace(defaults, **given), timeout))
+        def left_s() -> float:
+            return max(0.0, deadline - time.monotonic())
 
-        if dim is not None:
-            # The difference may be in what was left out.
+        def create_or_compare(defaults: Definition) -> Table:
+            return renew(self._connection, native.create_table(name, replace(defaults, **given), left_s()))
+
+        # Opening comes first, because it is the one step that can do without the catalog.
+        while True:
+            try:
+                existing = renew(self._connection, native.open_table(name, left_s()))
+            except TableNotFound:
+                if dim is None:
+                    raise
+            else:
+                if not given or existing._native.is_defined_as(replace(existing._definition(), **given)):
+                    return existing
+                # Only the catalog can say that they conflict.
+                return create_or_compare(existing._definition())
+            # Another worker may have come first, and the difference may be in what was left out.
             with suppress(TableConflict):
                 return create_or_compare(Definition(dim, _seed_of(name)))
-        existing = renew(self._connection, native.open_table(name, timeout))
-        return create_or_compare(existing._definition()) if given else existing
 
     def tables(self, timeout: float = DEFAULT_TIMEOUT_S) -> dict[str, Table]:
         """Returns all tables by name, oldest first."""

@@ -168,6 +168,7 @@ class Table:
 
         It first waits for this client's pushes so far, so they get the old rate and its later ones the new.
         Other workers' pushes get the new rate once their shard has heard of it, usually within a second.
+        A scheduler of PyTorch leaves this rate alone: its factor comes on top.
         """
         native, left_s = self._connection.in_order(as_seconds(timeout))
         self._native = native.set_lr(self._native, lr, left_s)
@@ -281,14 +282,16 @@ def push(
     timeout: float,
     partial: bool = False,
     batch: int | None = None,
+    rate_factors: Mapping[str, float] | None = None,
 ) -> tuple[Handle[None], list[int]]:
-    """Also returns the shards that were left out."""
+    """Also returns the shards that were left out. The learning rates' factors are by the tables' names."""
     batches = []
     for table, (ids, values) in gradients.items():
         native, keys = _native_table(connection, table), as_ids(ids)
         batches.append((native, keys, as_gradients(values, len(keys), table.dim)))
     client, left_s = connection.in_order(timeout)
-    ack, skipped = client.push(batches, partial, as_batch(batch), left_s)
+    factors = [rate_factors[table.name] for table in gradients] if rate_factors else []
+    ack, skipped = client.push(batches, factors, partial, as_batch(batch), left_s)
     if ack.largest_gradient() >= HUGE_GRADIENT:
         for table, (_, keys, values) in zip(gradients, batches, strict=True):
             _warn_of_huge(table, keys, values)

@@ -121,4 +121,26 @@ BUGS = [
         [Edit(CREDENTIALS, "if has_changed {", "if has_changed && results.iter().all(Result::is_ok) {")],
         RustTest(CREDENTIALS, "no_slip_keeps_a_withdrawn_secret_or_leaves_none", "still held"),
     ),
+    Bug(
+        "factor-ignored",
+        "A push's factor for the learning rate does not reach the optimizer.",
+        [Edit("crates/table/src/store/mod.rs", "section.rate_factor.unwrap_or(1.0)", "1.0")],
+        PythonTest("tests/test_torch_schedules.py", "test_a_table_takes_one_factor_in_a_step", "assert"),
+    ),
+    Bug(
+        "any-factor-passes",
+        "A factor of NaN for the learning rate enters the log.",
+        [
+            Edit(
+                "crates/replica/src/push/screening.rs",
+                "section.rate_factor.is_none_or(batch::is_rate_factor)",
+                "true",
+            )
+        ],
+        RustTest(
+            "crates/replica/src/push/screening.rs",
+            "a_factor_that_no_schedule_can_have_is_refused",
+            "assertion",
+        ),
+    ),
 ]

@@ -175,11 +175,12 @@ impl Client {
         ))
     }
 
-    /// Also returns the shards that were left out.
+    /// Also returns the shards that were left out. A partial push takes no number and no factors.
     fn push(
         &self,
         py: Python,
         batches: Vec<(Bound<Table>, PyReadonlyArray1<u64>, PyReadonlyArray2<f32>)>,
+        rate_factors: Vec<f32>,
         partial: bool,
         batch: Option<u64>,
         timeout: f64,
@@ -195,7 +196,8 @@ impl Client {
             wait.time(|| block_on(py, client.push_available(&gradients, seconds(timeout))))?
         } else {
             let pushing = async {
-                client.push_batch(PushPlan::new(&client.map(), &gradients)?, batch, seconds(timeout)).await
+                let plan = PushPlan::scheduled(&client.map(), &gradients, &rate_factors)?;
+                client.push_batch(plan, batch, seconds(timeout)).await
             };
             wait.time(|| block_on(py, pushing))?.map(|ack| (ack, Vec::new()))
         };

@@ -48,6 +48,10 @@ impl Table {
         self.0.origin == other.0.origin
     }
 
+    fn is_defined_as(&self, definition: Definition) -> PyResult<bool> {
+        Ok(self.0.spec == definition.spec()?)
+    }
+
     #[getter]
     fn dim(&self) -> u32 {
         self.0.spec.dim

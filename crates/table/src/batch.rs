@@ -6,6 +6,9 @@
 //! table: u64 | dim: u16 | action: u16 | count: u32 | count x id: u64 | count x dim x value: f32
 //! ```
 //!
+//! Gradients with a [factor for the learning rate](Section::rate_factor) other than 1 have an action of their own, and
+//! the factor follows their values as one more `f32`.
+//!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
 
@@ -13,6 +16,9 @@ use crate::{TableId, TableSet, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
+
+/// The action of an [update](Action::Update) that ends in a factor for the learning rate.
+const SCHEDULED_UPDATE: u32 = 4;
 
 /// The bytes are not a run of whole sections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,9 +51,22 @@ pub struct Section<'a> {
     pub ids: &'a [[u8; 8]],
     /// `dim` values for each ID, row after row.
     pub values: &'a [[u8; 4]],
+    /// What the table's learning rate is multiplied by for these gradients alone: where their worker's schedule stands.
+    pub rate_factor: Option<f32>,
+}
+
+/// Whether a learning rate may be multiplied by this.
+pub fn is_rate_factor(factor: f32) -> bool {
+    factor.is_finite() && factor >= 0.0
 }
 
 impl<'a> Section<'a> {
+    /// What it takes in its batch.
+    pub(crate) fn byte_len(&self) -> usize {
+        let factor_bytes = self.rate_factor.map_or(0, |factor| size_of_val(&factor));
+        HEADER_BYTES + size_of_val(self.ids) + size_of_val(self.values) + factor_bytes
+    }
+
     /// The values of the ID at this position.
     #[inline(always)]
     pub(crate) fn row(&self, position: u32) -> &'a [[u8; 4]] {
@@ -107,6 +126,11 @@ pub fn header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
     (u128::from(table.0) | u128::from(dim) << 64 | u128::from(count) << 96).to_le_bytes()
 }
 
+/// The bytes that open a section of gradients which ends in a [factor](Section::rate_factor).
+pub fn scheduled_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
+    header(table, dim | SCHEDULED_UPDATE << 16, count)
+}
+
 /// The sections of a batch. Nothing follows an error.
 pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Malformed>> {
     std::iter::from_fn(move || {
@@ -127,17 +151,22 @@ pub fn keeping(batch: &[u8], tables: &TableSet) -> Vec<u8> {
 pub fn skipping(batch: &[u8], tables: &TableSet, is_skipped: impl Fn(TableId) -> bool) -> Vec<u8> {
     let expires = |table| tables.get(table).is_some_and(|table| table.spec.expire_after_s.is_some());
     let mut rest = Vec::new();
-    for Section { table, action, dim, ids, values } in sections(batch).flatten() {
-        let (action, dim, values) = match is_skipped(table) {
-            false => (action, dim, values),
-            true if expires(table) => (Action::Keep, 0, &[][..]),
-            true => continue,
-        };
-        rest.extend(action.header(table, dim, ids.len() as u32));
-        rest.extend_from_slice(ids.as_flattened());
-        rest.extend_from_slice(values.as_flattened());
+    for (start, section) in located_sections(batch) {
+        if !is_skipped(section.table) {
+            rest.extend_from_slice(&batch[start..][..section.byte_len()]);
+        } else if expires(section.table) {
+            rest.extend(Action::Keep.header(section.table, 0, section.ids.len() as u32));
+            rest.extend_from_slice(section.ids.as_flattened());
+        }
     }
     rest
+}
+
+/// The sections that are well formed, each with where it starts.
+pub(crate) fn located_sections(batch: &[u8]) -> impl Iterator<Item = (usize, Section<'_>)> {
+    sections(batch)
+        .flatten()
+        .scan(0, |next, section| Some((std::mem::replace(next, *next + section.byte_len()), section)))
 }
 
 /// Collects the IDs of a batch that is too large to hold while its bytes go by, as a batch that [keeps](Action::Keep) them.
@@ -191,7 +220,9 @@ impl Keeper {
         self.is_full = room_ids < Some(count);
         if let Some(kept_ids) = room_ids.map(|room_ids| room_ids.min(count)) {
             self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
-            (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, count as u64 * u64::from(dim) * 4);
+            let has_factor = u32::from((header >> 80) as u16) == SCHEDULED_UPDATE;
+            let words = count as u64 * u64::from(dim) + u64::from(has_factor);
+            (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, words * 4);
         }
     }
 
@@ -209,18 +240,44 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
-    let (dim, action) = (
-        dim & 0xffff,
-        *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(dim as usize >> 16)?,
-    );
+    let (dim, code) = (dim & 0xffff, dim >> 16);
+    let action = match code {
+        SCHEDULED_UPDATE => Action::Update,
+        _ => *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(code as usize)?,
+    };
     let (ids, rest) = rest.split_at_checked(count.checked_mul(8)?)?;
     let (values, rest) = rest.split_at_checked(count.checked_mul(dim as usize)?.checked_mul(4)?)?;
-    Some((Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0 }, rest))
+    let (rate_factor, rest) = match code {
+        SCHEDULED_UPDATE => {
+            rest.split_first_chunk().map(|(factor, rest)| (Some(f32::from_le_bytes(*factor)), rest))?
+        }
+        _ => (None, rest),
+    };
+    Some((
+        Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0, rate_factor },
+        rest,
+    ))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_factor_stays_with_its_section() {
+        let scheduled =
+            |table| [&scheduled_header(TableId(table), 1, 1)[..], &[7; 12], &0.5f32.to_le_bytes()].concat();
+        let batch = [scheduled(1), scheduled(2)].concat();
+        let factors = |batch| Vec::from_iter(sections(batch).map(|it| it.map(|it| it.rate_factor)));
+        assert_eq!(factors(&batch), [Ok(Some(0.5)); 2]);
+        assert_eq!(factors(&batch[..batch.len() - 4]), [Ok(Some(0.5)), Err(Malformed)]);
+        assert_eq!(skipping(&batch, &TableSet::default(), |table| table == TableId(1)), scheduled(2));
+
+        let mut keeper = Keeper::new(64);
+        batch.chunks(3).for_each(|bytes| keeper.feed(bytes));
+        let keep = |table| [&Action::Keep.header(TableId(table), 0, 1)[..], &[7; 8]].concat();
+        assert_eq!(keeper.finish(), [keep(1), keep(2)].concat());
+    }
 
     #[test]
     fn the_ids_of_a_batch_are_collected_however_its_bytes_arrive() {

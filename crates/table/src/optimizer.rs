@@ -22,7 +22,7 @@ impl Optimizer {
         matches!(self, Self::RowwiseAdagrad { .. } | Self::Adam { .. }).into()
     }
 
-    /// `columns` has a run like the weights for each float of their state.
+    /// `columns` has a run like the weights for each float of their state. The learning rate is multiplied by `factor`.
     #[inline(always)]
     pub(crate) fn update(
         &self,
@@ -30,8 +30,9 @@ impl Optimizer {
         columns: &mut [f32],
         state: &mut f32,
         gradient: &[[u8; 4]],
+        factor: f32,
     ) {
-        update(self, weights, columns, state, gradient);
+        update(self, weights, columns, state, gradient, factor);
     }
 }
 
@@ -62,17 +63,19 @@ fn update(
     columns: &mut [f32],
     state: &mut f32,
     gradient: &[[u8; 4]],
+    factor: f32,
 ) {
     let (dim, g) = (gradient.len(), |at: usize| f32::from_le_bytes(gradient[at]));
     let weights = &mut weights[..dim];
+    let lr = saturate(optimizer.lr() * factor);
     let rate = match *optimizer {
-        Optimizer::Sgd { lr } => lr,
-        Optimizer::RowwiseAdagrad { lr, eps } => {
+        Optimizer::Sgd { .. } => lr,
+        Optimizer::RowwiseAdagrad { eps, .. } => {
             *state = saturate(*state + sum_of_squares(gradient) / gradient.len() as f32);
             // An infinite rate would turn a gradient of 0 into NaN.
             saturate(lr / (state.sqrt() + eps))
         }
-        Optimizer::Adagrad { lr, eps, decay } => {
+        Optimizer::Adagrad { eps, decay, .. } => {
             let squares = &mut columns[..dim];
             for at in 0..dim {
                 let (w, g, s) = (&mut weights[at], g(at), &mut squares[at]);
@@ -81,7 +84,7 @@ fn update(
             }
             return;
         }
-        Optimizer::Adam { lr, beta1, beta2, eps } => {
+        Optimizer::Adam { beta1, beta2, eps, .. } => {
             // The count stops at 2^24, long after the corrections have faded.
             *state += 1.0;
             let rate = saturate(lr / one_minus_power(beta1, *state as u32));
@@ -95,13 +98,16 @@ fn update(
             }
             return;
         }
+        // Even without a step, its weights would be solved anew from its sums.
+        Optimizer::Ftrl { .. } if factor == 0.0 => return,
+        // Its weights are proportional to its rate. So the factor scales what this step adds, and not all steps so far.
         Optimizer::Ftrl { lr, beta, l1, l2 } => {
             let (sums, squares) = columns[..2 * dim].split_at_mut(dim);
             for at in 0..dim {
                 let (w, g, z, n) = (&mut weights[at], g(at), &mut sums[at], &mut squares[at]);
                 let old_root = n.sqrt();
                 *n = saturate(*n + g * g);
-                *z = saturate(*z + g - saturate((n.sqrt() - old_root) / lr) * *w);
+                *z = saturate(*z + saturate(factor * g) - saturate((n.sqrt() - old_root) / lr) * *w);
                 let solution = saturate((l1.copysign(*z) - *z) / ((beta + n.sqrt()) / lr + l2));
                 *w = if z.abs() <= l1 { 0.0 } else { solution };
             }
@@ -175,6 +181,7 @@ mod tests {
         fn rows_stay_finite_and_are_the_same_with_and_without_wide_vectors(
             row in prop_oneof![vec((finite(), finite()), 1..100), vec((-2.0..2.0f32, -2.0..2.0f32), 1..1025)],
             (lr, eps, state, which) in (finite(), finite(), finite(), 0..5usize),
+            factor in prop_oneof![Just(1.0), finite().prop_map(f32::abs)],
             (first, second) in (vec(finite(), 1024), vec(finite(), 1024)),
         ) {
             let (lr, eps) = (lr.abs(), eps.abs().max(f32::from_bits(1)));
@@ -190,11 +197,33 @@ mod tests {
             weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
             let (weights, columns) = plain.0.split_at_mut(row.len());
-            update(&optimizer, weights, columns, &mut plain.1, &gradient);
+            update(&optimizer, weights, columns, &mut plain.1, &gradient, factor);
             let (weights, columns) = wide.0.split_at_mut(row.len());
-            vectorized(#[inline(always)] || optimizer.update(weights, columns, &mut wide.1, &gradient));
+            vectorized(#[inline(always)] || optimizer.update(weights, columns, &mut wide.1, &gradient, factor));
             prop_assert_eq!(bits(&plain.0, plain.1), bits(&wide.0, wide.1));
             prop_assert!(wide.0.iter().chain([&wide.1]).all(|value| value.is_finite()));
+        }
+    }
+
+    #[test]
+    fn a_factor_scales_its_own_step_and_no_other() {
+        for optimizer in [
+            Optimizer::Sgd { lr: 0.5 },
+            Optimizer::RowwiseAdagrad { lr: 0.5, eps: 1e-8 },
+            Optimizer::Adagrad { lr: 0.5, eps: 1e-8, decay: 0.9 },
+            Optimizer::Adam { lr: 0.5, beta1: 0.9, beta2: 0.999, eps: 1e-8 },
+            Optimizer::Ftrl { lr: 0.5, beta: 1.0, l1: 0.1, l2: 0.1 },
+        ] {
+            let second_step = |factor| {
+                let (mut weight, mut columns, mut state) = ([0.0], [0.0; 2], 0.0);
+                optimizer.update(&mut weight, &mut columns, &mut state, &[3f32.to_le_bytes()], 1.0);
+                let before = weight[0];
+                optimizer.update(&mut weight, &mut columns, &mut state, &[2f32.to_le_bytes()], factor);
+                weight[0] - before
+            };
+            for factor in [0.0, 0.01, 4.0] {
+                assert!((second_step(factor) - factor * second_step(1.0)).abs() < 1e-6, "{optimizer:?}");
+            }
         }
     }
 
@@ -202,12 +231,12 @@ mod tests {
     fn overflow_saturates() {
         let gradient = [f32::MAX, f32::MIN, 0.0].map(f32::to_le_bytes);
         let (mut weights, mut state) = ([1.0; 3], 0.0);
-        Optimizer::Sgd { lr: 2.0 }.update(&mut weights, &mut [], &mut state, &gradient);
+        Optimizer::Sgd { lr: 2.0 }.update(&mut weights, &mut [], &mut state, &gradient, 1.0);
         assert_eq!(weights, [f32::MIN, f32::MAX, 1.0]);
 
         let adagrad = Optimizer::RowwiseAdagrad { lr: 1e30, eps: 1e-30 };
-        adagrad.update(&mut weights, &mut [], &mut state, &[[0; 4]; 3]);
-        adagrad.update(&mut weights, &mut [], &mut state, &gradient);
+        adagrad.update(&mut weights, &mut [], &mut state, &[[0; 4]; 3], 1.0);
+        adagrad.update(&mut weights, &mut [], &mut state, &gradient, 1.0);
         assert_eq!((weights, state), ([f32::MIN, f32::MAX, 1.0], f32::MAX));
     }
 
@@ -223,6 +252,7 @@ mod tests {
                 &mut [],
                 &mut state,
                 &gradient,
+                1.0,
             );
         }
         assert_eq!(

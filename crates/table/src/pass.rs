@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 
-use crate::batch::{Action, HEADER_BYTES, Section, sections};
+use crate::batch::{Action, Section, sections};
 use crate::hash::{Order, stripe_of};
 use crate::store::{Moment, Store};
 use crate::stripes::{Stripes, Striping};
@@ -36,14 +36,6 @@ struct Part {
 pub(crate) struct Place {
     pub(crate) batch_bytes: usize,
     pub(crate) row_bytes: usize,
-}
-
-/// The sections that are well formed, each with where it starts.
-pub(crate) fn located_sections(batch: &[u8]) -> impl Iterator<Item = (usize, Section<'_>)> {
-    sections(batch).flatten().scan(0, |next, section| {
-        let bytes = HEADER_BYTES + size_of_val(section.ids) + size_of_val(section.values);
-        Some((std::mem::replace(next, *next + bytes), section))
-    })
 }
 
 impl<B: AsRef<[u8]>> Pass<B> {

@@ -9,10 +9,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
-use crate::batch::Action;
+use crate::batch::{Action, located_sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::hash::Order;
-use crate::pass::{Pass, Place, located_sections};
+use crate::pass::{Pass, Place};
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
 use crate::stripes::{Stripes, Striping};
 use crate::{BadPiece, Cursor, Digest, Piece, Sweep, Table, TableChanges, TableId, TableSet, TableSpec, mix};

@@ -27,9 +27,10 @@ from embedps._table import Table, renew
 from embedps.torch._dense import Dense, is_stand_in, unwrap
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
+from embedps.torch._schedules import note_old_checkpoint
 
-# That of 0.2.0 was "dense-".
-DENSE_PREFIX = "dense-v2-"
+# That of 0.2.0 was "dense-". Before "v3", schedules were written into the tables' learning rates.
+DENSE_PREFIX = "dense-v3-"
 # Where a save goes if an earlier one has got as far as to claim the folder, and has not finished.
 _NEXT_ATTEMPT = "again"
 _CLAIM, _MANIFEST = "_claim.json", re.compile(r"_manifest-\d+-of-(\d+)\.json")
@@ -131,13 +132,16 @@ def load(
             )
 
     def renew_all() -> None:
-        for table in client.tables(timeout).values():
+        present = client.tables(timeout).values()
+        for table in present:
             renew(client._connection, table._native)
+        old = {*tables} & {*meant} if not name.startswith(DENSE_PREFIX) else set()
+        note_old_checkpoint(client._connection, (table for table in present if table.name in old))
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]
     metadata, name, tables = ranks.together(prepare)
-    meant = tables if name.startswith(DENSE_PREFIX) else _tables_of(state, client, ranks)
+    meant = tables if name.startswith("dense-v") else _tables_of(state, client, ranks)
     # Neither half can be undone. The dense one can be tried out, and so comes last.
     dense = Dense(os.path.join(folder, name))
     dense.load(state_dict, ranks, weights_only, is_trial=True)

@@ -1,45 +1,24 @@
 """Lets an optimizer's `step()` push, by way of PyTorch's hook for the steps of all optimizers."""
 
-import time
+import warnings
 import weakref
 from collections.abc import Iterator, MutableMapping
+from dataclasses import replace
 from functools import cache
 from typing import Any, TypeVar
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from embedps._table import Table
 from embedps.torch._held import Held
 from embedps.torch._link import Link
 from embedps.torch._pushing import Gradient, push
+from embedps.torch._schedules import rate_factor, undo_old_schedule, watch_new_optimizers
 
 Optimizer = TypeVar("Optimizer", bound=torch.optim.Optimizer)
 
-# A table's learning rate is set in the catalog, so a schedule is followed in steps: at once when it has moved
-# by this part of itself, and otherwise after this long.
-RATE_TOLERANCE = 0.1
-RATE_PERIOD_S = 10.0
-
-
-class Schedule:
-    """Says when to tell the servers by what factor a learning rate has changed since the start."""
-
-    def __init__(self, first_lr: float, now_s: float) -> None:
-        self._first_lr = first_lr
-        self._told, self._told_at_s = 1.0, now_s
-
-    def due(self, lr: float, now_s: float) -> float | None:
-        factor = lr / self._first_lr
-        tolerance = 0.0 if now_s - self._told_at_s >= RATE_PERIOD_S else RATE_TOLERANCE
-        if abs(factor - self._told) <= tolerance * self._told:
-            return None
-        self._told, self._told_at_s = factor, now_s
-        return factor
-
-
 _modules: weakref.WeakSet[Any] = weakref.WeakSet()
-_attached: MutableMapping[Any, dict[Link, tuple[Held, Schedule | None]]] = weakref.WeakKeyDictionary()
+_attached: MutableMapping[Any, dict[Link, Held]] = weakref.WeakKeyDictionary()
 
 
 def register(module: Any) -> None:
@@ -56,12 +35,15 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
 
     The rows then go along with the dense layers through gradient accumulation, `zero_grad()`,
     `clip_grad_norm_`, a `GradScaler` and a scheduler. Their optimizer is still the table's, on the servers.
-    Call it before making a scheduler or loading a checkpoint.
+    Each push multiplies its table's learning rate by the dense rate of that step, over the rate that
+    `optimizer` was made with.
 
     Args:
         optimizer: Any optimizer that was given the modules' parameters, as by `model.parameters()`.
-        schedule: When its learning rate changes, change the tables' by the same factor: at once if that is
-            over 10%, and otherwise within ten seconds. Their rates are shared, so one worker is enough.
+        schedule: Has no effect any more. With 0.2.0, all workers but one had to turn it off.
+
+    Raises:
+        ValueError: It has no module, or was made with a learning rate of 0 for one.
 
     Examples:
         >>> import torch, embedps.torch
@@ -78,12 +60,19 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
     members = list(_members(optimizer))
     if not members:
         raise ValueError("the optimizer has no module of embedps.torch; build it from model.parameters()")
-    attached = {}
     for module, group in members:
-        first_lr = float(group.get("initial_lr", group.get("lr")) or 0)
-        rates = Schedule(first_lr, time.monotonic()) if schedule and first_lr else None
-        attached[module._link] = Held(), rates
-        module._link.attached = weakref.ref(attached[module._link][0])
+        rate_factor(optimizer, module._link, group)
+    if not schedule:
+        warnings.warn(
+            "schedule=False has no effect: the rows follow every worker's own learning rate; to keep theirs "
+            "constant, give the modules an optimizer that no scheduler changes",
+            FutureWarning,
+            stacklevel=2,
+        )
+    attached = {}
+    for module, _ in members:
+        attached[module._link] = Held()
+        module._link.attached = weakref.ref(attached[module._link])
     _attached[optimizer] = attached
     return optimizer
 
@@ -100,6 +89,7 @@ def _members(optimizer: Any) -> Iterator[tuple[Any, dict[str, Any]]]:
 @cache
 def _install_hook() -> None:
     register_optimizer_step_pre_hook(_before_step)
+    watch_new_optimizers(_members)
 
 
 @torch.compiler.disable
@@ -125,17 +115,16 @@ def _step(optimizer: Any) -> None:
     scale, overflow = getattr(optimizer, "grad_scale", None), getattr(optimizer, "found_inf", None)
     attached = _attached.get(optimizer, {})
     gradients: list[Gradient] = []
-    rates: dict[Table, float] = {}
     for module, group in _members(optimizer):
         link, grad = module._link, module.stand_in.grad
         if link not in attached:
             link.habits.on_step(grad, group.get("lr"))
             continue
-        held, schedule = attached[link]
-        taken = held.take(grad)
+        factor = rate_factor(optimizer, link, group)
+        taken = [replace(each, rate_factor=factor) for each in attached[link].take(grad)]
         if not taken or overflow:
             continue
         gradients += taken if scale is None else [each.times(1 / scale.to(grad.device)) for each in taken]
-        if schedule and (factor := schedule.due(float(group["lr"]), time.monotonic())) is not None:
-            rates |= {table: table.optimizer.lr * factor for table in link.tables}
-    push(gradients, rates)
+    for each in gradients:
+        undo_old_schedule(each.table, each.rate_factor, each.timeout)
+    push(gradients)

@@ -1,5 +1,6 @@
 """From gradients on a device to one push for each client. No failure of a push goes unreported."""
 
+import math
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
@@ -13,11 +14,11 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from embedps import _callers, _ending, _native
-from embedps._arguments import as_ids
-from embedps._client import Client
+from embedps._arguments import as_ids, as_seconds
 from embedps._connection import Connection, Late
 from embedps._errors import HugeGradient, ShardUnavailable
 from embedps._table import Table
+from embedps._table import push as push_arrays
 from embedps.torch._devices import Download, has_streams, to_device
 from embedps.torch._pulling import SignedIds
 
@@ -39,6 +40,8 @@ class Gradient:
     in_background: bool
     # What `values` have yet to be multiplied by. A tensor has one element.
     factor: float | Tensor
+    # What the servers multiply the table's learning rate by.
+    rate_factor: float = 1.0
 
     def times(self, factor: float | Tensor) -> "Gradient":
         return replace(self, factor=self.factor * factor)
@@ -67,23 +70,37 @@ _unchecked: MutableMapping[
 ] = weakref.WeakKeyDictionary()
 
 
-def push(gradients: Iterable[Gradient], rates: Mapping[Table, float] | None = None) -> None:
-    """Makes one push for each client. It first sets the learning `rates` of that client's tables."""
+def push(gradients: Iterable[Gradient]) -> None:
+    """Makes one push for each client."""
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
     for gradient in gradients:
         by_client[gradient.table._connection].append(gradient)
+    rates = {connection: _rate_factors(group) for connection, group in by_client.items()}
     # By the time that another thread sends, the training thread may be in its next batch.
     numbers = {
         connection: connection.batches.number(_callers.threads(), [each.table.name for each in group])
         for connection, group in by_client.items()
     }
     for connection, group in by_client.items():
-        own_rates = {table: lr for table, lr in (rates or {}).items() if table._connection is connection}
-        _push(connection, group, own_rates, numbers[connection])
+        _push(connection, group, rates[connection], numbers[connection])
+
+
+def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
+    """By the table's name. A row takes one step, at one rate."""
+    factors: dict[str, float] = {}
+    for each in gradients:
+        if not math.isclose(
+            factors.setdefault(each.table.name, each.rate_factor), each.rate_factor, rel_tol=1e-6
+        ):
+            raise ValueError(
+                f"the modules of table {each.table.name!r} have different schedules for their rates; "
+                "put them in one group of parameters"
+            )
+    return factors
 
 
 def _push(
-    connection: Connection, gradients: Sequence[Gradient], rates: Mapping[Table, float], batch: int | None
+    connection: Connection, gradients: Sequence[Gradient], rates: Mapping[str, float], batch: int | None
 ) -> None:
     # Whichever is not the training thread multiplies: the GPU, or else the thread that sends.
     factors = []
@@ -115,9 +132,7 @@ def _push(
         }
 
     def send(batches: _Batches, timeout: float) -> None:
-        for table, lr in rates.items():
-            table.set_lr(lr, timeout)
-        ack = Client(connection).push_many(batches, timeout, batch=batch)
+        ack, _ = push_arrays(connection, batches, as_seconds(timeout), rate_factors=rates, batch=batch)
         _unchecked.setdefault(connection, {})[ack._native] = _native.this_process(), resumes
 
     def send_late() -> Late | None:

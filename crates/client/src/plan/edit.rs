@@ -31,7 +31,14 @@ impl PushPlan {
             |why: &str| Err(Error::Invalid(format!("cannot assign rows of {:?}: {why}", table.name)));
         let (width, all) = (
             dim as usize,
-            Section { table: table.id, action, dim, ids: cast_slice(ids), values: cast_slice(values) },
+            Section {
+                table: table.id,
+                action,
+                dim,
+                ids: cast_slice(ids),
+                values: cast_slice(values),
+                rate_factor: None,
+            },
         );
         if values.len() != ids.len() * width {
             return invalid(&format!(

@@ -37,6 +37,19 @@ pub struct PushPlan {
 impl PushPlan {
     /// Checks the gradients, sums those of repeated IDs, and splits them by shard.
     pub fn new(map: &ClusterMap, gradients: &[Gradients]) -> Result<Self, Error> {
+        Self::scheduled(map, gradients, &[])
+    }
+
+    /// As [`Self::new`], with a factor for the learning rate of each table, in their order. Those left out are 1.
+    pub fn scheduled(map: &ClusterMap, gradients: &[Gradients], rate_factors: &[f32]) -> Result<Self, Error> {
+        if let Some((Gradients { table, .. }, factor)) =
+            gradients.iter().zip(rate_factors).find(|(_, factor)| !batch::is_rate_factor(**factor))
+        {
+            let name = &table.name;
+            return Err(Error::Invalid(format!(
+                "the factor for the learning rate of {name:?} must be finite and not negative, not {factor}"
+            )));
+        }
         let mut deals = Vec::new();
         for (nth, Gradients { table, ids, values }) in gradients.iter().enumerate() {
             let (name, dim) = (&table.name, table.spec.dim);
@@ -54,7 +67,9 @@ impl PushPlan {
             deals.push(Deal::new(map, ids)?);
         }
         let bytes = gradients.iter().map(|it| size_of_val(it.values)).sum();
-        let batches = threads::for_shards(bytes, map.shards.len(), |shard| batch(gradients, &deals, shard));
+        let batches = threads::for_shards(bytes, map.shards.len(), |shard| {
+            batch(gradients, rate_factors, &deals, shard)
+        });
         let (batches, largest): (_, Vec<_>) = batches.into_iter().collect::<Result<_, _>>()?;
         Ok(Self {
             tables: gradients.iter().map(|gradients| gradients.table.clone()).collect(),
@@ -75,17 +90,25 @@ impl PushPlan {
 }
 
 /// Also returns the largest magnitude among the shard's gradients.
-fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<(Vec<u8>, f32), Error> {
+fn batch(
+    gradients: &[Gradients],
+    rate_factors: &[f32],
+    deals: &[Deal],
+    shard: usize,
+) -> Result<(Vec<u8>, f32), Error> {
     let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
-    let sections = gradients.iter().zip(deals).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
-    let sizes = sections
-        .clone()
-        .map(|((gradients, _), it)| section_bytes(it.ids.len(), gradients.table.spec.wire_words()));
+    let factors = (0..).map(|nth| rate_factors.get(nth).filter(|factor| **factor != 1.0));
+    let sections =
+        gradients.iter().zip(deals).zip(factors).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
+    let sizes = sections.clone().map(|(((gradients, _), factor), it)| {
+        section_bytes(it.ids.len(), gradients.table.spec.wire_words()) + factor.map_or(0, size_of_val)
+    });
     let mut batch = Vec::with_capacity(check_size(shard, sizes.sum())?);
     let mut largest = 0.0;
-    for ((gradients, deal), distinct) in sections {
+    for (((gradients, deal), factor), distinct) in sections {
         let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
-        batch.extend(batch::header(table.id, table.spec.wire_words(), distinct.ids.len() as u32));
+        let header = if factor.is_some() { batch::scheduled_header } else { batch::header };
+        batch.extend(header(table.id, table.spec.wire_words(), distinct.ids.len() as u32));
         batch.extend_from_slice(cast_slice(&distinct.ids));
         let magnitude = vectorized(
             #[inline(always)]
@@ -94,6 +117,7 @@ fn batch(gradients: &[Gradients], deals: &[Deal], shard: usize) -> Result<(Vec<u
         if !magnitude.is_finite() {
             return Err(not_finite(gradients));
         }
+        batch.extend(factor.iter().flat_map(|factor| factor.to_le_bytes()));
         largest = magnitude.max(largest);
     }
     Ok((batch, largest))

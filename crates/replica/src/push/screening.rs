@@ -65,6 +65,10 @@ pub(crate) fn check(
             return invalid(format!("table {name:?} has {} columns, not {}", spec.wire_words(), section.dim));
         } else if !section.is_finite(spec) {
             return invalid(format!("a value for table {name:?} is NaN or infinite"));
+        } else if !section.rate_factor.is_none_or(batch::is_rate_factor) {
+            return invalid(format!(
+                "the factor for the learning rate of table {name:?} is negative, NaN or infinite"
+            ));
         } else if !section.has_sound_state(spec) {
             return invalid(format!(
                 "optimizer state for table {name:?} has a negative sum of squares or count"
@@ -165,6 +169,19 @@ mod tests {
         for flawed in [batch(id, f32::NAN.to_bits()), batch(foreign_id, 0)] {
             assert!(screen(&flawed, &known).is_none() && !passes(&flawed, OURS, &known, &known.tables));
         }
+    }
+
+    #[test]
+    fn a_factor_that_no_schedule_can_have_is_refused() {
+        let map = map(1, 1, Wire::Float32);
+        let id = (0..).find(|id| map.shard_of(*id) == OURS).unwrap();
+        let passes = |factor: f32| {
+            let header = batch::scheduled_header(TableId(1), 1, 1);
+            let batch = [&header[..], &id.to_le_bytes(), &[0; 4], &factor.to_le_bytes()].concat();
+            check(&batch, OURS, &map, &map.tables, None).is_ok()
+        };
+        assert_eq!([0.0, 0.5, f32::MAX].map(passes), [true; 3]);
+        assert_eq!([-0.5, f32::NAN, f32::INFINITY].map(passes), [false; 3]);
     }
 
     /// Only a node that lies can make such a map. The width of this table's whole rows is 3, modulo 2³².

@@ -171,7 +171,7 @@ impl Store {
                         spec.storage.write(cast_slice(&scratch.weights), record);
                     });
                     let found = (place, self.index.slot_mut(place).row() as u32);
-                    self.update_row(found, section.row(positions[nth]), dim, at, &mut scratch);
+                    self.update_row(found, (section, positions[nth]), dim, at, &mut scratch);
                 }
             }
         }
@@ -193,7 +193,7 @@ impl Store {
                 prefetch_near(block.records[(nth + AHEAD_ROWS) % IDS], 4 * self.spec.storage.words(dim));
             }
             if let Some(found) = found {
-                self.update_row(*found, section.row(*position), dim, at, scratch);
+                self.update_row(*found, (section, *position), dim, at, scratch);
             }
         }
     }
@@ -276,11 +276,12 @@ impl Store {
     fn update_row(
         &mut self,
         (place, row): Found,
-        gradient: &[[u8; 4]],
+        (section, position): (&Section, u32),
         dim: usize,
         at: Moment,
         scratch: &mut Scratch,
     ) {
+        let (gradient, factor) = (section.row(position), section.rate_factor.unwrap_or(1.0));
         let gradient = if self.spec.wire == Wire::Float32 {
             gradient
         } else {
@@ -293,7 +294,7 @@ impl Store {
         let is_narrow = self.spec.storage == Storage::Float16;
         let weights = if is_narrow { widen_row(stored, dim, &mut scratch.weights) } else { &mut *stored };
         let gradient = regularize(&self.spec, weights, gradient, &mut scratch.regularized);
-        self.spec.optimizer.update(&mut weights[..dim], columns, &mut slot.state, &gradient[..dim]);
+        self.spec.optimizer.update(&mut weights[..dim], columns, &mut slot.state, &gradient[..dim], factor);
         if is_narrow {
             narrow_row(&scratch.weights[..dim], stored, at.index, slot.id);
         }
@@ -350,7 +351,14 @@ mod tests {
         let ids: Vec<_> = hashes.map(|hash| unhash(order, hash).to_le_bytes()).collect();
         let (table, positions) = (Stripes::new(spec, order), Vec::from_iter(0..ids.len() as u32));
         let values = &vec![(-1f32).to_le_bytes(); ids.len()];
-        let section = Section { table: TableId(1), action: Action::Update, dim: 1, ids: &ids, values };
+        let section = Section {
+            table: TableId(1),
+            action: Action::Update,
+            dim: 1,
+            ids: &ids,
+            values,
+            rate_factor: None,
+        };
         table.store(0).update(&section, &positions, Moment { index: 1, age_s: 0 });
 
         let mut weights = vec![0; 4 * ids.len()];

@@ -1,0 +1,308 @@
+"""The rows follow the schedule of the dense learning rate, step by step and on every worker.
+
+Unless a test says otherwise its table has SGD with a rate of 1, so a row is minus the sum of its gradients.
+"""
+
+import math
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, StartCluster
+from load import STALENESS_S
+
+pytest.importorskip("torch")
+
+import torch
+from torch import nn
+from torch.optim import SGD, lr_scheduler
+
+from embedps.torch import Embedding, _checkpoint, attach, load, save
+
+pytestmark = pytest.mark.filterwarnings("ignore:schedule=False")
+
+IDS = torch.tensor([7])
+REFUSALS = (RuntimeError, TypeError, ValueError)
+
+
+@pytest.fixture
+def counter(client: embedps.Client, name: str) -> Embedding:
+    return Embedding(client.table(name, 1))
+
+
+def saved(client: embedps.Client, module: Embedding, row: int = 7) -> float:
+    client.flush(PATIENCE_S)
+    return float(module.table.pull([row], PATIENCE_S).item())
+
+
+@contextmanager
+def right_or_refused(client: embedps.Client, module: Embedding, expected: float) -> Iterator[None]:
+    """The block moves row 7 by `expected`, or raises and leaves it alone."""
+    before = saved(client, module)
+    try:
+        yield
+    except REFUSALS:
+        expected = 0
+    assert saved(client, module) - before == pytest.approx(expected, rel=1e-3)
+
+
+def step(optimizer: Any, module: Embedding) -> None:
+    optimizer.zero_grad()
+    module(IDS).sum().backward()
+    optimizer.step()
+
+
+@contextmanager
+def paused(cluster: Cluster) -> Iterator[None]:
+    cluster.nodes[0].pause()
+    try:
+        yield
+    finally:
+        cluster.nodes[0].resume()
+
+
+def row(module: Embedding) -> float:
+    embedps.Client(module.table._connection).flush(PATIENCE_S)
+    return float(module.table.pull([7], PATIENCE_S).item())
+
+
+@pytest.mark.parametrize("way", ["control", "a second job", "a restore"])
+def test_the_rows_rate_does_not_depend_on_what_was_left_in_the_catalog(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, way: str
+) -> None:
+    """A job's schedule ends at a rate of 0, and the next job starts at the full rate. Or a restore brings
+    back the rate of an earlier day. The rows must follow the dense rate all the same."""
+    if way == "a second job":
+        with cluster.connect() as earlier:
+            rows = Embedding(earlier.table(name, 1))
+            its = attach(SGD(rows.parameters(), 0.5))
+            scheduler = lr_scheduler.CosineAnnealingLR(its, T_max=3)
+            for _ in range(4):
+                step(its, rows)
+                scheduler.step()
+        time.sleep(1.5 * STALENESS_S)
+    module = Embedding(client.table(name, 1))
+    optimizer = attach(SGD(module.parameters(), 0.5))
+    if way == "a restore":
+        client.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+        optimizer.param_groups[0]["lr"] /= 100
+        step(optimizer, module)
+        client.restore(tmp_path)
+    with right_or_refused(client, module, -3 * optimizer.param_groups[0]["lr"] / 0.5):
+        for _ in range(3):
+            step(optimizer, module)
+
+
+@pytest.mark.parametrize("fault", ["control", "an outage", "a rate of 0 for FTRL"])
+def test_a_rate_that_could_not_be_set_is_set_later(start_cluster: StartCluster, fault: str) -> None:
+    """The step at which the rate falls raises, because the table's rate cannot be set.
+    Later steps must not go on at the old rate without a word."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    is_ftrl = "FTRL" in fault
+    with cluster.connect() as client:
+        table = client.table("t", 1, optimizer=embedps.FTRL(1.0) if is_ftrl else embedps.SGD(1.0))
+        module = Embedding(table, timeout=2)
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        optimizer.param_groups[0]["lr"] = rate = 0.0 if is_ftrl else 0.01
+        module(IDS).backward()
+        outage = paused(cluster) if fault == "an outage" else nullcontext()
+        with outage, suppress(embedps.ShardUnavailable, ValueError):
+            optimizer.step()
+        # A request that timed out may yet be carried out.
+        time.sleep(1)
+        with right_or_refused(client, module, -3 * rate):
+            for _ in range(3):
+                step(optimizer, module)
+
+
+@pytest.mark.parametrize("schedule", [False, True], ids=["control", "schedule"])
+def test_a_worker_with_a_scheduler_goes_on_without_the_catalog(
+    start_cluster: StartCluster, schedule: bool
+) -> None:
+    """The catalog has no majority, and the row's shard serves. Connected workers are promised to go on.
+    The rate may stay as it is, but no step may fail or lose its gradients."""
+    cluster = start_cluster(3, shards=6, replicas=1)
+    with cluster.connect() as client:
+        module = Embedding(client.table("t", 1), timeout=3)
+        optimizer = attach(SGD(module.parameters(), 1.0), schedule=schedule)
+        scheduler, home = lr_scheduler.ExponentialLR(optimizer, 0.5), module.table.shard_of([7])[0]
+        step(optimizer, module)
+        client.flush()
+        for node in set(cluster.nodes) - set(cluster.replicas(home)):
+            node.kill()
+        for _ in range(3):
+            before = saved(client, module)
+            scheduler.step()
+            step(optimizer, module)
+            assert saved(client, module) < before
+
+
+@pytest.mark.parametrize("first_lr", [1.0, 0.0], ids=["control", "from 0"])
+def test_a_rate_that_starts_at_zero_is_followed(
+    client: embedps.Client, counter: Embedding, first_lr: float
+) -> None:
+    """The optimizer is made with a rate of 0, to freeze a group or for a warm-up that the loop sets by hand.
+    While the dense rate is 0 the rows must stand still."""
+    with right_or_refused(client, counter, 0):
+        optimizer = attach(SGD(counter.parameters(), first_lr))
+        optimizer.param_groups[0]["lr"] = 0.0
+        for _ in range(3):
+            step(optimizer, counter)
+
+
+@pytest.mark.parametrize("way", ["control", "small changes", "a worker with schedule=False"])
+def test_each_push_has_the_rate_of_its_step(
+    cluster: Cluster, client: embedps.Client, counter: Embedding, name: str, way: str
+) -> None:
+    """The rate falls by 9%. Or it starts a warm-up at 0.1%, and the worker that tells the servers is
+    not the first to step. The row must move as a parameter of the optimizer would."""
+    factor = 0.91 if way == "small changes" else 0.001
+    with cluster.connect() as other:
+        rows = Embedding(other.table(name))
+        its, ours = attach(SGD(rows.parameters(), 1.0)), SGD(counter.parameters(), 1.0)
+        with right_or_refused(client, counter, -factor):
+            attach(ours, schedule="False" not in way)
+            for optimizer in its, ours:
+                lr_scheduler.LambdaLR(optimizer, lambda _: factor)
+            step(ours, counter)
+        step(its, rows)
+
+
+@pytest.mark.parametrize("lr", [1.0, 0.01], ids=["control", "set_lr"])
+def test_a_scheduler_changes_the_rate_that_was_set_by_its_factor(
+    client: embedps.Client, name: str, lr: float
+) -> None:
+    """A table's rate is lowered with `set_lr`, as for fine-tuning, and a scheduler halves the dense rate.
+    The second step must move the row half as far as the first."""
+    module = Embedding(client.table(name, 1))
+    module.table.set_lr(lr)
+    optimizer = attach(SGD(module.parameters(), 0.1))
+    scheduler, rows = lr_scheduler.ExponentialLR(optimizer, 0.5), []
+    for _ in range(2):
+        optimizer.zero_grad()
+        module(IDS).backward()
+        optimizer.step()
+        scheduler.step()
+        rows.append(row(module))
+    assert rows == pytest.approx([-lr, -1.5 * lr])
+
+
+SCHEDULERS: dict[str, Callable[[Any], Any]] = {
+    "warm-up from 0": lambda optimizer: lr_scheduler.LambdaLR(optimizer, lambda step: step / 8),
+    "one cycle": lambda optimizer: lr_scheduler.OneCycleLR(optimizer, 0.2, 8, cycle_momentum=False),
+    "plateau": lambda optimizer: lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0),
+}
+
+
+@pytest.mark.parametrize("schedule", SCHEDULERS)
+@pytest.mark.parametrize("attaches_last", [False, True])
+@pytest.mark.parametrize("kind", ["SGD", "Adagrad", "Adam"])
+def test_a_schedule_that_is_resumed_moves_a_row_as_it_does_a_parameter(
+    client: embedps.Client, name: str, schedule: str, attaches_last: bool, kind: str
+) -> None:
+    module = Embedding(client.table(name, 1, optimizer=getattr(embedps, kind)(lr=0.1)))
+    twin, states = nn.Parameter(torch.zeros(1)), None
+    for _ in range(2):
+        optimizer = getattr(torch.optim, kind)([twin, *module.parameters()], lr=0.1)
+        if not attaches_last:
+            attach(optimizer)
+        scheduler = SCHEDULERS[schedule](optimizer)
+        if states:
+            optimizer.load_state_dict(states[0])
+            scheduler.load_state_dict(states[1])
+        if attaches_last:
+            attach(optimizer)
+        for gradient in range(1, 4):
+            optimizer.zero_grad()
+            (gradient * (module(IDS) + twin)).sum().backward()
+            optimizer.step()
+            scheduler.step(*[1.0] if schedule == "plateau" else [])
+            assert saved(client, module) == pytest.approx(twin.item(), rel=1e-4)
+        states = optimizer.state_dict(), scheduler.state_dict()
+    assert client.table(name).lr == pytest.approx(0.1)
+
+
+def test_a_table_takes_one_factor_in_a_step(client: embedps.Client, counter: Embedding, name: str) -> None:
+    other, sharing = Embedding(client.table(f"{name}-other", 1)), Embedding(client.table(name))
+    optimizer = attach(SGD([{"params": each.parameters()} for each in (counter, other, sharing)], 1.0))
+    for group, lr in zip(optimizer.param_groups, (0.5, 0.25, 0.125), strict=True):
+        group["lr"] = lr
+    (counter(IDS) + other(IDS)).backward()
+    optimizer.step()
+    optimizer.zero_grad()
+    (counter(IDS) + other(IDS) + sharing(IDS)).backward()
+    with pytest.raises(ValueError, match="different schedules"):
+        optimizer.step()
+    assert (saved(client, counter), saved(client, other)) == (-0.5, -0.25)
+
+
+@pytest.mark.parametrize("lr", [math.nan, math.inf, -1.0, 1e39])
+def test_a_rate_that_is_no_rate_is_refused(client: embedps.Client, counter: Embedding, lr: float) -> None:
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer.param_groups[0]["lr"] = lr
+    with pytest.raises(ValueError, match="learning rate"):
+        step(optimizer, counter)
+    assert saved(client, counter) == 0
+
+
+def test_schedule_false_is_said_to_have_no_effect(counter: Embedding) -> None:
+    with pytest.warns(FutureWarning, match="no effect"):
+        attach(SGD(counter.parameters(), 1.0), schedule=False)
+
+
+def test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas(
+    start_cluster: StartCluster,
+) -> None:
+    """The pushes are sent while a node is dead, so some are sent again, and that node gets them late."""
+    cluster = start_cluster(3, shards=1, replicas=3)
+    with cluster.connect() as client:
+        module = Embedding(client.table("t", 1), timeout=PATIENCE_S)
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        scheduler, outputs = lr_scheduler.ExponentialLR(optimizer, 0.5), [module(IDS) for _ in range(4)]
+        cluster.leader(0).kill()
+        for output in outputs:
+            optimizer.zero_grad()
+            output.backward()
+            optimizer.step()
+            scheduler.step()
+        assert saved(client, module) == -1.875
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            node.start()
+        assert saved(client, module) == -1.875
+    cluster.wait_healthy()
+    cluster.verify()
+
+
+@pytest.mark.parametrize(
+    ("prefix", "factor", "moved"),
+    [("dense-", 0.25, -0.25), ("dense-v2-", 0.25, -0.25), ("dense-", 1.0, -0.5), (None, 0.25, -0.125)],
+    ids=["in mid-schedule", "of a later layout", "with the user's own rate", "of this release"],
+)
+def test_the_schedule_in_an_old_checkpoint_counts_once(
+    client: embedps.Client,
+    counter: Embedding,
+    tmp_path: Path,
+    prefix: str | None,
+    factor: float,
+    moved: float,
+) -> None:
+    """0.2.0 had set the table's rate to a half, and the scheduler has taken one more step since."""
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer.param_groups[0]["lr"] = factor
+    counter.table.set_lr(0.5)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_checkpoint, "DENSE_PREFIX", prefix or _checkpoint.DENSE_PREFIX)
+        save({"model": counter, "optimizer": optimizer}, tmp_path, client).result(PATIENCE_S)
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    load({"model": counter, "optimizer": optimizer}, tmp_path, client)
+    with pytest.warns(UserWarning, match="set back") if moved == -factor else nullcontext():
+        step(optimizer, counter)
+    step(optimizer, counter)
+    assert saved(client, counter) == 2 * moved

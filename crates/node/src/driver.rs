@@ -178,8 +178,8 @@ impl Driver {
     }
 
     fn look_at_memory(&mut self, now: Time) {
-        if let Some(is_full) = self.memory.look(now) {
-            self.node.note_process_is_full(is_full);
+        if let Some(free_bytes) = self.memory.look(now) {
+            self.node.note_process_room(free_bytes);
         }
     }
 

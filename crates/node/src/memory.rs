@@ -51,8 +51,8 @@ impl Gauge {
         }
     }
 
-    /// Whether the process is too near its limit to take pushes, if it is time for another look.
-    pub(crate) fn look(&mut self, now: Time) -> Option<bool> {
+    /// What the process may take until it is too near its limit for pushes, if it is time for another look.
+    pub(crate) fn look(&mut self, now: Time) -> Option<u64> {
         if now < self.due {
             return None;
         }
@@ -63,7 +63,7 @@ impl Gauge {
             (self.set_frugal)(self.is_frugal);
             held_bytes = self.held_bytes()?;
         }
-        Some(held_bytes >= self.full_bytes)
+        Some(self.full_bytes.saturating_sub(held_bytes))
     }
 
     /// What is resident, less the pages of files, which the kernel can take back.

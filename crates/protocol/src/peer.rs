@@ -341,6 +341,32 @@ pub struct Status {
     pub fit: bool,
     /// For a leader that may have to give way, or to hand over.
     pub prospects: Prospects,
+    /// What the sender's rows may grow by.
+    pub room: Room,
+    /// From a leader, for a push that needs more.
+    pub want: Option<Want>,
+}
+
+/// The memory that a replica gives its leader for new rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Room {
+    /// The entries up to here have been measured.
+    pub index: u64,
+    /// What later ones may add.
+    pub bytes: u64,
+    /// The ID of the leader's [`Want`], and whether that is promised.
+    pub answer: Option<(u64, bool)>,
+}
+
+/// The memory that a leader asks for, for one push.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    /// Tells it from the leader's earlier ones.
+    pub id: u64,
+    /// The entries up to here must be measured first.
+    pub after: u64,
+    /// What the push adds to the rows.
+    pub bytes: u64,
 }
 
 /// Whether a replica could help its group to do better than under its present leader.

@@ -84,7 +84,7 @@ pub struct Limits {
     pub threads: usize,
     /// The memory that rows, sessions and tables may take before the node's shards refuse pushes.
     pub row_bytes: u64,
-    /// How far beyond that a node may go to take back what it held. Pushes under way had taken it beyond, too.
+    /// How far beyond that the pushes that are under way may take it.
     pub overdraft_bytes: u64,
     /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
     pub queue_bytes: usize,

@@ -18,6 +18,7 @@ use crate::disk::{CheckpointOp, Found, LogOp, MarkedLife, Record, Ticket};
 use crate::grants::Congestion;
 use crate::group::{Flaw, GivenUp, Rereads};
 use crate::link::{Delays, Links};
+use crate::memory::Memory;
 use crate::push::Bundles;
 use crate::reserve::Reserve;
 use crate::trust::Arrival;
@@ -45,8 +46,7 @@ pub(crate) struct Context {
     /// The stop has got as far as writing the replicas that are in memory to the disk.
     pub(crate) saving: bool,
     pub(crate) out_of_memory: bool,
-    /// Whether it has used up [`Limits::overdraft_bytes`] too.
-    pub(crate) overdrawn: bool,
+    pub(crate) memory: Memory,
     /// Whether the process is near its memory limit by the kernel's measure, whatever the node has counted.
     pub(crate) process_is_full: bool,
     /// The log on disk is at its bound, so no push may be added until a checkpoint is done.
@@ -110,7 +110,7 @@ impl Context {
             stopping: false,
             saving: false,
             out_of_memory: false,
-            overdrawn: false,
+            memory: Memory::default(),
             process_is_full: false,
             log_full: false,
             log_overrun_at: u64::MAX,
@@ -350,7 +350,7 @@ impl Context {
         let placement = self.placement(shard);
         let is_returning =
             || placement.is_some_and(|it| members.voters.iter().all(|voter| it.target.contains(&voter.node)));
-        shard == ShardId::CATALOG || !self.out_of_memory || (!self.overdrawn && is_returning())
+        shard == ShardId::CATALOG || !self.out_of_memory || is_returning()
     }
 
     /// The age of the oldest write that is not synced.

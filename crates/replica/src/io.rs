@@ -106,6 +106,11 @@ pub enum RowJob {
     Measure {
         ticket: Ticket,
     },
+    /// See [`embedps_table::Rows::weigh`].
+    Weigh {
+        ticket: Ticket,
+        batch: Bytes,
+    },
 }
 
 /// The result of a [`RowJob`] that had a ticket.
@@ -119,4 +124,5 @@ pub enum RowResult {
     Installed { sound: bool },
     Digest(Digest),
     Measured { bytes: u64, change_bytes: u64, rows: Vec<(TableId, u64)>, frozen_bytes: Vec<(u64, u64)> },
+    Weighed(u64),
 }

@@ -14,6 +14,7 @@ mod grants;
 mod group;
 mod io;
 mod link;
+mod memory;
 mod node;
 mod push;
 mod read;

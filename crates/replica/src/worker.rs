@@ -133,6 +133,7 @@ impl RowWorker {
                 Some((ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() }))
             }
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
+            RowJob::Weigh { ticket, batch } => Some((ticket, RowResult::Weighed(rows.weigh(&batch)))),
             RowJob::Measure { ticket } => {
                 let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
                 Some((

@@ -74,6 +74,12 @@ impl Counts {
         count >= u32::from(pushes)
     }
 
+    pub(crate) fn count(&self, hash: u64) -> u32 {
+        let entries = self.bucket(self.position(hash)).into_iter().flatten().filter(|entry| **entry != 0);
+        let mut counts = entries.map(|entry| entry ^ (hash as u32) << COUNT_BITS);
+        counts.find(|count| count >> COUNT_BITS == 0).unwrap_or(0)
+    }
+
     /// Returns the count that the ID had.
     pub(crate) fn forget(&mut self, hash: u64) -> u32 {
         let (position, fingerprint) = (self.position(hash), (hash as u32) << COUNT_BITS);

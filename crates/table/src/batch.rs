@@ -115,6 +115,10 @@ impl<'a> Page<'a> {
 }
 
 impl Action {
+    pub(crate) fn creates_rows(self) -> bool {
+        matches!(self, Self::Update | Self::Assign)
+    }
+
     /// The bytes that open a section with this action.
     pub fn header(self, table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
         header(table, dim | (self as u32) << 16, count)
@@ -140,6 +144,12 @@ pub fn sections(mut batch: &[u8]) -> impl Iterator<Item = Result<Section<'_>, Ma
             Ok(section)
         })
     })
+}
+
+/// What the batch adds to the rows' memory if every ID gets a new row.
+pub fn most_growth_bytes(batch: &[u8], tables: &TableSet) -> u64 {
+    let bytes = |it: Section| Some(it.ids.len() as u64 * tables.get(it.table)?.spec.row_memory_bytes());
+    sections(batch).flatten().filter(|section| section.action.creates_rows()).filter_map(bytes).sum()
 }
 
 /// A batch that only [keeps](Action::Keep) the rows that this one names, in the tables whose rows expire.

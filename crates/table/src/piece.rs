@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::store::encoded_row_bytes;
 use crate::{TableId, TableSpec};
 
 /// A place in the order of all possible rows of a shard: by table, then by a hash of the row's ID.
@@ -37,6 +38,14 @@ pub struct Piece {
     /// They travel beside the other fields, uncopied.
     #[serde(skip)]
     pub rows: Bytes,
+}
+
+impl Piece {
+    /// About the most memory that its rows take once they are installed.
+    pub fn memory_bytes(&self) -> u64 {
+        let spec = self.table.map(|(_, spec)| spec).filter(|spec| spec.validate().is_ok());
+        spec.map_or(0, |spec| (self.rows.len() / encoded_row_bytes(&spec)) as u64 * spec.row_memory_bytes())
+    }
 }
 
 /// Why a [`Piece`] was not installed.

@@ -9,7 +9,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
 
-use crate::batch::{Action, located_sections};
+use crate::batch::{Action, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
 use crate::hash::Order;
 use crate::pass::{Pass, Place};
@@ -128,7 +128,7 @@ impl Rows {
         for (batch_bytes, section) in located_sections(batch.as_ref()) {
             let table = self.tables.get_mut(&section.table).filter(|table| section.fits(table.spec()));
             let Some(table) = table.filter(|_| section.table <= self.live_to.table) else { continue };
-            if matches!(section.action, Action::Update | Action::Assign) {
+            if section.action.creates_rows() {
                 table.prepare_for(section.ids.len(), self.striping);
             }
             if section.action != Action::Keep {
@@ -138,6 +138,28 @@ impl Rows {
             pass.add(table, self.order, Place { batch_bytes, row_bytes: 0 }, below_hash);
         }
         pass
+    }
+
+    /// What the batch would add to the rows' memory if it were applied next, by [`TableSpec::row_memory_bytes`].
+    pub fn weigh(&self, batch: &[u8]) -> u64 {
+        let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
+        for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
+            let Some(table) = self.tables.get(&section.table) else { continue };
+            let (updated, assigned) = absent.entry(section.table).or_default();
+            let ids = section.ids.iter().map(|id| u64::from_le_bytes(*id));
+            // Rows whose piece is still to come are passed over.
+            let ids = ids.filter(|id| {
+                Cursor { table: section.table, hash: self.order.cursor_hash(*id) } < self.installed_to
+            });
+            let whole = table.whole();
+            let list = if section.action == Action::Update { updated } else { assigned };
+            list.extend(ids.filter(|id| !whole.has_row(*id)));
+        }
+        let bytes = |(id, (updated, assigned))| {
+            let table: &Stripes = &self.tables[&id];
+            table.whole().new_rows(updated, assigned) as u64 * table.spec().row_memory_bytes()
+        };
+        absent.into_iter().map(bytes).sum()
     }
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.

@@ -158,7 +158,7 @@ impl Line {
 fn is_long(job: &RowJob) -> bool {
     match job {
         RowJob::Apply { batch, .. } => batch.len() > LONG_BATCH_BYTES,
-        RowJob::Gather { keys, .. } => keys.len() > LONG_KEYS_BYTES,
+        RowJob::Gather { keys, .. } | RowJob::Weigh { batch: keys, .. } => keys.len() > LONG_KEYS_BYTES,
         RowJob::Install { piece, .. } => piece.rows.len() > LONG_BATCH_BYTES,
         RowJob::Cut { max_bytes, .. } => *max_bytes > LONG_BATCH_BYTES,
         // These may give gigabytes back to the kernel.

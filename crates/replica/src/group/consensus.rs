@@ -424,6 +424,7 @@ impl Replica {
         let waiting_bytes = self.log().cached_bytes_after(self.applied.min(self.log().synced));
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
         (stalled && waiting_bytes > cx.backlog_bytes())
+            || self.lacks_room(cx)
             || (self.journal.is_open() && (cx.log_full || cx.log_offset >= cx.log_overrun_at))
     }
 

@@ -57,15 +57,15 @@ impl Replica {
     }
 
     fn fetch(&mut self, cx: &mut Context) {
-        let is_backlogged = self.is_backlogged(cx);
+        let (is_backlogged, fits) = (self.is_backlogged(cx), self.has_room_for_piece(cx));
         let Stage::Copying(copy) = &mut self.stage else { return };
         if is_backlogged || !copy.is_request_due(cx.now, &cx.limits) {
             return;
         }
-        // The memory limit holds back no voter. Its group counts on it, and cannot even delete rows without a
-        // majority. It takes only the memory that it would have taken by following the log.
-        let has_room =
-            self.meta.members.is_voter(self.meta.id) || cx.has_room_to_join(self.shard, &self.meta.members);
+        // A voter takes all that the process can hold. Its group counts on it, and cannot even delete rows without a majority.
+        let has_room = fits
+            && (self.meta.members.is_voter(self.meta.id)
+                || cx.has_room_to_join(self.shard, &self.meta.members));
         // The throttle holds back the rows, never the entries: a copy that fell behind the log would not end.
         let may_grow = self.shard == ShardId::CATALOG || (cx.now >= cx.next_piece_at && has_room);
         let Some(rows_from) = copy.wanted_rows(cx.now, &cx.limits, may_grow) else { return };

@@ -12,17 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use embedps_protocol::peer::Want;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
     ShardId, SignedClaim, Time,
 };
 
 use super::Replica;
+use super::room::{Fit, Next};
 use super::tables::Descent;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::{Impasses, Stalls};
 use crate::context::Context;
 use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds};
+use crate::memory::Charges;
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
 
@@ -46,6 +49,10 @@ pub(super) struct Leader {
     pub(super) first_index: u64,
     /// Not yet in the log, because it has enough under way, or the term is too new or is being handed over.
     pub(super) inbox: Inbox<Asker, (Asker, Proposal)>,
+    pub(super) next: Option<Next>,
+    pub(super) charges: Charges,
+    /// The last that it has asked for, and where that push is in the log.
+    pub(super) want: Option<(Want, Option<u64>)>,
     pub(super) openings: Openings,
     /// In the log. `majority` counts their bytes.
     unanswered: Unanswered,
@@ -77,6 +84,9 @@ impl Leader {
             term,
             first_index,
             inbox: Inbox::default(),
+            next: None,
+            charges: Charges::default(),
+            want: None,
             openings: Openings::default(),
             unanswered: Unanswered::default(),
             next_sequences: BTreeMap::new(),
@@ -106,7 +116,18 @@ impl Leader {
 
     /// Of all that has been taken in and not yet answered.
     pub(super) fn pending_bytes(&self) -> usize {
-        self.inbox.bytes() + self.majority.bytes()
+        self.inbox.bytes()
+            + self.next.as_ref().map_or(0, |it| it.proposal.cost_bytes())
+            + self.majority.bytes()
+    }
+
+    pub(super) fn has_requests(&self) -> bool {
+        self.next.is_some() || self.inbox.has_requests()
+    }
+
+    fn take_next(&mut self, now: Time) -> Option<Next> {
+        let popped = |((asker, proposal), loan)| Next::new(asker, proposal, loan, now);
+        self.next.take().or_else(|| self.inbox.pop().map(popped))
     }
 
     pub(super) fn tick(&mut self, cx: &Context) {
@@ -122,7 +143,8 @@ impl Leader {
     /// Since when the request that is next to be answered has been in the log, or in line for it.
     pub(super) fn oldest_unanswered(&self) -> Option<Time> {
         let logged = self.unanswered.iter().next();
-        logged.map(|pending| pending.admitted).into_iter().chain(self.inbox.oldest()).min()
+        let next = self.next.as_ref().map(|next| next.since);
+        logged.map(|pending| pending.admitted).into_iter().chain(next).chain(self.inbox.oldest()).min()
     }
 
     /// When the entry that is next to be answered went into the log, and its size.
@@ -273,20 +295,25 @@ impl Replica {
         self.propose(cx, Command::Record(reports), Bytes::new());
     }
 
-    /// Moves what has arrived into the log.
-    pub(super) fn admit(&mut self, cx: &mut Context) {
+    /// Moves what has arrived into the log. Returns whether the next request waits for memory.
+    pub(super) fn admit(&mut self, cx: &mut Context) -> bool {
         if !self.is_in_office() {
-            return;
+            return false;
         }
         self.propose_tables(cx);
         while self.has_admissible(cx)
-            && let Some(((asker, proposal), _loan)) = self.leader_mut().inbox.pop()
+            && let Some(mut next) = self.leader_mut().take_next(cx.now)
         {
+            let Some(fit) = self.find_room(cx, &mut next) else {
+                self.leader_mut().next = Some(next);
+                break;
+            };
+            let (Next { asker, proposal, loan: _loan, .. }, mut logged) = (next, None);
             let (tag, waiter, saves) = (proposal.tag(), proposal.waiter(), proposal.saves());
             let entry = match proposal {
                 Proposal::Command(command) => self.vet_command(cx, command),
                 Proposal::Push { tag, writer, tables_version, batch, screened, .. } => {
-                    self.vet_push(cx, tag, writer, tables_version, batch, screened)
+                    self.vet_push(cx, tag, writer, tables_version, (batch, screened), fit)
                 }
             };
             match entry {
@@ -299,7 +326,11 @@ impl Replica {
                     // A repeat has left its rows behind, and must not take the place of a new push.
                     let cost_bytes =
                         REQUEST_COST_BYTES + command.extra_bytes() + payload.len() + answer_bytes;
+                    let adds_rows = matches!(command, Command::Push(_) | Command::Write(..));
                     let index = self.propose(cx, command, payload);
+                    if let (true, Fit::Fits(bytes)) = (adds_rows, fit) {
+                        logged = Some((index, bytes));
+                    }
                     let leader = self.leader_mut();
                     waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
                     leader.majority.send(cx.now, index, cost_bytes);
@@ -317,6 +348,7 @@ impl Replica {
                     self.put_off(cx, asker, waiter, Err(decline));
                 }
             }
+            self.charge(cx, logged);
         }
         for asker in self.leader_mut().inbox.doubt_offers(cx.now, inbox_bounds(cx)) {
             cx.cover("an offer is asked for again");
@@ -329,6 +361,7 @@ impl Replica {
             let credit_bytes = self.standing_grant(cx, offer.bytes);
             self.put_off(cx, offer.asker, Some(offer.tag), Ok(Answer::Granted { credit_bytes }));
         }
+        self.leader_mut().next.is_some()
     }
 
     fn standing_grant(&mut self, cx: &Context, push_bytes: usize) -> u64 {
@@ -339,9 +372,10 @@ impl Replica {
     /// Whether something waits to be admitted that now could be.
     pub(super) fn has_admissible(&self, cx: &Context) -> bool {
         self.is_in_office()
-            && self.leader.as_ref().is_some_and(|leader| {
-                leader.inbox.has_requests() && leader.majority.has_room(self.pipe_bounds(cx))
-            })
+            && self
+                .leader
+                .as_ref()
+                .is_some_and(|leader| leader.has_requests() && leader.majority.has_room(self.pipe_bounds(cx)))
             && !cx.congestion.is_waiting()
     }
 
@@ -424,6 +458,7 @@ impl Replica {
         tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
         let (offerers, requests) = leader.inbox.close();
         let askers = (leader.unanswered.iter().map(|pending| pending.asker))
+            .chain(leader.next.map(|next| next.asker))
             .chain(requests.into_iter().map(|(asker, _)| asker))
             .chain(offerers);
         for asker in askers {

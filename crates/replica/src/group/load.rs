@@ -109,6 +109,7 @@ impl Replica {
     }
 
     pub(super) fn continue_loading(&mut self, cx: &mut Context) {
+        let has_room = self.has_room_for_piece(cx);
         let Stage::Loading(load) = &mut self.stage else { return };
         if load.intake.is_complete() {
             let stamp = load.intake.newest_stamp();
@@ -118,6 +119,10 @@ impl Replica {
             self.meta.commit = self.meta.commit.max(stamp).min(self.log().last().index);
             self.stage = Stage::Replaying;
         } else if load.intake.wants_piece() && load.reading.is_none() {
+            self.short_of_room_since = (!has_room).then(|| self.short_of_room_since.unwrap_or(cx.now));
+            if !has_room {
+                return;
+            }
             let ticket = cx.ticket();
             load.reading = Some(ticket);
             self.last_read = Read::Piece(load.next_number);
@@ -150,6 +155,7 @@ impl Replica {
     /// Hands the rows a piece, from the checkpoint or from a copy's source.
     pub(super) fn install(&mut self, cx: &mut Context, piece: Piece) {
         let ticket = cx.ticket();
+        self.take_room(cx, piece.memory_bytes());
         self.stage.intake_mut().expect("it is loading or copying").install(ticket, &piece);
         cx.rows(self.shard, RowJob::Install { ticket, piece });
     }

@@ -12,7 +12,7 @@
 //!
 //! The files here are the wiring: they tell the parts in [`crate::consensus`], [`crate::push`], [`crate::read`],
 //! [`crate::transfer`], [`crate::trust`] and [`crate::grants`] what has happened, and carry out what those decide. No part
-//! knows the replica. The path of a push is [`leader`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
+//! knows the replica. The path of a push is [`leader`], [`room`], [`vetting`], [`consensus`], [`journal`], [`state`] and back to
 //! [`leader`]; that of a pull is [`reads`].
 
 mod checkpoint;
@@ -36,6 +36,7 @@ mod report;
 mod rereads;
 mod retirement;
 mod rollbacks;
+mod room;
 mod row_work;
 mod state;
 mod status;
@@ -59,6 +60,7 @@ use self::load::Load;
 pub(crate) use self::load::{Flaw, describe_checkpoint};
 use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
+use self::room::Weight;
 use self::row_work::RowWork;
 use self::state::State;
 pub(crate) use self::state::{map_in, tables_in};
@@ -68,6 +70,7 @@ use crate::consensus::{Complaints, ElectionTimer, Engine, Log, Patience, Retreat
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Meta, Origin, Ticket, Trust};
 use crate::link::{Dropped, Lag};
+use crate::memory::Promise;
 use crate::push::Journal;
 use crate::read::changes::ChangeReaders;
 use crate::read::{Barriers, Cuts, Proofs, Pulls};
@@ -101,6 +104,11 @@ pub(crate) struct Replica {
     change_readers: ChangeReaders,
     cuts: Cuts,
     row_work: RowWork,
+    promise: Promise,
+    /// Of the entry after `applied`.
+    next_weight: Weight,
+    /// Since when that entry, or the next piece of its checkpoint, has waited for memory.
+    short_of_room_since: Option<Time>,
     checkpoints: Checkpoints,
     source: Source,
     leader: Option<Leader>,
@@ -196,6 +204,9 @@ impl Replica {
             change_readers: ChangeReaders::default(),
             cuts: Cuts::default(),
             row_work: RowWork::default(),
+            promise: Promise::default(),
+            next_weight: Weight::Unknown,
+            short_of_room_since: None,
             checkpoints: Checkpoints::new(0, cx.now),
             source: Source::default(),
             leader: None,
@@ -240,6 +251,7 @@ impl Replica {
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
+            RowResult::Weighed(bytes) => self.handle_weighed(ticket, bytes),
             RowResult::Measured { bytes, change_bytes, rows, frozen_bytes } => {
                 self.row_work.handle_measured(ticket, bytes, change_bytes, rows);
                 self.cuts.handle_measured(&frozen_bytes);
@@ -306,13 +318,14 @@ impl Replica {
             self.learn_commit_of_members();
             // Each step can make way for the first again: a sole voter in memory mode goes all the way round at once.
             loop {
-                self.admit(cx);
+                let indexes = self.log_indexes();
+                let is_held = self.admit(cx);
                 self.replicate(cx);
                 self.apply_committed(cx);
                 self.advance_probation(cx);
                 self.tell_commit(cx);
                 self.acknowledge(cx);
-                if !self.has_admissible(cx) {
+                if !self.has_admissible(cx) || (is_held && self.log_indexes() == indexes) {
                     break;
                 }
             }

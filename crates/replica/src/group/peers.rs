@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Headway, Prospects};
+use embedps_protocol::peer::{Body, Headway, Prospects, Room};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
 use crate::grants::Straggler;
@@ -31,6 +31,7 @@ pub(super) struct Peer {
     /// Of its node.
     pub(super) map_version: u64,
     pub(super) prospects: Prospects,
+    pub(super) room: Room,
     /// Whether it has asked for a status since the last one.
     pub(super) awaits_status: bool,
     /// The term of its heartbeat that the next status is to answer.
@@ -133,6 +134,7 @@ impl Peers {
             out_of_memory: false,
             map_version: 0,
             prospects: Prospects::default(),
+            room: Room::default(),
             awaits_status: false,
             unanswered_beat: None,
             append_round: None,

@@ -36,6 +36,7 @@ impl Replica {
         let oldest = self.leader.as_ref().and_then(|leader| leader.oldest_unanswered());
         let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
+            _ if self.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
             _ if !self.engine.is_in_group() => return None,
             _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",
             None if self.followed().is_none() => "it knows no leader",

@@ -19,12 +19,22 @@ pub(super) struct RowWork {
     digests: VecDeque<TakenDigest>,
     /// Whether the rows may have changed since they were last measured.
     changed: bool,
-    measuring: Option<Ticket>,
+    measuring: Option<Measuring>,
+    /// The entries up to here are in `bytes`.
+    measured_index: u64,
+    /// The most that the jobs since the last measure began can add.
+    charged_bytes: u64,
     bytes: u64,
     change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
     counts: Vec<(TableId, u64)>,
+}
+
+struct Measuring {
+    ticket: Ticket,
+    index: u64,
+    charged_bytes: u64,
 }
 
 struct TakenDigest {
@@ -62,12 +72,32 @@ impl RowWork {
     /// Measures what has changed. Returns the ticket of a job that is to measure the rows, if one is due.
     pub(super) fn measure(
         &mut self,
+        index: u64,
         table_bytes: impl FnOnce() -> usize,
         ticket: impl FnOnce() -> Ticket,
     ) -> Option<Ticket> {
         self.table_bytes.get_or_insert_with(table_bytes);
-        let is_due = self.measuring.is_none() && std::mem::take(&mut self.changed);
-        is_due.then(|| *self.measuring.insert(ticket()))
+        if self.measuring.is_some() {
+            return None;
+        }
+        let charged_bytes = std::mem::take(&mut self.charged_bytes);
+        if !std::mem::take(&mut self.changed) {
+            self.measured_index = index;
+            return None;
+        }
+        Some(self.measuring.insert(Measuring { ticket: ticket(), index, charged_bytes }).ticket)
+    }
+
+    pub(super) fn charge(&mut self, bytes: u64) {
+        self.charged_bytes += bytes;
+    }
+
+    pub(super) fn unmeasured_bytes(&self) -> u64 {
+        self.charged_bytes + self.measuring.as_ref().map_or(0, |it| it.charged_bytes)
+    }
+
+    pub(super) fn measured_index(&self) -> u64 {
+        self.measured_index
     }
 
     pub(super) fn handle_measured(
@@ -77,7 +107,8 @@ impl RowWork {
         change_bytes: u64,
         counts: Vec<(TableId, u64)>,
     ) {
-        if self.measuring.take_if(|ours| *ours == ticket).is_some() {
+        if let Some(measuring) = self.measuring.take_if(|ours| ours.ticket == ticket) {
+            self.measured_index = measuring.index;
             (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
         }
     }

@@ -87,6 +87,7 @@ impl Replica {
         while self.applied < self.meta.commit
             && self.row_work.applying_bytes() < cx.limits.apply_bytes * cx.threads_per_shard()
             && let Some(entry) = self.log().get(self.applied + 1).cloned()
+            && self.take_room_for_entry(cx, &entry)
         {
             self.applied += 1;
             self.state.lineage.extend(entry.position, MAX_REIGNS);
@@ -298,7 +299,7 @@ impl Replica {
     /// Drops all rows. Unless they are `whole`, the pieces of a copy or a checkpoint follow.
     pub(super) fn reset_rows(&mut self, cx: &mut Context, whole: bool) {
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
-        self.cuts = Default::default();
+        (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
         cx.rows(self.shard, RowJob::Reset { seed, whole });
         cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
         cx.rows(self.shard, RowJob::Age(self.state.age_s));
@@ -318,7 +319,8 @@ impl Replica {
     }
 
     pub(super) fn measure_rows(&mut self, cx: &mut Context) {
-        if let Some(ticket) = self.row_work.measure(|| list_bytes(&self.state.tables.tables), || cx.ticket())
+        if let Some(ticket) =
+            self.row_work.measure(self.applied, || list_bytes(&self.state.tables.tables), || cx.ticket())
         {
             cx.rows(self.shard, RowJob::Measure { ticket });
         }

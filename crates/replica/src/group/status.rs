@@ -39,6 +39,8 @@ impl Replica {
             checked: self.probation == Probation::Over,
             fit: self.proofs.cover(cx.now) && self.is_able(cx),
             prospects: self.prospects(cx),
+            room: self.promise.room(),
+            want: self.want_of(to),
         }
     }
 
@@ -67,7 +69,7 @@ impl Replica {
         peer.awaits_status |= status.asks;
         peer.knows = peer.knows.max(status.knows);
         peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));
-        peer.prospects = status.prospects;
+        (peer.prospects, peer.room) = (status.prospects, status.room);
         if status.trusted {
             peer.note_progress(committed.index, cx.now);
             if let Some(round) = round.filter(|_| status.checked) {
@@ -77,6 +79,7 @@ impl Replica {
         if matches!(status.beat, Some(Beat::Leads { .. })) {
             self.last_leader = Some(from);
         }
+        self.skip_what_does_not_fit(cx, committed);
         if !self.engine.is_in_group() {
             if status.asks {
                 self.excuse(cx, from);
@@ -99,6 +102,7 @@ impl Replica {
         if matches!(status.beat, Some(Beat::Leads { .. })) && self.followed() == Some(from) {
             self.patience = Patience::new(status.prospects.doublings);
             self.retreat.note_successor();
+            self.promise.hear(status.want);
         }
         // With the leader gone, this lets the follower that heard less from it serve too.
         self.learn_commit(committed);

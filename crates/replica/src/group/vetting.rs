@@ -10,6 +10,7 @@ use embedps_protocol::{Command, CutStep, Decline, PushTag, Refusal, SessionId, S
 use embedps_table::{Sweep, batch};
 
 use super::Replica;
+use super::room::Fit;
 use crate::context::Context;
 use crate::push::screening::{self, Screened};
 
@@ -54,8 +55,8 @@ impl Replica {
         tag: PushTag,
         writer: Option<Box<WriterTag>>,
         tables_version: u64,
-        batch: Bytes,
-        screened: Option<Screened>,
+        (batch, screened): (Bytes, Option<Screened>),
+        fit: Fit,
     ) -> Result<(Command, Bytes), Decline> {
         let proposed = self.leader_mut().next_sequences.get(&tag.session).copied();
         match proposed.or_else(|| self.state.sessions.next_sequence(tag.session)) {
@@ -78,8 +79,8 @@ impl Replica {
         self.leader_mut().inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
         let verdict = verdict.and_then(|()| match &writer {
-            Some(writer) => self.check_write(cx, writer, &batch),
-            None => self.check_memory(cx, &batch),
+            Some(writer) => self.check_write(cx, writer, &batch, fit),
+            None => self.check_memory(cx, &batch, fit),
         });
         match verdict {
             Ok(()) => Ok((writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer)), batch)),
@@ -104,12 +105,12 @@ impl Replica {
     }
 
     /// A batch that the shard has already needs no memory, and must be reported as saved.
-    fn check_write(&self, cx: &Context, writer: &WriterTag, batch: &[u8]) -> Result<(), Refusal> {
+    fn check_write(&self, cx: &Context, writer: &WriterTag, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
         writer
             .batch
             .iter()
             .try_for_each(|numbered| screening::check_number(numbered, self.tables_at_end()))?;
-        self.check_memory(cx, batch).or_else(|full| match self.state.writers.judge(writer) {
+        self.check_memory(cx, batch, fit).or_else(|full| match self.state.writers.judge(writer) {
             Ok(held) if batch::sections(batch).flatten().all(|section| held.contains(&section.table)) => {
                 Ok(())
             }
@@ -119,13 +120,11 @@ impl Replica {
     }
 
     /// Deletions are the way out of a lack of memory, so they are let through.
-    fn check_memory(&self, cx: &Context, batch: &[u8]) -> Result<(), Refusal> {
-        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
-        let full = voters
-            .any(|peer| peer.out_of_memory && peer.heard_within(cx.limits.out_of_memory_lifetime, cx.now));
+    fn check_memory(&self, cx: &Context, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
+        let is_full = fit == Fit::TooMuch || self.has_full_voter(cx);
         let may_grow =
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);
-        if (full || cx.out_of_memory) && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
+        if is_full && may_grow() { Err(Refusal::OutOfMemory) } else { Ok(()) }
     }
 
     /// At each tick. See [`crate::push::Aging`].

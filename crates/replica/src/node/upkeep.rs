@@ -2,9 +2,12 @@
 
 use std::cmp::Reverse;
 
+use embedps_protocol::ShardId;
+
 use super::Node;
 use crate::grants::Need;
 use crate::group::{Replica, clear_useless_records, repeat_failed_reads};
+use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
 
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
@@ -43,8 +46,10 @@ impl Node {
         self.row_bytes() + self.replicas.values().map(Replica::state_bytes).chain(head_bytes).sum::<u64>()
     }
 
-    /// Says whether the whole process is near its memory limit. While it is, the node does as if its rows were at theirs.
-    pub fn note_process_is_full(&mut self, is_full: bool) {
+    /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
+    pub fn note_process_room(&mut self, free_bytes: u64) {
+        let is_full = free_bytes == 0;
+        self.cx.memory.note_process(free_bytes);
         self.cx.process_is_full = is_full;
         // Many pushes can come before the next tick.
         if is_full && !std::mem::replace(&mut self.cx.out_of_memory, true) {
@@ -53,6 +58,16 @@ impl Node {
                 "at the memory limit with buffers and all else, and refusing pushes; raise --memory-limit"
             );
         }
+    }
+
+    /// See [`crate::memory`].
+    fn give_room(&mut self, memory_bytes: u64) {
+        let (cx, replicas) = (&mut self.cx, &mut self.replicas);
+        cx.memory.tick(memory_bytes, replicas.values().map(Replica::unmeasured_bytes).sum());
+        let shards = replicas.len() - usize::from(replicas.contains_key(&ShardId::CATALOG));
+        let mut allotment = Allotment::new(cx.memory.free_bytes(&cx.limits), shards);
+        replicas.values_mut().for_each(|replica| allotment.keep(replica.review_promise()));
+        replicas.values_mut().for_each(|replica| replica.give_room(cx, &mut allotment));
     }
 
     fn row_bytes(&self) -> u64 {
@@ -110,7 +125,9 @@ impl Node {
         let room_bytes = self.log_room_bytes();
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
-        let out_of_memory = memory_bytes >= limits.row_bytes || self.cx.process_is_full;
+        let out_of_memory = memory_bytes >= limits.row_bytes
+            || self.cx.process_is_full
+            || self.replicas.values().any(|replica| replica.lacks_room(&self.cx));
         if out_of_memory != self.cx.out_of_memory {
             if out_of_memory {
                 tracing::error!(
@@ -133,8 +150,7 @@ impl Node {
             replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
         self.cx.out_of_memory = out_of_memory;
-        self.cx.overdrawn =
-            memory_bytes.saturating_sub(self.cx.limits.row_bytes) > self.cx.limits.overdraft_bytes;
+        self.give_room(memory_bytes);
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();

@@ -28,6 +28,25 @@ impl Whole<'_> {
         (found, absent)
     }
 
+    pub(crate) fn has_row(&self, id: u64) -> bool {
+        self.stores[self.stripe_of(id)].index.search(id).is_ok()
+    }
+
+    /// How many rows come of updating and assigning these IDs, which have none. An ID may repeat.
+    pub(crate) fn new_rows(&self, mut updated: Vec<u64>, mut assigned: Vec<u64>) -> usize {
+        let is_admitted = |pushes: &&[u64]| {
+            let store = &self.stores[self.stripe_of(pushes[0])];
+            store.counts.as_ref().zip(store.spec.admission).is_none_or(|(counts, rule)| {
+                counts.count(store.order.hash(pushes[0])) as usize + pushes.len() >= rule.pushes.into()
+            })
+        };
+        updated.sort_unstable();
+        assigned.sort_unstable();
+        assigned.dedup();
+        let admitted = updated.chunk_by(u64::eq).filter(is_admitted);
+        assigned.len() + admitted.filter(|pushes| assigned.binary_search(&pushes[0]).is_err()).count()
+    }
+
     /// Stripe after stripe. One pass deals them out by their hashes, and leaves only an ID or two to be sorted at a time.
     fn distinct(&self, ids: &[u64]) -> Vec<u64> {
         let (order, buckets) = (self.stores[0].order, ids.len().next_power_of_two().max(self.stores.len()));

@@ -1,0 +1,216 @@
+//! A replica's part in [counting memory before it is taken](crate::memory): as a leader before it logs a push, and in any
+//! role before it hands an entry or a piece to its rows.
+
+use bytes::Bytes;
+use embedps_protocol::peer::Want;
+use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId, Time};
+use embedps_table::batch;
+
+use super::{Replica, Stage};
+use crate::RowJob;
+use crate::asker::Asker;
+use crate::context::Context;
+use crate::disk::Ticket;
+use crate::memory::Allotment;
+use crate::push::Proposal;
+use crate::reserve::Loan;
+
+/// The request that is next for a leader's log. Nothing passes it while it waits for room, which takes a few ticks.
+pub(super) struct Next {
+    pub(super) asker: Asker,
+    pub(super) proposal: Proposal,
+    pub(super) loan: Loan,
+    pub(super) since: Time,
+    weight: Weight,
+}
+
+impl Next {
+    pub(super) fn new(asker: Asker, proposal: Proposal, loan: Loan, since: Time) -> Self {
+        Self { asker, proposal, loan, since, weight: Weight::Unknown }
+    }
+}
+
+/// What a batch really adds to the rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Weight {
+    #[default]
+    Unknown,
+    Asked(Ticket),
+    Known(u64),
+}
+
+impl Weight {
+    /// The rows must have been handed all the entries that come before the batch.
+    fn ask(&mut self, cx: &mut Context, shard: ShardId, batch: &Bytes) {
+        if *self == Self::Unknown {
+            let ticket = cx.ticket();
+            cx.cover("batch weighed");
+            cx.rows(shard, RowJob::Weigh { ticket, batch: batch.clone() });
+            *self = Self::Asked(ticket);
+        }
+    }
+}
+
+/// What the voters say to a push.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fit {
+    /// It adds at most so much.
+    Fits(u64),
+    TooMuch,
+}
+
+impl Replica {
+    /// `None` while that is not known of the leader's next request.
+    pub(super) fn find_room(&mut self, cx: &mut Context, next: &mut Next) -> Option<Fit> {
+        let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
+        let most_bytes = batch::most_growth_bytes(batch, self.tables_at_end());
+        let bytes = if let Weight::Known(bytes) = next.weight { bytes } else { most_bytes };
+        if bytes == 0 {
+            return Some(Fit::Fits(0));
+        }
+        if self.has_full_voter(cx) {
+            return Some(Fit::TooMuch);
+        }
+        let (fit, last_index) = (self.ask_voters(cx, next, bytes), self.log().last().index);
+        if fit.is_none() && self.applied == last_index {
+            next.weight.ask(cx, self.shard, batch);
+        }
+        if fit.is_none() && matches!(next.weight, Weight::Known(_)) && self.open_want().is_none() {
+            cx.cover("push wants more than its shard's share");
+            self.leader_mut().want = Some((Want { id: cx.ticket().0, after: last_index, bytes }, None));
+            self.state.members.others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
+        }
+        fit
+    }
+
+    /// The want of a push that is not in the log yet.
+    fn open_want(&self) -> Option<Want> {
+        let (want, logged_at) = self.leader.as_ref()?.want?;
+        logged_at.is_none().then_some(want)
+    }
+
+    /// A majority must have room, and so must any other voter that keeps up. No minority holds pushes up for long.
+    fn ask_voters(&self, cx: &Context, next: &Next, bytes: u64) -> Option<Fit> {
+        let (leader, members) = (self.leader.as_ref()?, &self.state.members);
+        let room = |id| match id == self.meta.id {
+            true => self.promise.room(),
+            false => self.peers.get(id).map(|peer| peer.room).unwrap_or_default(),
+        };
+        let answers = |id, fits| self.open_want().is_some_and(|it| room(id).answer == Some((it.id, fits)));
+        let has_room = |id| answers(id, true) || leader.charges.fit(room(id), bytes);
+        let keeps_up = |id| {
+            self.is_present(cx, id)
+                && room(id).index >= self.applied_lately.front().copied().unwrap_or(0)
+                && cx.now - next.since < 2 * cx.election_timeout()
+        };
+        let mut voters = members.voters.iter().map(|voter| voter.id);
+        if voters.clone().any(|id| answers(id, false)) {
+            return Some(Fit::TooMuch);
+        }
+        (members.is_majority(has_room)
+            && voters.all(|id| has_room(id) || (id != self.meta.id && !keeps_up(id))))
+        .then_some(Fit::Fits(bytes))
+    }
+
+    pub(super) fn has_full_voter(&self, cx: &Context) -> bool {
+        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        cx.out_of_memory
+            || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
+    }
+
+    /// The next request has left the line. `logged` is its index and its charge, if it is an entry that may add rows.
+    pub(super) fn charge(&mut self, cx: &Context, logged: Option<(u64, u64)>) {
+        let (open, leader) = (self.open_want(), self.leader_mut());
+        if let Some((index, bytes)) = logged {
+            leader.charges.add(cx.ticks, index, bytes);
+        }
+        if let Some(want) = open {
+            leader.want = logged.map(|(index, _)| (want, Some(index)));
+        }
+    }
+
+    /// A promise must last until the push has been measured, which its giver's `index` shows.
+    fn want_until(&self, index: u64) -> Option<Want> {
+        let (want, logged_at) = self.leader.as_ref()?.want?;
+        logged_at.is_none_or(|at| index < at).then_some(want)
+    }
+
+    pub(super) fn want_of(&self, id: ReplicaId) -> Option<Want> {
+        self.want_until(self.peers.get(id).filter(|_| self.state.members.is_voter(id))?.room.index)
+    }
+
+    /// At each tick. Returns what this replica has promised, and its rows have yet to take.
+    pub(crate) fn review_promise(&mut self) -> u64 {
+        if self.leader.is_some() {
+            self.promise.hear(self.want_until(self.row_work.measured_index()));
+        } else if self.followed().is_none() {
+            self.promise.hear(None);
+        }
+        self.promise.owed_bytes(self.row_bytes())
+    }
+
+    pub(crate) fn give_room(&mut self, cx: &mut Context, allotment: &mut Allotment) {
+        if self.promise.renew(self.row_work.measured_index(), self.row_bytes(), allotment)
+            && let Some(leader) = self.followed().and_then(|id| self.peers.get(id))
+        {
+            cx.links.hurry(&leader.node);
+        }
+    }
+
+    pub(crate) fn unmeasured_bytes(&self) -> u64 {
+        self.row_work.unmeasured_bytes()
+    }
+
+    pub(super) fn handle_weighed(&mut self, ticket: Ticket, bytes: u64) {
+        let next = self.leader.as_mut().and_then(|leader| leader.next.as_mut()).map(|next| &mut next.weight);
+        for weight in
+            next.into_iter().chain([&mut self.next_weight]).filter(|it| **it == Weight::Asked(ticket))
+        {
+            *weight = Weight::Known(bytes);
+        }
+    }
+
+    /// Takes the memory for the entry that is next to be applied, and says whether there was any.
+    pub(super) fn take_room_for_entry(&mut self, cx: &mut Context, entry: &Entry) -> bool {
+        let is_push = matches!(entry.command, Command::Push(_) | Command::Write(..));
+        let bytes = match self.next_weight {
+            Weight::Known(bytes) => bytes,
+            _ if is_push => batch::most_growth_bytes(&entry.payload, &self.state.tables),
+            _ => 0,
+        };
+        if !cx.memory.has_room(&cx.limits, bytes) {
+            self.next_weight.ask(cx, self.shard, &entry.payload);
+            self.short_of_room_since.get_or_insert(cx.now);
+            return false;
+        }
+        self.take_room(cx, bytes);
+        (self.next_weight, self.short_of_room_since) = (Weight::Unknown, None);
+        true
+    }
+
+    pub(super) fn take_room(&mut self, cx: &mut Context, bytes: u64) {
+        cx.memory.take(bytes);
+        self.row_work.charge(bytes);
+    }
+
+    pub(super) fn has_room_for_piece(&self, cx: &Context) -> bool {
+        self.shard == ShardId::CATALOG || cx.memory.has_room(&cx.limits, cx.limits.piece_bytes as u64)
+    }
+
+    /// Whether an entry, or a piece of its checkpoint, has waited for memory for longer than a measure explains.
+    pub(crate) fn lacks_room(&self, cx: &Context) -> bool {
+        self.short_of_room_since.is_some_and(|since| cx.now - since > cx.limits.out_of_memory_lifetime)
+    }
+
+    /// The log may lead through more rows than the shard now has, so a replica that is stuck in it takes a copy.
+    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, committed: Position) {
+        if self.lacks_room(cx) && self.leader.is_none() && committed.index > self.log().last().index {
+            cx.cover("replica without room for its log takes a copy");
+            match self.stage {
+                Stage::Joined { .. } => self.hollow_out(cx, committed),
+                Stage::Copying(_) => self.restart_copy(cx),
+                _ => {}
+            }
+        }
+    }
+}

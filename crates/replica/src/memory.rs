@@ -1,0 +1,191 @@
+//! Counts the memory of rows before it is taken. A committed entry cannot be refused, and every replica takes it at once.
+//!
+//! So a leader logs a push only into [`Room`] that the voters have given it. Each node hands out half of what is free
+//! as equal **shares**, which need no asking, and against which every ID counts as a new row. A push beyond that is
+//! **weighed**: its IDs are looked up. If it needs more than the share even so, the leader says what it [`Want`]s,
+//! and each node promises that from the other half, or declines. Nobody waits for a promise to end, so there is no deadlock.
+//!
+//! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
+//! as every replica does, and stays behind if there is none.
+
+use std::collections::VecDeque;
+
+use embedps_protocol::peer::{Room, Want};
+
+use crate::Limits;
+
+/// A leader tells the charges of so many ticks apart. Older ones count together.
+const MAX_CHARGE_TICKS: usize = 64;
+
+/// The node's account.
+#[derive(Default)]
+pub(crate) struct Memory {
+    /// Rows, tables and sessions, at the last tick.
+    counted_bytes: u64,
+    /// The most that has been handed to the rows since they were measured.
+    unmeasured_bytes: u64,
+    /// What the process may still take, by the kernel's measure.
+    process_free_bytes: u64,
+}
+
+impl Memory {
+    pub(crate) fn tick(&mut self, counted_bytes: u64, unmeasured_bytes: u64) {
+        (self.counted_bytes, self.unmeasured_bytes) = (counted_bytes, unmeasured_bytes);
+    }
+
+    pub(crate) fn note_process(&mut self, free_bytes: u64) {
+        self.process_free_bytes = free_bytes;
+    }
+
+    /// What pushes may still add.
+    pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
+        limits.row_bytes.saturating_add(limits.overdraft_bytes).saturating_sub(self.counted_bytes)
+    }
+
+    /// Whether the rows may take so much more now, for something that can no longer be refused.
+    ///
+    /// This is more generous than any promise, so that what was promised never waits for long. The count rounds up to huge
+    /// pages and the process holds buffers too, so it is enough that one of the two has room.
+    pub(crate) fn has_room(&self, limits: &Limits, bytes: u64) -> bool {
+        let most_bytes = limits
+            .row_bytes
+            .saturating_add(limits.overdraft_bytes)
+            .saturating_add(limits.overdraft_bytes / 2);
+        let room_bytes = most_bytes.saturating_sub(self.counted_bytes).max(self.process_free_bytes);
+        bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)
+    }
+
+    pub(crate) fn take(&mut self, bytes: u64) {
+        self.unmeasured_bytes = self.unmeasured_bytes.saturating_add(bytes);
+    }
+}
+
+/// What a node can give its replicas at one tick.
+pub(crate) struct Allotment {
+    share_bytes: u64,
+    /// For promises beyond the shares.
+    pool_bytes: u64,
+}
+
+impl Allotment {
+    pub(crate) fn new(free_bytes: u64, shards: usize) -> Self {
+        Self { share_bytes: free_bytes / 2 / shards.max(1) as u64, pool_bytes: free_bytes / 2 }
+    }
+
+    /// Takes off what was promised earlier, and is still to come.
+    pub(crate) fn keep(&mut self, promised_bytes: u64) {
+        self.pool_bytes = self.pool_bytes.saturating_sub(promised_bytes.saturating_sub(self.share_bytes));
+    }
+
+    fn covers(&self, bytes: u64) -> bool {
+        bytes.saturating_sub(self.share_bytes) <= self.pool_bytes
+    }
+}
+
+/// What one replica has been asked for by its leader, and has answered.
+#[derive(Default)]
+pub(crate) struct Promise {
+    want: Option<Want>,
+    /// The size that the rows may reach. So the promise is used up as they grow, and nothing counts twice.
+    row_bytes: u64,
+    room: Room,
+}
+
+impl Promise {
+    pub(crate) fn hear(&mut self, want: Option<Want>) {
+        if want != self.want {
+            (self.want, self.row_bytes, self.room.answer) = (want, 0, None);
+        }
+    }
+
+    pub(crate) fn owed_bytes(&self, row_bytes: u64) -> u64 {
+        self.row_bytes.saturating_sub(row_bytes)
+    }
+
+    /// The rows took `row_bytes` after the entry at `index`. Returns whether it has just answered a want.
+    pub(crate) fn renew(&mut self, index: u64, row_bytes: u64, allotment: &mut Allotment) -> bool {
+        (self.room.index, self.room.bytes) = (index, allotment.share_bytes);
+        let Some(want) = self.want.filter(|want| self.room.answer.is_none() && want.after <= index) else {
+            return false;
+        };
+        let fits = allotment.covers(want.bytes);
+        if fits {
+            allotment.keep(want.bytes);
+            self.row_bytes = row_bytes.saturating_add(want.bytes);
+        }
+        self.room.answer = Some((want.id, fits));
+        true
+    }
+
+    pub(crate) fn room(&self) -> Room {
+        self.room
+    }
+}
+
+/// The most that a leader's entries add to the rows.
+#[derive(Default)]
+pub(crate) struct Charges(VecDeque<Charge>);
+
+struct Charge {
+    tick: u64,
+    last_index: u64,
+    bytes: u64,
+}
+
+impl Charges {
+    pub(crate) fn add(&mut self, tick: u64, index: u64, mut bytes: u64) {
+        if let Some(earlier) = self.0.pop_back_if(|it| it.tick == tick) {
+            bytes = bytes.saturating_add(earlier.bytes);
+        }
+        self.0.push_back(Charge { tick, last_index: index, bytes });
+        if self.0.len() > MAX_CHARGE_TICKS {
+            self.0[1].bytes = self.0[1].bytes.saturating_add(self.0[0].bytes);
+            self.0.pop_front();
+        }
+    }
+
+    /// Whether so much more fits into a share, besides the entries that it has not counted.
+    pub(crate) fn fit(&self, room: Room, bytes: u64) -> bool {
+        let uncounted = self.0.iter().rev().take_while(|it| it.last_index > room.index);
+        uncounted.fold(bytes, |sum, it| sum.saturating_add(it.bytes)) <= room.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_must_hold_all_that_came_after_its_measure() {
+        let mut charges = Charges::default();
+        (1..=200).for_each(|index| charges.add(index / 2, index, 10));
+        let fits = |index, bytes| charges.fit(Room { index, bytes, answer: None }, 5);
+        assert!(fits(200, 5) && !fits(200, 4));
+        assert!(fits(195, 55) && !fits(195, 54));
+        assert!(fits(0, 2005) && !fits(0, 2004));
+    }
+
+    #[test]
+    fn promises_and_shares_together_stay_within_what_is_free() {
+        let mut allotment = Allotment::new(800, 4);
+        let answers = [300, 301, 300, 100].map(|bytes| {
+            let mut promise = Promise::default();
+            promise.hear(Some(Want { id: 1, after: 7, bytes }));
+            assert!(!promise.renew(6, 50, &mut allotment), "an earlier entry may have taken the room");
+            assert!(promise.renew(7, 50, &mut allotment));
+            (promise.room().answer.unwrap().1, promise.owed_bytes(150))
+        });
+        assert_eq!(answers, [(true, 200), (false, 0), (true, 200), (true, 0)]);
+    }
+
+    #[test]
+    fn what_was_handed_to_the_rows_counts_before_it_is_measured() {
+        let (mut memory, limits) =
+            (Memory::default(), Limits { row_bytes: 1000, overdraft_bytes: 200, ..Limits::default() });
+        memory.tick(900, 100);
+        memory.take(200);
+        assert!(memory.has_room(&limits, 100) && !memory.has_room(&limits, 101));
+        memory.note_process(500);
+        assert!(memory.has_room(&limits, 200) && !memory.has_room(&limits, 201));
+    }
+}

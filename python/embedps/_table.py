@@ -27,7 +27,7 @@ from embedps._errors import HugeGradient
 from embedps._handles import Handle
 
 # What `load` sends in one call.
-LOAD_CHUNK_BYTES = 16 << 20
+LOAD_CHUNK_BYTES = 4 << 20
 # After a gradient of this size, a step for one of size 1 is a millionth of the learning rate.
 HUGE_GRADIENT = 1e6
 

@@ -31,7 +31,7 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How often it looks whether more of the copy's IDs have been listed.
 const LISTING_PERIOD: Duration = Duration::from_millis(10);
 /// In one push, so that any node takes it.
-const MAX_EDIT_BYTES: usize = 8 << 20;
+const MAX_EDIT_BYTES: usize = 4 << 20;
 
 pub(crate) struct Copy<'a> {
     ends: &'a Arc<Ends>,

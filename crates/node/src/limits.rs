@@ -17,8 +17,6 @@ const MAX_HANDSHAKES: usize = 4096;
 const MAX_HTTP_CONNECTIONS: usize = 256;
 /// A role gets one connection for this much of the node's memory. Their buffers take a fifth of it at worst.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
-/// `load` and `import` send up to 16 MiB at once, and their users cannot split that.
-const MIN_PUSH_BYTES: usize = 17 << 20;
 /// What the store's index takes for an entry on the disk, in lists that have room to spare.
 const INDEXED_ENTRY_BYTES: u64 = 48;
 const MIN_LOG_BYTES: u64 = 16 << 20;
@@ -60,7 +58,7 @@ impl Budget {
     pub(crate) fn quotas(&self) -> Quotas {
         let most = ((self.row_bytes + self.slack_bytes) / MEMORY_BYTES_PER_CONNECTION) as usize;
         let connections = |divisor| most.min(descriptor_limit() / divisor);
-        let push_bytes = self.share(8, MAX_MESSAGE_BYTES).max(MIN_PUSH_BYTES);
+        let push_bytes = (embedps_protocol::max_push_bytes(self.row_bytes) as usize).min(MAX_MESSAGE_BYTES);
         let answer_bytes = self.share(32, 512 << 20);
         Quotas {
             owner: Quota::new(usize::MAX, push_bytes, answer_bytes),

@@ -4,11 +4,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
 
+const MIB: u64 = 1 << 20;
 const GIB: u64 = 1 << 30;
 
 /// What rows may take of a node's `--memory-limit`. The rest is slack, for buffers and the allocator.
 pub fn row_limit_bytes(memory_limit_bytes: u64) -> u64 {
     memory_limit_bytes - (memory_limit_bytes / 2).min(GIB + memory_limit_bytes / 10)
+}
+
+/// The largest part of a push that a node takes, whose rows may take this much. It is an eighth of the slack, and
+/// on a small node a MiB more. So every node takes the 4 MiB that `load`, `import` and `follow` send at once.
+pub fn max_push_bytes(row_limit_bytes: u64) -> u64 {
+    let row_bytes = row_limit_bytes.min(u64::MAX / 32);
+    let share_bytes = (memory_limit_for(row_bytes) - row_bytes) / 8;
+    share_bytes.max((share_bytes + MIB).clamp(5 * MIB, 17 * MIB))
 }
 
 /// A `--memory-limit` that gives rows this much, in whole MiB.

@@ -14,6 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::asker::{Asker, Route};
+use crate::buffers::{LargeAppends, ReadBacks};
 use crate::disk::{CheckpointOp, Found, LogOp, MarkedLife, Record, Ticket};
 use crate::grants::Congestion;
 use crate::group::{Flaw, GivenUp, Rereads};
@@ -63,6 +64,8 @@ pub(crate) struct Context {
     pub(crate) replicas: usize,
     pub(crate) pull_reserve: Reserve,
     pub(crate) push_reserve: Reserve,
+    pub(crate) large_appends: LargeAppends,
+    pub(crate) read_backs: ReadBacks,
     /// When the node may next ask for a piece of a copy.
     pub(crate) next_piece_at: Time,
     pub(crate) counters: Counters,
@@ -122,6 +125,8 @@ impl Context {
             replicas: 0,
             pull_reserve: Reserve::new(config.limits.reserve_bytes),
             push_reserve: Reserve::new(config.limits.reserve_bytes),
+            large_appends: LargeAppends::default(),
+            read_backs: ReadBacks::default(),
             next_piece_at: now,
             counters: Counters::default(),
             flaws: BTreeMap::new(),

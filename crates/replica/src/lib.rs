@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod asker;
+mod buffers;
 mod catalog;
 mod config;
 mod consensus;

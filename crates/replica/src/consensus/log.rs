@@ -208,6 +208,10 @@ impl Log {
         embedps_protocol::spare::give_back(&mut self.cache);
     }
 
+    pub(crate) fn read_back_bytes(&self) -> usize {
+        self.read_back.iter().flatten().map(Entry::cost_bytes).sum()
+    }
+
     /// Frees the runs read back that end at or before `through`.
     pub(crate) fn evict_read_back(&mut self, through: u64) {
         self.read_back.retain(|run| run.last().is_some_and(|entry| entry.position.index > through));

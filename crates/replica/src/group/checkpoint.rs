@@ -109,6 +109,7 @@ impl Replica {
         };
         cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
         self.checkpoints.begin(cx.now, head, paced);
+        self.abandon_bloated_checkpoint(cx);
         self.continue_checkpoint(cx);
     }
 
@@ -147,6 +148,18 @@ impl Replica {
         } else if self.checkpoints.handle_written(ticket) {
             tracing::debug!(shard = %self.shard, index = self.checkpoints.covered(), "checkpoint finished");
             cx.counters.checkpoints += 1;
+        }
+    }
+
+    /// Call it when the rows have been measured. Where one table replaces another, a draft could come to hold both.
+    pub(super) fn abandon_bloated_checkpoint(&mut self, cx: &mut Context) {
+        let tables =
+            self.row_work.counts().iter().filter_map(|&(id, rows)| {
+                Some((id, rows * self.state.tables.get(id)?.spec.row_memory_bytes()))
+            });
+        if self.checkpoints.is_bloated(tables, cx.limits.piece_bytes as u64) {
+            cx.cover("checkpoint of tables that took turns given up");
+            self.abandon_uncut_checkpoint(cx);
         }
     }
 

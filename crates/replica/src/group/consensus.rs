@@ -116,8 +116,8 @@ impl Replica {
             // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
             RaftKind::Append
                 if message.commit.term == message.term
-                    && self.is_backlogged(cx)
-                    && message.entries.iter().any(|e| !e.payload.is_empty()) =>
+                    && message.entries.iter().any(|e| !e.payload.is_empty())
+                    && (self.is_backlogged(cx) || !self.take_room_for_append(cx, &message.entries)) =>
             {
                 self.dropped.note(cx.now, message.position.index + 1);
                 return cx.cover("append dropped by a backlogged follower");

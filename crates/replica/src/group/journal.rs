@@ -191,11 +191,36 @@ impl Replica {
     pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
         let to = self.log().cached_from() - 1;
         if !self.journal.is_reading() && from <= to {
+            if !cx.read_backs.begin(&cx.limits, self.shard) {
+                return self.log().wanted.set(Some(from));
+            }
             let ticket = cx.ticket();
             self.journal.begin_reading(ticket);
             self.last_read = Read::Entries { from, to, max_bytes };
             cx.log(LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
         }
+    }
+
+    pub(crate) fn is_reading_back(&self) -> bool {
+        self.journal.is_reading()
+    }
+
+    /// What it has read back, and has yet to send or to apply.
+    pub(crate) fn read_back_bytes(&self) -> usize {
+        let is_replaying = matches!(self.stage, Stage::Replaying);
+        self.log().read_back_bytes() + if is_replaying { self.row_work.applying_bytes() } else { 0 }
+    }
+
+    pub(crate) fn let_go_of_read_backs(&mut self) {
+        self.engine.log_mut().evict_read_back(u64::MAX);
+    }
+
+    /// Of the entries that wait for this follower's own disk or rows, and for no other node.
+    pub(crate) fn followed_bytes(&self) -> usize {
+        let log = self.log();
+        let committed_bytes = log.cached_bytes_between(self.applied, self.known_commit());
+        let bytes = log.cached_bytes_after(log.synced) + committed_bytes + self.row_work.applying_bytes();
+        if self.leader.is_some() { 0 } else { bytes }
     }
 
     pub(crate) fn handle_entries(
@@ -205,6 +230,7 @@ impl Replica {
         entries: Result<Vec<Entry>, Damaged>,
     ) {
         if self.journal.finish_reading(ticket) {
+            cx.read_backs.finish(entries.iter().flatten().map(Entry::cost_bytes).sum());
             match entries {
                 Ok(entries) => {
                     cx.cover("entries read back from the disk");
@@ -297,7 +323,7 @@ impl Replica {
             done,
             keep_cache_bytes.max(cx.queue_bound(MAX_NEWEST_WINDOWS * cx.limits.replication_bytes)),
         );
-        log.evict_read_back(all_have);
+        log.evict_read_back(answering_have);
         if !self.journal.is_open() {
             return log.compact(log.cached_from() - 1);
         }

@@ -254,6 +254,7 @@ impl Replica {
             RowResult::Weighed(bytes) => self.handle_weighed(ticket, bytes),
             RowResult::Measured { bytes, change_bytes, rows, frozen_bytes } => {
                 self.row_work.handle_measured(ticket, bytes, change_bytes, rows);
+                self.abandon_bloated_checkpoint(cx);
                 self.cuts.handle_measured(&frozen_bytes);
             }
         }

@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use embedps_protocol::peer::Want;
-use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId, Time};
+use embedps_protocol::{
+    ClusterMap, Command, Entry, NodeState, Position, Refusal, ReplicaId, ShardId, Time, max_push_bytes,
+};
 use embedps_table::batch;
 
 use super::{Replica, Stage};
@@ -191,6 +193,22 @@ impl Replica {
     pub(super) fn take_room(&mut self, cx: &mut Context, bytes: u64) {
         cx.memory.take(bytes);
         self.row_work.charge(bytes);
+    }
+
+    /// Says whether the node can hold these entries until they are synced and applied.
+    pub(super) fn take_room_for_append(&self, cx: &mut Context, entries: &[Entry]) -> bool {
+        let bytes = entries.iter().filter(|it| !self.log().holds(it.position)).map(Entry::cost_bytes).sum();
+        bytes <= cx.backlog_bytes() || cx.large_appends.take(&cx.limits, bytes)
+    }
+
+    /// A part must fit the buffers of the smallest voter, whether that is up or not.
+    pub(super) fn check_size(&self, map: &ClusterMap, batch: &[u8]) -> Result<(), Refusal> {
+        let voters = self.state.members.voters.iter().filter_map(|voter| map.nodes.get(&voter.node));
+        let alive = voters.filter(|info| info.state != NodeState::Dead);
+        match alive.map(|info| max_push_bytes(info.limit_bytes)).min() {
+            Some(max_bytes) if batch.len() as u64 > max_bytes => Err(Refusal::TooLarge { max_bytes }),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn has_room_for_piece(&self, cx: &Context) -> bool {

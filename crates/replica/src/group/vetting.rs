@@ -78,7 +78,7 @@ impl Replica {
         self.leader_mut().next_sequences.insert(tag.session, tag.sequence + 1);
         self.leader_mut().inbox.count_pusher(tag.session);
         let verdict = screening::check(&batch, self.shard, &map, self.tables_at_end(), screened.as_ref());
-        let verdict = verdict.and_then(|()| match &writer {
+        let verdict = verdict.and_then(|()| self.check_size(&map, &batch)).and_then(|()| match &writer {
             Some(writer) => self.check_write(cx, writer, &batch, fit),
             None => self.check_memory(cx, &batch, fit),
         });

@@ -14,13 +14,15 @@ use embedps_protocol::{
 use embedps_table::TableSet;
 
 use super::Node;
-use crate::disk::Record;
+use crate::disk::{Record, Ticket};
 use crate::group::Replica;
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
 /// And so does one who lacks more than this.
 const MAX_DELTA_BYTES: usize = 1 << 20;
+/// Each is a whole copy in memory, for as long as the disk is full or hung.
+const MAX_UNSYNCED_MAPS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Maps {
@@ -30,6 +32,9 @@ pub(super) struct Maps {
     /// Those that led to the present map, oldest first.
     deltas: VecDeque<MapDelta>,
     delta_bytes: usize,
+    /// The writes of the last maps, oldest first, and whether there is a newer map.
+    writes: [Ticket; MAX_UNSYNCED_MAPS],
+    is_unwritten: bool,
 }
 
 impl Maps {
@@ -166,12 +171,22 @@ impl Node {
         (tables.version > map.tables.version && is_ahead).then_some(tables)
     }
 
+    /// Unless earlier maps still wait for the disk. Call it again after each sync.
+    pub(super) fn write_map(&mut self) {
+        let (maps, cx) = (&mut self.maps, &mut self.cx);
+        if let Some(map) = cx.map.clone().filter(|_| maps.is_unwritten && cx.is_synced(maps.writes[0])) {
+            (maps.writes[0], maps.is_unwritten) = (cx.write(Record::Map(map)), false);
+            maps.writes.rotate_left(1);
+        }
+    }
+
     fn map_changed(&mut self) {
         let Some(map) = self.cx.map.clone() else { return };
         if self.later_tables().is_none() {
             self.salvaged_tables = None;
         }
-        self.cx.write(Record::Map(map.clone()));
+        self.maps.is_unwritten = true;
+        self.write_map();
         for (shard, replica) in &mut self.replicas {
             if let Some(placement) = map.placement(*shard) {
                 replica.hear_members(&mut self.cx, placement.members.clone(), Holder::Catalog);

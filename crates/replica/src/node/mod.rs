@@ -212,6 +212,7 @@ impl Node {
         match event {
             DiskEvent::Synced(ticket) => {
                 self.cx.handle_synced(ticket);
+                self.write_map();
                 let waiting = self.replicas.iter().filter(|(_, replica)| replica.awaits_sync());
                 self.touched.extend(waiting.map(|(shard, _)| *shard));
             }
@@ -362,7 +363,9 @@ impl Node {
     /// Does all that the inputs have made possible, and hands the notes for other nodes to their links.
     fn settle(&mut self) {
         loop {
-            while let Some(shard) = self.touched.pop_first() {
+            while let Some(shard) = (self.touched.pop_first())
+                .or_else(|| self.cx.read_backs.call_next(self.cx.now, &self.cx.limits))
+            {
                 self.advance(shard);
             }
             let own: Vec<_> = self.cx.notes.extract_if(.., |(to, _)| *to == self.cx.address).collect();

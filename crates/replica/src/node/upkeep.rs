@@ -149,6 +149,7 @@ impl Node {
             let keep_cache_bytes = (replica.cache_bytes() as f64 * cache_share) as usize;
             replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
+        self.count_large_entries();
         self.cx.out_of_memory = out_of_memory;
         self.give_room(memory_bytes);
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
@@ -169,6 +170,18 @@ impl Node {
         self.start_checkpoints(
             (span_bytes / 16).max(self.cx.limits.min_checkpoint_log_bytes).min(room_bytes / 4),
         );
+    }
+
+    /// See [`crate::buffers`].
+    fn count_large_entries(&mut self) {
+        if self.cx.read_backs.is_stuck(self.cx.now, &self.cx.limits) {
+            self.replicas.values_mut().for_each(Replica::let_go_of_read_backs);
+        }
+        let (cx, replicas) = (&mut self.cx, self.replicas.values());
+        let reads = replicas.clone().filter(|replica| replica.is_reading_back()).count();
+        cx.read_backs.tick(reads, replicas.clone().map(Replica::read_back_bytes).sum());
+        let backlogs = replicas.map(Replica::followed_bytes).filter(|bytes| *bytes > cx.backlog_bytes());
+        cx.large_appends.held_bytes = backlogs.sum();
     }
 
     /// In memory mode, a replica that lacks one evicted entry copies its whole shard. So as few shards as possible

@@ -5,10 +5,11 @@
 //! entry that their stamp already covers. So a checkpoint counts only once the log is synced up to its
 //! newest stamp.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embedps_protocol::Time;
-use embedps_table::{Cursor, Piece};
+use embedps_table::{Cursor, Piece, TableId};
 
 use crate::disk::{CheckpointHead, Ticket};
 
@@ -32,6 +33,9 @@ struct Draft {
     next: Cursor,
     newest_stamp: u64,
     cut_bytes: u64,
+    /// The most that each table has taken since it began, and the most that all have at one time.
+    table_peaks: BTreeMap<TableId, u64>,
+    peak_bytes: u64,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
     finishing: bool,
@@ -98,6 +102,8 @@ impl Checkpoints {
             head,
             next: Cursor::START,
             cut_bytes: 0,
+            table_peaks: BTreeMap::new(),
+            peak_bytes: 0,
             cutting: None,
             writing: Vec::new(),
             finishing: false,
@@ -124,6 +130,23 @@ impl Checkpoints {
             draft.finishing = true;
             CheckpointStep::Finish { ticket }
         })
+    }
+
+    /// Takes note of what each table takes now. Returns whether a start from the draft could take well over what
+    /// the rows ever did, since it holds each table as of another moment.
+    pub(crate) fn is_bloated(
+        &mut self,
+        tables: impl Iterator<Item = (TableId, u64)>,
+        slack_bytes: u64,
+    ) -> bool {
+        let Some(draft) = &mut self.draft else { return false };
+        let mut now_bytes = 0;
+        for (table, bytes) in tables {
+            draft.table_peaks.entry(table).and_modify(|peak| *peak = bytes.max(*peak)).or_insert(bytes);
+            now_bytes += bytes;
+        }
+        draft.peak_bytes = draft.peak_bytes.max(now_bytes);
+        draft.table_peaks.values().sum::<u64>() > draft.peak_bytes + draft.peak_bytes / 8 + slack_bytes
     }
 
     pub(crate) fn is_cutting(&self, ticket: Ticket) -> bool {

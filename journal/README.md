@@ -242,6 +242,14 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
 - [372: Open: a regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
 - [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
+- [440: New rows were counted a tick after they had been made](440-new-rows-were-counted-too-late.md)
+- [441: A node that returned empty to a full cluster was never filled](441-an-empty-node-was-never-filled.md)
+- [442: A voter that was away returned past its memory limit](442-a-voter-returned-past-its-limit.md)
+- [443: A leader took parts that were too large for its follower](443-a-part-too-large-for-a-follower.md)
+- [444: Large entries on many shards took a node past its limit](444-large-entries-on-many-shards.md)
+- [445: Loads took a node of 64 MiB past its limit](445-loads-on-the-smallest-node.md)
+- [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
+- [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
 - [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
 - [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
 - [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)

@@ -57,28 +57,6 @@ def try_push(cluster: Cluster, ids: np.ndarray, dim: int, name: str = "t", **def
         table.push(ids, np.ones((len(ids), dim), np.float32), PATIENCE_S).exception(PATIENCE_S)
 
 
-@pytest.mark.open_bug("Ordinary pushes of new rows can take every replica to twice its memory limit")
-@pytest.mark.parametrize(
-    ("limit_mib", "rows", "dim", "wire", "shards"),
-    [(256, 600_000, 64, "int8", 4), (1024, 800_000, 256, "int8", 4)],
-)
-def test_a_push_is_refused_before_its_rows_pass_the_memory_limit(
-    start_cluster: StartCluster,
-    monkeypatch: pytest.MonkeyPatch,
-    limit_mib: int,
-    rows: int,
-    dim: int,
-    wire: str,
-    shards: int,
-) -> None:
-    """An honest worker pushes new IDs to an empty node. With Adam's state, a row is many times its gradient.
-    The push may be refused, but the node must stay within its limit, then and when it replays its log."""
-    cluster = one_node(start_cluster, monkeypatch, limit_mib, shards)
-    try_push(cluster, np.arange(rows), dim, optimizer=embedps.Adam(lr=0.1), wire=wire)
-    peaks = peaks_now_and_after_a_restart(cluster)
-    assert max(peaks) <= limit_mib, f"MiB at the push, and after a restart: {peaks}"
-
-
 @pytest.mark.open_bug("A train token can choose IDs that make a shard impossible to rebuild", but=["control"])
 @pytest.mark.parametrize("crafted", [False, True], ids=["control", "crafted"])
 def test_ids_with_like_hashes_take_no_node_past_its_memory_limit(

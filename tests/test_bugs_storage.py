@@ -8,7 +8,6 @@ import secrets
 import socket
 import struct
 import subprocess
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -20,7 +19,6 @@ from numpy.typing import NDArray
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
-from embedps._definitions import Wire
 from intruder import AS_READER, AS_TRAINER, prove, token
 from web import needs
 
@@ -171,59 +169,6 @@ def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or
     assert max(peaks) < limit_mib and peak_mib(leader) < limit_mib, (peaks, peak_mib(leader))
 
 
-@pytest.mark.open_bug(
-    "Ordinary pushes of new rows can take every replica to twice its memory limit", but=["control"]
-)
-@pytest.mark.parametrize(
-    ("limit_mib", "wire", "dim", "ids_a_step"),
-    [(512, "float32", 64, 10_000), (512, "float32", 64, 470_000), (1024, "int8", 128, 470_000)],
-    ids=["control", "float32", "int8"],
-)
-def test_pushes_of_new_rows_are_refused_before_the_memory_limit_is_reached(
-    start_cluster: StartCluster, limit_mib: int, wire: Wire, dim: int, ids_a_step: int
-) -> None:
-    """A leader admits a push by the rows' size at the last tick, whatever it and those before it will add.
-    With Adam a new row takes 3 to 11 times its bytes in the push, so usual steps end far past the limit."""
-    cluster = start_cluster(shards=6, serve_arguments=["--memory-limit", f"{limit_mib}MiB"])
-    clients, gradients = [cluster.connect() for _ in range(2)], np.ones((ids_a_step, dim), np.float32)
-    tables = [client.table("videos", dim, optimizer=embedps.Adam(lr=0.01), wire=wire) for client in clients]
-    # These take under 90% of what rows may.
-    tables[0].load(np.ones((260_000, dim), np.float32))
-
-    def train(worker: int) -> None:
-        ids = np.arange(ids_a_step) + ((worker + 1) << 40)
-        while not tables[worker].push(ids, gradients, PATIENCE_S).exception(PATIENCE_S):
-            ids += ids_a_step
-        close_quietly(clients[worker])
-
-    with ThreadPoolExecutor() as pool:
-        list(pool.map(train, range(len(clients))))
-    cluster.verify()
-    rows_mib = [node["row_bytes"] >> 20 for node in cluster.status()["nodes"]]
-    peaks = [peak_mib(node) for node in cluster.nodes]
-    assert max(peaks) < limit_mib, f"the rows alone take {rows_mib} MiB"
-
-
-@pytest.mark.open_bug("After such an overshoot, a node that returns empty is never filled", but=["control"])
-@pytest.mark.parametrize("ids_a_step", [10_000, 150_000], ids=["control", "large steps"])
-def test_a_node_that_returns_empty_takes_back_the_rows_that_pushes_brought_it_to(
-    start_cluster: StartCluster, ids_a_step: int
-) -> None:
-    """The same overshoot, though within the process's limit, is more than a copy may overdraw.
-    So a node that loses its disk stops copying near the end, and its shards are never whole again."""
-    cluster = start_cluster(serve_arguments=["--memory-limit", "512MiB"])
-    client, ids = cluster.connect(), np.arange(ids_a_step)
-    table = client.table("videos", dim=64, optimizer=embedps.Adam(lr=0.01))
-    gradients = np.ones((len(ids), 64), np.float32)
-    while not table.push(ids, gradients, PATIENCE_S).exception(PATIENCE_S):
-        ids += len(ids)
-    close_quietly(client)
-    cluster.verify()
-    cluster.nodes[0].wipe()
-    cluster.nodes[0].start()
-    eventually(lambda: cluster.status().get("healthy"), "its replicas to be rebuilt", timeout=30)
-
-
 def mix(x: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """As in crates/table/src/hash.rs."""
     x = (x ^ x >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
@@ -298,53 +243,6 @@ def test_a_snapshot_has_no_push_refused_when_one_step_touches_most_rows(
             client.flush(PATIENCE_S)
     close_quietly(client)
     assert not errors, f"{len(errors)} of 24 pushes, with peaks of {list(map(peak_mib, cluster.nodes))} MiB"
-
-
-@pytest.mark.open_bug("Loads take a node of 64 MiB past its limit", always=False)
-def test_loads_that_are_under_way_stay_within_the_least_memory_limit(start_cluster: StartCluster) -> None:
-    """Every node takes parts of 17 MiB, which is half of all that a node with 64 MiB has for buffers.
-    A few `load`s at once take it past its limit, as docs/limits.md admits."""
-    cluster = start_cluster(shards=1, serve_arguments=["--memory-limit", "64MiB"])
-    rows = np.random.default_rng(0).standard_normal((200_000, 64), dtype=np.float32)
-
-    def load(worker: int) -> None:
-        client = cluster.connect()
-        with suppress(embedps.Error):
-            client.table("videos", dim=64).load(rows, np.arange(len(rows)) + (worker << 40))
-        close_quietly(client)
-
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(load, range(4)))
-    cluster.verify()
-    peaks = [peak_mib(node) for node in cluster.nodes]
-    assert max(peaks) < 64
-
-
-@pytest.mark.open_bug("A node that was away returns past its memory limit")
-def test_a_voter_that_was_away_does_not_return_past_its_memory_limit(start_cluster: StartCluster) -> None:
-    """A voter's memory limit holds pushes back only until it has been silent for 2 s, even if it is full.
-    On its return it takes in whatever the larger nodes have accepted meanwhile, with no bound."""
-    limits_mib = iter([256, 1024, 1024])
-    cluster = start_cluster(
-        prepare=lambda node: node.arguments.extend(["--memory-limit", f"{next(limits_mib)}MiB"])
-    )
-    small, client = cluster.nodes[0], cluster.connect()
-    table, ids, ones = client.table("large", dim=1024), np.arange(1000), np.ones((1000, 1024), np.float32)
-    while not table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S):
-        ids += len(ids)
-    assert peak_mib(small) < 256
-
-    small.stop()
-    time.sleep(3)
-    for _ in range(60):
-        ids += len(ids)
-        # To be saved and to be refused are both right.
-        table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S)
-    close_quietly(client)
-    small.start()
-    # To stay behind is right too, so there is nothing to wait for.
-    time.sleep(10)
-    assert peak_mib(small) < 256
 
 
 @pytest.fixture

@@ -21,12 +21,11 @@ import pytest
 
 import embedps
 from bucket import S3
-from cluster import PATIENCE_S, Node, StartCluster, eventually
+from cluster import PATIENCE_S, Node, StartCluster
 from intruder import AS_TRAINER, prove, token
 from network import shell
 from test_follow import Follow
 from test_follow import follow as follow
-from test_machines import fill as fill_disk
 from test_snapshots import remote as remote
 from test_snapshots import s3 as s3
 
@@ -74,42 +73,6 @@ def give_up(client: embedps.Client) -> None:
         client.close(0)
 
 
-@pytest.mark.open_bug(
-    "A checkpoint can hold three times the rows that its node may, and the node loads them all",
-    but=["control"],
-)
-@pytest.mark.parametrize("tables", [1, 6], ids=["control", "six in turn"])
-def test_a_node_starts_within_its_memory_limit_after_tables_have_taken_turns(
-    start_cluster: StartCluster, tables: int
-) -> None:
-    """Tables of 95 MiB replace each other while one checkpoint is written, and the node never passes its limit.
-    It crashes when that is finished, and must start within its limit too."""
-    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
-    node = cluster.nodes[0]
-    checkpoint = node.data / "checkpoints/0.checkpoint"
-
-    def draft_mib() -> float:
-        return disk_mib(node.data, "checkpoints/0.draft")
-
-    with cluster.connect() as client:
-        fill(client.table("t0", 256), 95)
-        eventually(lambda: 0 < draft_mib() < 20, "a checkpoint to begin")
-        earlier = checkpoint.stat().st_ino
-        for nth in range(1, tables):
-            with contextlib.suppress(AssertionError):
-                eventually(lambda: draft_mib() > 25 + 55 * nth, "most of the table to be written", 12)  # noqa: B023
-            fill(table := client.table(f"t{nth}", 256), 20)
-            client.drop_table(f"t{nth - 1}")
-            fill(table, 95)
-    eventually(lambda: checkpoint.stat().st_ino != earlier, "the checkpoint to be finished")
-    peaks = [peak_mib(node.process)]
-    for _ in range(2):
-        node.restart()
-        cluster.wait_healthy()
-        peaks.append(peak_mib(node.process))
-    assert max(peaks) <= 256, f"{peaks[0]} MiB while it ran, and {peaks[1:]} at its starts"
-
-
 @pytest.fixture
 def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
     """They are unmounted before the cluster's folder is deleted."""
@@ -122,28 +85,6 @@ def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
 def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
     shell(f"mkdir {node.data}; mount -t tmpfs -o size={size_mib}m tmpfs {node.data}")
     mounts.append(node.data)
-
-
-@pytest.mark.open_bug("Changes of the rate fill the memory of a node whose disk is full", but=["control"])
-@pytest.mark.isolated
-@pytest.mark.parametrize("disk", ["control", "full"])
-def test_changes_of_rates_do_not_fill_a_node_whose_disk_is_full(
-    start_cluster: StartCluster, mounts: list[Path], disk: str
-) -> None:
-    """One disk of three is full, and a scheduler sets the rates of 1,000 of the cluster's 2,000 tables.
-    That node must stay within its --memory-limit, and the other two must go on saving pushes."""
-    limits = ["--memory-limit", "128MiB", "--log-limit", "16MiB"]
-    cluster = start_cluster(serve_arguments=limits, prepare=lambda node: mount(node, 256, mounts))
-    node, client = cluster.nodes[0], cluster.connect()
-    tables = make_tables(client, 2000, "x" * 80)
-    if disk == "full":
-        fill_disk(node.data)
-    for table in tables[:1000]:
-        table.set_lr(0.5, PATIENCE_S)
-    time.sleep(1)
-    error, peak = count(tables[0]).exception(PATIENCE_S), peak_mib(node.process)
-    give_up(client)
-    assert error is None and peak <= 128, f"the node took {peak} MiB, and a push got: {error}"
 
 
 @pytest.mark.open_bug(
@@ -163,30 +104,6 @@ def test_the_log_stays_within_its_limit_whatever_the_size_of_the_map(
                 count(table, IDS[:1]).result(PATIENCE_S)
             most_mib = max(most_mib, disk_mib(cluster.nodes[0].data, "log/*"))
     assert 0 < most_mib < 8
-
-
-@pytest.mark.open_bug(
-    "A node that catches up on large entries passes its memory limit", but=["control"], always=False
-)
-@pytest.mark.parametrize("is_away", [False, True], ids=["control", "a node catches up"])
-def test_a_node_that_catches_up_on_large_entries_stays_within_its_memory_limit(
-    start_cluster: StartCluster, is_away: bool
-) -> None:
-    """A node misses one push with 14 MiB for each of 60 shards. Its IDs await admission, so it makes no row.
-    No node may pass its --memory-limit while that one catches up."""
-    cluster = start_cluster(shards=60, serve_arguments=["--memory-limit", "256MiB"])
-    with cluster.connect() as client:
-        table = client.table("t", 1024, lifetime=embedps.Lifetime(admit_after=10, candidates=2**14))
-        if is_away:
-            cluster.nodes[0].kill()
-        count(table, np.arange(60 * 3600)).result(PATIENCE_S)
-    if is_away:
-        cluster.nodes[0].start()
-    time.sleep(6)
-    cluster.wait_healthy()
-    cluster.verify()
-    peaks = [peak_mib(node.process) for node in cluster.nodes]
-    assert max(peaks) <= 256, f"peaks of {peaks} MiB"
 
 
 @pytest.mark.open_bug("A snapshot to S3 fails on a link of 100 Mbit/s", but=["control"])

@@ -8,9 +8,29 @@ SESSIONS = "crates/replica/src/push/sessions.rs"
 RELAY = "crates/replica/src/node/relay.rs"
 FORGET_TAGS = "self.session = Session::None; self.parts.iter_mut().for_each(|part| part.sent = None);"
 REELECTED = "flight.way.leader.term != way.leader.term && flight.way.leader.term != 0"
+MEMORY = "tests/test_memory_limit.py"
 FAILURES = "crates/client/src/socket/failures.rs"
 
 BUGS = [
+    Bug(
+        "push-logged-without-room",
+        "A leader logs a push whose rows its voters have declined to hold.",
+        [Edit(VETTING, "fit == Fit::TooMuch", "@ && false")],
+        PythonTest(
+            MEMORY,
+            "test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows",
+            "memory limit|Timeout",
+        ),
+    ),
+    Bug(
+        "entry-applied-without-room",
+        "A replica that was away applies whatever the others have committed.",
+        [
+            Edit(f"{GROUP}/room.rs", "!cx.memory.has_room(&cx.limits, bytes)", "@ && false"),
+            Edit(f"{GROUP}/room.rs", "self.shard == ShardId::CATALOG", "true || @"),
+        ],
+        PythonTest(MEMORY, "test_a_voter_that_was_away_does_not_return_past_its_memory_limit", "< 256"),
+    ),
     Bug(
         "minority-acknowledges",
         "After `recover`, a majority of the voters acknowledge a push, however few they are.",

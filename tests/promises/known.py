@@ -13,7 +13,6 @@ BUGS = [
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
         ["one-copied-mark"],
     ),
-    ("A node goes far past `--memory-limit`", [20], ["outgrown-node", "huge-push", "wide-pushes"]),
     (
         "A nearly full cluster does not repair itself on a new node of the same size",
         [15],
@@ -21,7 +20,6 @@ BUGS = [
     ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
     ("Nodes never replace a connection among themselves that carries nothing", [12], ["stuck-nodes"]),
-    ("Pushes of new rows take every replica past `--memory-limit`", [15, 20], ["growth", "growth-int8"]),
     ("The lag does not count what the destination has lost", [37], ["follow-lag"]),
     (
         "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",

@@ -121,7 +121,8 @@ impl Reader {
 
     /// Hands over the rows a few megabytes at a time. A state of width 0 is not read.
     pub(crate) fn read(&self, widths: Widths, mut take: impl FnMut(Columns) -> Result<()>) -> Result<()> {
-        let chunk_rows = CHUNK_FLOATS / (widths.vector + widths.state);
+        // An ID takes as much as two floats.
+        let chunk_rows = CHUNK_FLOATS / (2 + widths.vector + widths.state);
         for group in 0..self.0.num_row_groups() {
             let group = self.0.get_row_group(group)?;
             let (mut ids, mut vectors) = (Column::find(&*group, "id")?, Column::find(&*group, "vector")?);

@@ -36,7 +36,9 @@ pub struct PushTag {
 pub enum Refusal {
     #[error("the table has been dropped, or replaced by a restore; open it again by its name")]
     TableDropped(TableId),
-    #[error("a node of the shard is at its memory limit; add nodes, delete rows or raise --memory-limit")]
+    #[error(
+        "a node of the shard is at its memory limit, or would be; add nodes, delete rows or raise --memory-limit"
+    )]
     OutOfMemory,
     #[error("{}", crate::request::HALTED)]
     Halted,

@@ -1,0 +1,342 @@
+"""A node keeps to `--memory-limit`, whatever is pushed, replayed or copied, and serves on near it."""
+
+import secrets
+import subprocess
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from embedps._definitions import Wire
+from intruder import token
+from network import shell
+from scenario import assert_holds
+from test_machines import control_groups as control_groups
+from test_machines import fill as fill_disk
+from test_machines import limit_memory
+from test_table_room import peak_mib
+
+SECRET = secrets.token_hex(32)
+IDS = np.arange(3000)
+MIB = 1 << 20
+
+
+def close_quietly(client: embedps.Client) -> None:
+    with suppress(embedps.Error):
+        client.close(timeout=0)
+
+
+def memory_mib(node: Node, field: str = "VmHWM") -> int:
+    """By default the most that the process has held."""
+    assert node.process is not None
+    return int(Path(f"/proc/{node.process.pid}/status").read_text().split(f"{field}:")[1].split()[0]) >> 10
+
+
+def one_node(start: StartCluster, use: pytest.MonkeyPatch, limit_mib: int, shards: int = 1) -> Cluster:
+    """This process's clients get a train token."""
+    limit = ["--memory-limit", f"{limit_mib}MiB"]
+    cluster = start(1, replicas=1, shards=shards, token=SECRET, serve_arguments=limit)
+    use.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
+    return cluster
+
+
+def peaks_now_and_after_a_restart(cluster: Cluster) -> list[int]:
+    (node,) = cluster.nodes
+    peaks = []
+    for _ in range(2):
+        # A pull waits until the rows have taken in the log.
+        with cluster.connect() as client:
+            for table in client.tables().values():
+                table.pull(np.arange(1000), PATIENCE_S)
+        peaks.append(memory_mib(node))
+        node.restart()
+    return peaks
+
+
+def try_push(cluster: Cluster, ids: np.ndarray, dim: int, name: str = "t", **definition: Any) -> None:
+    """It may be saved or refused."""
+    with suppress(embedps.PushError), cluster.connect() as client:
+        table = client.table(name, dim=dim, **definition)
+        table.push(ids, np.ones((len(ids), dim), np.float32), PATIENCE_S).exception(PATIENCE_S)
+
+
+@pytest.mark.parametrize(
+    ("limit_mib", "wire", "dim", "ids_a_step"),
+    [(512, "float32", 64, 10_000), (512, "float32", 64, 470_000), (1024, "int8", 128, 470_000)],
+    ids=["control", "float32", "int8"],
+)
+def test_pushes_of_new_rows_are_refused_before_the_memory_limit_is_reached(
+    start_cluster: StartCluster, limit_mib: int, wire: Wire, dim: int, ids_a_step: int
+) -> None:
+    """With Adam a new row takes 3 to 11 times its bytes in the push, and two workers' steps come at once."""
+    cluster = start_cluster(shards=6, serve_arguments=["--memory-limit", f"{limit_mib}MiB"])
+    clients, gradients = [cluster.connect() for _ in range(2)], np.ones((ids_a_step, dim), np.float32)
+    tables = [client.table("videos", dim, optimizer=embedps.Adam(lr=0.01), wire=wire) for client in clients]
+    # These take under 90% of what rows may.
+    tables[0].load(np.ones((260_000, dim), np.float32))
+
+    def train(worker: int) -> None:
+        ids = np.arange(ids_a_step) + ((worker + 1) << 40)
+        while not tables[worker].push(ids, gradients, PATIENCE_S).exception(PATIENCE_S):
+            ids += ids_a_step
+        close_quietly(clients[worker])
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(train, range(len(clients))))
+    cluster.verify()
+    rows_mib = [node["row_bytes"] >> 20 for node in cluster.status()["nodes"]]
+    peaks = [peak_mib(node) for node in cluster.nodes]
+    assert max(peaks) < limit_mib, f"the rows alone take {rows_mib} MiB"
+
+
+@pytest.mark.parametrize(
+    ("limit_mib", "rows", "dim", "wire", "shards"),
+    [(256, 600_000, 64, "int8", 4), (1024, 800_000, 256, "int8", 4)],
+)
+def test_a_push_is_refused_before_its_rows_pass_the_memory_limit(
+    start_cluster: StartCluster,
+    monkeypatch: pytest.MonkeyPatch,
+    limit_mib: int,
+    rows: int,
+    dim: int,
+    wire: str,
+    shards: int,
+) -> None:
+    """An honest worker pushes new IDs to an empty node. With Adam's state, a row is many times its gradient.
+    The push may be refused, but the node must stay within its limit, then and when it replays its log."""
+    cluster = one_node(start_cluster, monkeypatch, limit_mib, shards)
+    try_push(cluster, np.arange(rows), dim, optimizer=embedps.Adam(lr=0.1), wire=wire)
+    peaks = peaks_now_and_after_a_restart(cluster)
+    assert max(peaks) <= limit_mib, f"MiB at the push, and after a restart: {peaks}"
+
+
+def test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows(start_cluster: StartCluster) -> None:
+    """As new rows, each of these would take several times what is free."""
+    cluster = start_cluster(shards=4, serve_arguments=["--memory-limit", "256MiB"])
+    client, ids = cluster.connect(), np.arange(120_000)
+    table = client.table("videos", dim=64, optimizer=embedps.Adam(lr=0.01), wire="int8")
+    gradients = np.ones((len(ids), 64), np.float32)
+    for some_new in ids, ids, ids + 2000:
+        table.push(some_new, gradients, PATIENCE_S).result(PATIENCE_S)
+    assert "memory limit" in str(table.push(ids + (1 << 40), gradients, PATIENCE_S).exception(PATIENCE_S))
+    table.pull(ids, PATIENCE_S)
+    table.delete(np.concatenate([ids, ids + (1 << 40)]), timeout=PATIENCE_S).result(PATIENCE_S)
+    eventually(lambda: not table.push(ids, gradients, PATIENCE_S).exception(PATIENCE_S), "room")
+    close_quietly(client)
+    assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+def test_the_kernel_kills_no_node_that_fills_up_or_starts_full(
+    control_groups: list[Path], start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(shards=6, prepare=lambda node: limit_memory(node, control_groups))
+    gradients = np.ones((100_000, 64), np.float32)
+
+    def train(worker: int) -> None:
+        client, ids = cluster.connect(), np.arange(len(gradients)) + (worker << 40)
+        table = client.table("videos", dim=64, optimizer=embedps.Adam(lr=0.01), wire="int8")
+        for step in 100_000, 20_000, 2000:
+            while not table.push(ids[:step], gradients[:step], PATIENCE_S).exception(PATIENCE_S):
+                ids += step
+        close_quietly(client)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(train, range(4)))
+    for node in cluster.nodes:
+        cluster.verify()
+        assert node.process is not None and node.process.poll() is None and peak_mib(node) < 256
+        node.restart()
+    cluster.verify()
+    assert max(map(peak_mib, cluster.nodes)) < 256
+
+
+@pytest.mark.parametrize("ids_a_step", [10_000, 150_000], ids=["control", "large steps"])
+def test_a_node_that_returns_empty_takes_back_the_rows_that_pushes_brought_it_to(
+    start_cluster: StartCluster, ids_a_step: int
+) -> None:
+    """A copy must be allowed all the memory that pushes were."""
+    cluster = start_cluster(serve_arguments=["--memory-limit", "512MiB"])
+    client, ids = cluster.connect(), np.arange(ids_a_step)
+    table = client.table("videos", dim=64, optimizer=embedps.Adam(lr=0.01))
+    gradients = np.ones((len(ids), 64), np.float32)
+    while not table.push(ids, gradients, PATIENCE_S).exception(PATIENCE_S):
+        ids += len(ids)
+    close_quietly(client)
+    cluster.verify()
+    cluster.nodes[0].wipe()
+    cluster.nodes[0].start()
+    eventually(lambda: cluster.status().get("healthy"), "its replicas to be rebuilt", timeout=30)
+
+
+def test_loads_that_are_under_way_stay_within_the_least_memory_limit(start_cluster: StartCluster) -> None:
+    """A node with 64 MiB has 32 for buffers, so its parts must be small."""
+    cluster = start_cluster(shards=1, serve_arguments=["--memory-limit", "64MiB"])
+    rows = np.random.default_rng(0).standard_normal((200_000, 64), dtype=np.float32)
+
+    def load(worker: int) -> None:
+        client = cluster.connect()
+        with suppress(embedps.Error):
+            client.table("videos", dim=64).load(rows, np.arange(len(rows)) + (worker << 40))
+        close_quietly(client)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(load, range(4)))
+    cluster.verify()
+    peaks = [peak_mib(node) for node in cluster.nodes]
+    assert max(peaks) < 64
+
+
+def test_a_voter_that_was_away_does_not_return_past_its_memory_limit(start_cluster: StartCluster) -> None:
+    """The larger nodes are a majority, and go on saving rows for which it has no room."""
+    limits_mib = iter([256, 1024, 1024])
+    cluster = start_cluster(
+        prepare=lambda node: node.arguments.extend(["--memory-limit", f"{next(limits_mib)}MiB"])
+    )
+    small, client = cluster.nodes[0], cluster.connect()
+    table, ids, ones = client.table("large", dim=1024), np.arange(1000), np.ones((1000, 1024), np.float32)
+    while not table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S):
+        ids += len(ids)
+    assert peak_mib(small) < 256
+
+    small.stop()
+    time.sleep(3)
+    for _ in range(60):
+        ids += len(ids)
+        # To be saved and to be refused are both right.
+        table.push(ids, ones, PATIENCE_S).exception(PATIENCE_S)
+    close_quietly(client)
+    small.start()
+    # To stay behind is right too, so there is nothing to wait for.
+    time.sleep(10)
+    assert peak_mib(small) < 256
+
+
+def count(table: embedps.Table, ids: Any = IDS) -> Any:
+    """Adds 1 to the rows of a table with the default optimizer."""
+    return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S)
+
+
+def fill(table: embedps.Table, mib: float) -> None:
+    """With rows that do not compress, in pushes of 2 MiB."""
+    rows, random = int(mib * MIB) // (4 * table.dim), np.random.default_rng(0)
+    for ids in np.array_split(np.arange(rows), 1 + int(mib) // 2):
+        table.push(ids, random.random((len(ids), table.dim), np.float32), PATIENCE_S).result(PATIENCE_S)
+
+
+def make_tables(client: embedps.Client, tables: int, name: str = "t") -> list[embedps.Table]:
+    def make(nth: int) -> embedps.Table:
+        return client.table(f"{name}{nth}", 1, timeout=PATIENCE_S)
+
+    with ThreadPoolExecutor(16) as threads:
+        return list(threads.map(make, range(tables)))
+
+
+def disk_mib(folder: Path, pattern: str = "**/*") -> float:
+    total = 0
+    for file in folder.glob(pattern):
+        with suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total / MIB
+
+
+@pytest.mark.parametrize("tables", [1, 6], ids=["control", "six in turn"])
+def test_a_node_starts_within_its_memory_limit_after_tables_have_taken_turns(
+    start_cluster: StartCluster, tables: int
+) -> None:
+    """Tables of 95 MiB replace each other while one checkpoint is written, and the node never passes its limit.
+    It crashes when that is finished, and must start within its limit too."""
+    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    node = cluster.nodes[0]
+    checkpoint = node.data / "checkpoints/0.checkpoint"
+
+    def draft_mib() -> float:
+        return disk_mib(node.data, "checkpoints/0.draft")
+
+    with cluster.connect() as client:
+        fill(client.table("t0", 256), 95)
+        eventually(lambda: 0 < draft_mib() < 20, "a checkpoint to begin")
+        earlier = checkpoint.stat().st_ino
+        for nth in range(1, tables):
+            with suppress(AssertionError):
+                eventually(lambda: draft_mib() > 25 + 55 * nth, "most of the table to be written", 12)  # noqa: B023
+            fill(table := client.table(f"t{nth}", 256), 20)
+            client.drop_table(f"t{nth - 1}")
+            fill(table, 95)
+    eventually(lambda: checkpoint.stat().st_ino != earlier, "the checkpoint to be finished")
+    peaks = [peak_mib(node)]
+    for _ in range(2):
+        node.restart()
+        cluster.wait_healthy()
+        peaks.append(peak_mib(node))
+    assert max(peaks) <= 256, f"{peaks[0]} MiB while it ran, and {peaks[1:]} at its starts"
+
+
+@pytest.fixture
+def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
+    """They are unmounted before the cluster's folder is deleted."""
+    mounts: list[Path] = []
+    yield mounts
+    for folder in mounts:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
+    shell(f"mkdir {node.data}; mount -t tmpfs -o size={size_mib}m tmpfs {node.data}")
+    mounts.append(node.data)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("disk", ["control", "full"])
+def test_changes_of_rates_do_not_fill_a_node_whose_disk_is_full(
+    start_cluster: StartCluster, mounts: list[Path], disk: str
+) -> None:
+    """One disk of three is full, and a scheduler sets the rates of 1,000 of the cluster's 2,000 tables.
+    That node must stay within its --memory-limit, and the other two must go on saving pushes."""
+    limits = ["--memory-limit", "128MiB", "--log-limit", "16MiB"]
+    cluster = start_cluster(serve_arguments=limits, prepare=lambda node: mount(node, 256, mounts))
+    node, client = cluster.nodes[0], cluster.connect()
+    tables = make_tables(client, 2000, "x" * 80)
+    if disk == "full":
+        fill_disk(node.data)
+    for table in tables[:1000]:
+        table.set_lr(0.5, PATIENCE_S)
+    time.sleep(1)
+    error, peak = count(tables[0]).exception(PATIENCE_S), peak_mib(node)
+    close_quietly(client)
+    assert error is None and peak <= 128, f"the node took {peak} MiB, and a push got: {error}"
+
+
+@pytest.mark.parametrize("is_away", [False, True], ids=["control", "a node catches up"])
+def test_a_node_that_catches_up_on_large_entries_stays_within_its_memory_limit(
+    start_cluster: StartCluster, is_away: bool
+) -> None:
+    """A node misses one push with 14 MiB for each of 60 shards. Its IDs await admission, so it makes no row.
+    No node may pass its --memory-limit while that one catches up."""
+    cluster = start_cluster(shards=60, serve_arguments=["--memory-limit", "256MiB"])
+    with cluster.connect() as client:
+        table = client.table("t", 1024, lifetime=embedps.Lifetime(admit_after=10, candidates=2**14))
+        if is_away:
+            cluster.nodes[0].kill()
+        count(table, np.arange(60 * 3600)).result(PATIENCE_S)
+    if is_away:
+        cluster.nodes[0].start()
+    time.sleep(6)
+    cluster.wait_healthy()
+    cluster.verify()
+    peaks = [peak_mib(node) for node in cluster.nodes]
+    assert max(peaks) <= 256, f"peaks of {peaks} MiB"
+
+
+def test_a_small_node_keeps_its_limit_whatever_its_leader_accepts(tmp_path: Path) -> None:
+    assert_holds("huge-push", tmp_path)
+
+
+def test_equal_nodes_keep_their_limit_under_wide_pushes(tmp_path: Path) -> None:
+    assert_holds("wide-pushes", tmp_path)

@@ -250,6 +250,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [445: Loads took a node of 64 MiB past its limit](445-loads-on-the-smallest-node.md)
 - [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
 - [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
+- [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
 - [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
 - [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
 - [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)

@@ -133,6 +133,13 @@ def test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows(start_c
     assert max(map(peak_mib, cluster.nodes)) < 256
 
 
+def test_a_node_without_huge_pages_counts_none(start_cluster: StartCluster) -> None:
+    """Each of 24 stripes has just over 4 MiB, which in huge pages would be 6, and more than rows may take."""
+    cluster = start_cluster(1, shards=12, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    with cluster.connect() as client:
+        fill(client.table("wide", 1024), 110)
+
+
 def test_the_kernel_kills_no_node_that_fills_up_or_starts_full(
     control_groups: list[Path], start_cluster: StartCluster
 ) -> None:
@@ -250,7 +257,7 @@ def disk_mib(folder: Path, pattern: str = "**/*") -> float:
 def test_a_node_starts_within_its_memory_limit_after_tables_have_taken_turns(
     start_cluster: StartCluster, tables: int
 ) -> None:
-    """Tables of 95 MiB replace each other while one checkpoint is written, and the node never passes its limit.
+    """Tables of 95 MiB replace each other while one checkpoint is written, and the node keeps to its limit.
     It crashes when that is finished, and must start within its limit too."""
     cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
     node = cluster.nodes[0]

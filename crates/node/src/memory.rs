@@ -37,7 +37,9 @@ impl Gauge {
         let is_small = slack_bytes < MIN_LAVISH_SLACK_BYTES;
         if is_small {
             // If the kernel refuses, pushes are only refused sooner.
-            let _ = rustix::thread::disable_transparent_huge_pages(true);
+            if rustix::thread::disable_transparent_huge_pages(true).is_ok() {
+                embedps_table::count_small_pages();
+            }
             set_frugal(true);
         }
         Self {

@@ -37,6 +37,7 @@ pub use init::initial_row;
 pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
 pub use rows::Rows;
+pub use slab::count_small_pages;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,
 };

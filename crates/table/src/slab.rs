@@ -6,6 +6,7 @@
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::marker::PhantomData;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
@@ -21,6 +22,17 @@ const MIN_MAPPED_BYTES: usize = MAX_HEAP_BYTES / 4;
 /// A chunk has a power of two of records, and from this to twice this many bytes.
 const MIN_HEAP_CHUNK_BYTES: usize = 32 << 10;
 const MIN_MAPPED_CHUNK_BYTES: usize = 32 << 20;
+
+/// The largest of the usual pages on any machine.
+const SMALL_PAGE_BYTES: usize = 64 << 10;
+
+/// In which steps a mapping becomes resident. The kernel decides that for the whole process.
+static PAGE_BYTES: AtomicUsize = AtomicUsize::new(HUGE_PAGE_BYTES);
+
+/// Says that this process gets no huge pages, so that no rows are counted as if they took them.
+pub fn count_small_pages() {
+    PAGE_BYTES.store(SMALL_PAGE_BYTES, Relaxed);
+}
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
@@ -65,7 +77,7 @@ impl Chunk {
     fn memory_bytes(&self, used_bytes: usize) -> usize {
         match self {
             Self::Heap(lines) => size_of_val(&**lines),
-            Self::Mapped(..) => used_bytes.next_multiple_of(HUGE_PAGE_BYTES),
+            Self::Mapped(..) => used_bytes.next_multiple_of(PAGE_BYTES.load(Relaxed)),
         }
     }
 }
@@ -141,7 +153,7 @@ impl<T: Pod> Slab<T> {
         let kept = self.used_bytes(last);
         match self.chunks.last_mut() {
             Some(Chunk::Mapped(map, start)) => {
-                let boundary = kept.next_multiple_of(HUGE_PAGE_BYTES);
+                let boundary = kept.next_multiple_of(PAGE_BYTES.load(Relaxed));
                 map[*start..][kept..boundary.min(used)].fill(0);
                 if boundary < used {
                     release(map, *start + boundary);

@@ -144,12 +144,12 @@ def test_the_kernel_kills_no_node_that_fills_up_or_starts_full(
     control_groups: list[Path], start_cluster: StartCluster
 ) -> None:
     cluster = start_cluster(shards=6, prepare=lambda node: limit_memory(node, control_groups))
-    gradients = np.ones((100_000, 64), np.float32)
+    gradients = np.ones((400_000, 64), np.float32)
 
     def train(worker: int) -> None:
         client, ids = cluster.connect(), np.arange(len(gradients)) + (worker << 40)
         table = client.table("videos", dim=64, optimizer=embedps.Adam(lr=0.01), wire="int8")
-        for step in 100_000, 20_000, 2000:
+        for step in 400_000, 50_000, 2000:
             while not table.push(ids[:step], gradients[:step], PATIENCE_S).exception(PATIENCE_S):
                 ids += step
         close_quietly(client)

@@ -276,3 +276,15 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
 - [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
 - [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)
+- [395: With `attach`, a wrapped or second optimizer pushed nothing](395-wrapped-and-second-optimizers.md)
+- [396: Gradients were pushed with a `GradScaler`'s scale on them](396-scaled-gradients-were-pushed.md)
+- [397: Any change to the stand-in's gradient was taken for a factor of the rows](397-any-change-was-a-factor.md)
+- [398: Clipping by the 2-norm was wrong for shared tables and for several workers](398-the-norm-of-shared-rows.md)
+- [399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](399-cleared-gradients-were-pushed.md)
+- [400: In a model in `.half()`, rows were pushed with their loss scale still on](400-a-loss-scale-in-half.md)
+- [401: A `step()` that raised had thrown the rows' gradients away](401-a-step-that-raised.md)
+- [402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](402-accumulate-dropped-every-step.md)
+- [403: Without `attach` you were not always told that the rows are not clipped](403-clipping-without-attach.md)
+- [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
+- [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
+- [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)

@@ -135,6 +135,7 @@ def test_a_prefetched_step_looks_for_distinct_ids_only_in_the_client(
     for batch in prefetch(batches, lambda batch: {bags: batch}, depth=2):
         bags(batch).values().sum().backward()
         optimizer.step()
+        optimizer.zero_grad()
     client.flush()
     assert table.pull([7, 8]).tolist() == [[-9], [-3]]
 

@@ -23,8 +23,8 @@ from torch import distributed, nn
 from torch.distributed.checkpoint.api import CheckpointException
 
 from embedps.torch import Embedding, load, save
-from test_bugs_torch import on_two_ranks
 from test_torch_flushes import IDS, REFUSALS, saved
+from test_torch_gradients import on_two_ranks
 from test_torch_loop import counter as counter
 
 

@@ -80,8 +80,11 @@ def test_a_step_with_a_closure_pushes(client: embedps.Client, counter: Embedding
     optimizer = attach(torch.optim.SGD(counter.parameters(), 0.1))
     optimizer.step(lambda: counter(ids).backward())
     assert saved(client, counter) == -1
-    optimizer.step(closure=lambda: counter(ids).backward())
+    optimizer.step(closure=lambda: optimizer.zero_grad() or counter(ids).backward())
     assert saved(client, counter) == -2
+    # Gradients that nothing has cleared count again, as a parameter's do.
+    optimizer.step(lambda: counter(ids).backward())
+    assert saved(client, counter) == -4
 
 
 def test_a_grad_scaler_alone_is_refused(client: embedps.Client, counter: Embedding, ids: Tensor) -> None:
@@ -94,19 +97,18 @@ def test_a_grad_scaler_alone_is_refused(client: embedps.Client, counter: Embeddi
     assert saved(client, counter) == -1
 
 
-@pytest.mark.parametrize("habit", ["none", "each backward", "clipped", "unscaled", "learning rate"])
+@pytest.mark.parametrize("habit", ["none", "each backward", "clipped", "learning rate"])
 def test_a_loop_that_counts_on_step_is_warned(counter: Embedding, ids: Tensor, habit: str) -> None:
     optimizer = torch.optim.SGD(counter.to(ids.device).parameters(), 0.1, 0.9, nesterov=True, foreach=True)
     with warnings.catch_warnings(record=True) as caught:
         warnings.simplefilter("always")
-        for step in range(3):
-            scaler = torch.amp.GradScaler(ids.device.type, enabled=habit == "unscaled" and step == 2)
+        for _ in range(3):
             optimizer.zero_grad(set_to_none=False)
             for _ in range(1 + (habit == "each backward")):
-                scaler.scale(counter(ids)).backward()
+                counter(ids).backward()
             if habit == "clipped":
                 nn.utils.clip_grad_norm_(counter.parameters(), 1.0)
-            scaler.step(optimizer)
+            optimizer.step()
             optimizer.param_groups[0]["lr"] /= 1 + (habit == "learning rate")
     messages = {str(warning.message) for warning in caught if "attach" in str(warning.message)}
     assert [habit in message for message in messages] == ([] if habit == "none" else [True])
@@ -142,7 +144,8 @@ def _clip_one_step(rank: int, address: str, name: str, meeting: str) -> None:
         optimizer = attach(torch.optim.SGD(parallel.parameters(), 1.0))
         for _ in range(2):
             (parallel(torch.tensor([rank])) * (1 + 4 * rank) / 2).backward()
-        assert nn.utils.clip_grad_norm_(parallel.parameters(), 18**0.5 / 3) == pytest.approx(18**0.5)
+        # The mean gradients are 0.5 and 2.5 for the rows, and 3 for the bias.
+        assert nn.utils.clip_grad_norm_(parallel.parameters(), 15.5**0.5 / 3) == pytest.approx(15.5**0.5)
         optimizer.step()
     distributed.destroy_process_group()
 

@@ -9,6 +9,7 @@ from planted import (
     deleting,
     early_commit,
     following,
+    gradients,
     identities,
     plans,
     pushes,
@@ -40,6 +41,7 @@ BUGS = [
         tokens,
         snapshots,
         following,
+        gradients,
     )
     for bug in kind.BUGS
 ]

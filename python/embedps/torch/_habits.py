@@ -1,40 +1,40 @@
 """Notices a training loop that counts on `step()`, while it is `backward()` that pushes."""
 
-import gc
-import sys
-import traceback
 import warnings
+import weakref
 
-import torch
 from torch import Tensor
 
-_WAY_OUT = "call embedps.torch.attach(optimizer) before training, so that optimizer.step() pushes"
+WAY_OUT = "call embedps.torch.attach(optimizer) before training, so that optimizer.step() pushes"
 
 
 class Habits:
     """Of the loop that trains one module."""
 
     def __init__(self) -> None:
-        # Whether a push has looked for a GradScaler.
-        self.is_checked = False
         self._pushes = 0
-        self._version = 0
+        # The stand-in's gradient and its count of changes, from the last pass to the next step.
+        self._left: tuple[weakref.ref[Tensor], int] | None = None
         self._first_lr: float | None = None
 
-    def on_push(self, grad: Tensor) -> None:
-        """`grad` is that of the module's stand-in."""
-        self.is_checked, self._pushes, self._version = True, self._pushes + 1, grad._version
+    def on_pass(self, grad: Tensor | None) -> None:
+        """`grad` is that of the module's stand-in. An optimizer in the backward pass may have cleared it."""
+        self._left = None if grad is None else (weakref.ref(grad), grad._version)
 
-    def on_step(self, grad: Tensor | None, lr: object) -> None:
+    def on_push(self) -> None:
+        self._pushes += 1
+
+    def on_any_step(self) -> None:
+        """Of any optimizer, since one for the dense layers alone may follow a clipping of the whole model."""
+        left, self._left = self._left, None
+        if left is not None and (grad := left[0]()) is not None and grad._version != left[1]:
+            _warn("gradients were clipped, but not those of the rows, which backward() had taken")
+
+    def on_step(self, lr: object) -> None:
+        """Of an optimizer that has the stand-in."""
         pushes, self._pushes = self._pushes, 0
         if pushes > 1:
             _warn("the rows took a step at each backward(), and the dense layers one for all of them")
-        if pushes and grad is not None and grad._version != self._version:
-            _warn("gradients were clipped after backward() had pushed those of the rows")
-        if pushes and _is_called_by_scaler():
-            # It was made after the first push. The next one looks for it again, and refuses.
-            self.is_checked = False
-            _warn("a GradScaler unscaled the gradients after backward() had pushed those of the rows")
         # Reading a rate that is a tensor would wait for its device.
         if pushes and isinstance(lr, float):
             if self._first_lr is None:
@@ -44,36 +44,4 @@ class Habits:
 
 
 def _warn(what: str) -> None:
-    warnings.warn(f"{what}; {_WAY_OUT}", stacklevel=1)
-
-
-def _is_called_by_scaler() -> bool:
-    # Unscaling leaves no trace on a gradient that is zero, not even in its count of changes.
-    frames = traceback.walk_stack(sys._getframe())
-    inside = (
-        frame for frame, _ in frames if frame.f_globals.get("__name__") == torch.amp.GradScaler.__module__
-    )
-    return any(frame.f_locals["self"].is_enabled() for frame in inside)
-
-
-def refuse_grad_scaler() -> None:
-    """One scaled push would ruin its rows, and nothing in a backward pass says that it is scaled.
-
-    So this searches the heap for a scaler, which is too slow for any push but a module's first.
-    """
-    if _is_a_scaler_in_use():
-        gc.collect()
-        if _is_a_scaler_in_use():
-            raise RuntimeError(
-                "a GradScaler is in use, so backward() would push gradients that are still scaled; nothing "
-                f"was pushed; {_WAY_OUT}, or put the passes in embedps.torch.accumulate(model, scaler)"
-            )
-
-
-def _is_a_scaler_in_use() -> bool:
-    kinds = [torch.amp.GradScaler]
-    for kind in kinds:
-        kinds += kind.__subclasses__()
-    scalers = (each for each in gc.get_referrers(*kinds) if type(each) in kinds)
-    # A scaler has no scale until it has scaled something.
-    return any(getattr(scaler, "_scale", None) is not None for scaler in scalers)
+    warnings.warn(f"{what}; {WAY_OUT}", stacklevel=1)

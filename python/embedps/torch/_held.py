@@ -1,56 +1,119 @@
-"""A module's gradients between `backward()` and an attached optimizer's `step()`.
+"""An attached module's gradients, from `backward()` until they are cleared.
 
-PyTorch's tools see only `.grad`. So the module has a parameter of one element, its *stand-in*, whose gradient
-is the norm of the rows' gradients. `clip_grad_norm_` counts that towards the total and scales it, a scaler
-unscales it and sees it overflow, and `zero_grad()` clears it. The factor by which it has changed before
-the step is then applied to the rows. DistributedDataParallel averages it, so all workers clip alike.
+They live as a parameter's do: passes add to them, each step of an optimizer pushes them, and only
+`zero_grad()` or the like ends them. PyTorch's tools reach them through the stand-in (`_stand_in.py`). No
+tensor in here is ever changed in place, since another thread may be sending it.
 """
 
-from dataclasses import replace
+import math
+import weakref
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from typing import Any, NoReturn
 
 import torch
 from torch import Tensor
 
+from embedps._table import Table
 from embedps.torch._pushing import Gradient, merge
 
 
+@dataclass(eq=False)
+class _Factor:
+    given: float | Tensor
+    divides: bool
+    value: float | Tensor
+
+    def __eq__(self, other: Any) -> bool:
+        # Comparing values waits for their device.
+        if self.given is other.given and self.divides == other.divides:
+            return True
+        ours, theirs = float(self.value), float(other.value)
+        return ours == theirs or (math.isnan(ours) and math.isnan(theirs))
+
+
 class Held:
-    def __init__(self) -> None:
-        self._gradients: list[Gradient] = []
-        # The stand-in's gradient as the last pass left it.
-        self._left: Tensor | None = None
+    def __init__(self, tables: Iterable[Table], gradient_scale: float | None) -> None:
+        self.tables = {(table._connection, table.name): table for table in tables}
+        self.gradient_scale = gradient_scale
+        self.gradients: list[Gradient] = []
+        # The module is attached for as long as one of these lives.
+        self.optimizers: weakref.WeakSet[Any] = weakref.WeakSet()
+        # The modules that have one of its tables and one of its optimizers, and itself, in the same order.
+        self.tied: list[weakref.ref[Held]] = []
+        self.stand_in: weakref.ref[Tensor] | None = None
+        # The DistributedDataParallel around the module.
+        self.parallel: weakref.ref[Any] | None = None
+        # The optimizer whose step has pushed these gradients, and has not returned.
+        self.stepping: weakref.ref[Any] | None = None
+        self.is_pushed = False
+        # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
+        self.were_diverted = False
+        # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.
+        self.misread: str | None = None
+        self.clearings = 0
+        self._factors: list[_Factor] = []
+        self._refusal: str | None = None
 
-    def before_pass(self, grad: Tensor | None) -> None:
-        """Catches up with what was done to the stand-in since the last pass."""
-        if grad is None or not self._gradients:
-            self._gradients = []
-            return
-        # This waits for the device. Not every way of clearing a tensor shows in its count of changes.
-        factor = 0.0 if grad.item() == 0 else self._factor(grad).item()
-        if factor != 1:
-            kept = self._gradients if factor else []
-            self._gradients = [replace(gradient, values=gradient.values * factor) for gradient in kept]
-            self.after_pass(grad)
+    @property
+    def is_attached(self) -> bool:
+        return bool(self.optimizers) or (bool(self.gradients) and not self.is_pushed)
 
-    def add(self, gradients: list[Gradient], grad: Tensor) -> None:
-        self._gradients = merge([*self._gradients, *gradients])
-        # Row by row first. A CPU takes a whole tensor's norm on one thread, and loses digits.
-        norms = [torch.linalg.vector_norm(each.values, dim=1).to(grad.device) for each in self._gradients]
-        grad.copy_(torch.cat(norms).square().sum().sqrt())
-        self.after_pass(grad)
+    @property
+    def flag(self) -> Tensor | None:
+        """The stand-in's gradient as autograd has it. It tells the other workers of an overflow."""
+        return None if self.stand_in is None or (it := self.stand_in()) is None else own_grad(it)
 
-    def after_pass(self, grad: Tensor) -> None:
-        self._left = grad.clone()
+    def sharers(self) -> list["Held"]:
+        """The tied modules that have a gradient. DistributedDataParallel makes that the same on all ranks."""
+        living = (it for each in self.tied if (it := each()) is not None)
+        return [it for it in living if it.flag is not None] or [self]
 
-    def take(self, grad: Tensor | None) -> list[Gradient]:
-        if grad is None or not self._gradients:
-            self._gradients = []
-            return []
-        factor = self._factor(grad)
-        gradients, self._gradients = self._gradients, []
-        return [gradient.times(factor) for gradient in gradients]
+    def add(self, gradients: Iterable[Gradient]) -> None:
+        self.gradients = merge([*self.gradients, *gradients])
+        self.stepping, self.misread, self.is_pushed, self.were_diverted = None, None, False, False
+        for sharer in self.sharers():
+            sharer._factors = []
 
-    def _factor(self, grad: Tensor) -> Tensor:
-        assert self._left is not None
-        # The norm may be zero, or too large for a float.
-        return torch.where(grad == self._left, 1.0, grad.float() / self._left.float()).squeeze()
+    def clear(self) -> None:
+        self.gradients, self._factors = [], []
+        self.stepping, self.misread, self._refusal = None, None, None
+
+    def unscale(self, factor: Tensor) -> None:
+        self.gradients = [gradient.times(factor) for gradient in self.gradients]
+
+    def scale(self, factor: float | Tensor, divides: bool) -> None:
+        if self.misread is not None:
+            self.refuse(f"were scaled after {self.misread}")
+        # Its owner may change it.
+        own = factor.detach().to(torch.float32, copy=True).view(()) if isinstance(factor, Tensor) else factor
+        own = 1 / own if divides else own
+        self.gradients = [gradient.times(own) for gradient in self.gradients]
+        self._factors.append(_Factor(factor, divides, own))
+
+    def clamp(self, least: float | None, most: float | None) -> None:
+        settled = (gradient.settled() for gradient in self.gradients)
+        self.gradients = [replace(it, values=it.values.clamp(least, most)) for it in settled]
+
+    def refuse(self, what: str) -> NoReturn:
+        """No step pushes these gradients after that, even if the error is caught."""
+        names = ", ".join(repr(name) for _, name in self.tables)
+        self._refusal = f"nothing is pushed until zero_grad(), because the gradients of {names} {what}"
+        raise RuntimeError(self._refusal)
+
+    def due(self) -> list[Gradient]:
+        """What a step must push."""
+        if self.flag is None:
+            self.clear()
+        if self._refusal is not None:
+            raise RuntimeError(self._refusal)
+        if self.gradients and any(self._factors != it._factors for it in self.sharers()):
+            self.refuse(
+                "were clipped or scaled unlike those of another module with the same table; give the "
+                "parameters of both to one call of clip_grad_norm_"
+            )
+        return self.gradients
+
+
+def own_grad(parameter: Tensor) -> Tensor | None:
+    return torch._C.TensorBase.grad.__get__(parameter)

@@ -5,14 +5,16 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
-from torch import nn
+import torch
+from torch import Tensor, nn
 
 from embedps._connection import Connection
 from embedps.torch._buffers import Buffers
-from embedps.torch._link import Link
+from embedps.torch._link import Accumulated, Link
 from embedps.torch._modules import RemoteModule
 from embedps.torch._pulling import Lookup, Prefetched
-from embedps.torch._pushing import Gradient, push
+from embedps.torch._pushing import overflow_of, push, skip
+from embedps.torch._scalers import report_overflow
 
 Batch = TypeVar("Batch")
 
@@ -98,7 +100,8 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
     Args:
         model: It holds back the gradients of every embedps module in here.
         scaler: The `torch.amp.GradScaler` that scales the loss, if there is one. The gradients are divided by
-            its scale, and dropped if any has overflowed. Call its `update()` after the block.
+            its scale. If any of the model's has overflowed they are dropped, and the scaler backs off. Call
+            its `update()` after the block.
 
     Examples:
         >>> import torch, embedps.torch
@@ -111,22 +114,38 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
         >>> table.pull([7]).item()
         -0.5
     """
-    links = [module._link for module in model.modules() if isinstance(module, RemoteModule)]
+    modules = [module for module in model.modules() if isinstance(module, RemoteModule)]
+    links = [module._link for module in modules]
     if not links:
         raise ValueError("the model has no module of embedps.torch")
     if any(link.accumulated is not None for link in links):
         raise ValueError("the model is in an accumulate block already")
-    held: list[Gradient] = []
+    block = Accumulated(scaler if scaler is not None and scaler.is_enabled() else None)
+    if block.scaler is not None:
+        scale = scaler.get_scale()
+        for module in modules:
+            # An optimizer of the dense layers alone has not cleared the last block's overflow.
+            if not module._link.held.is_attached and module.stand_in.grad is not None:
+                module.stand_in.grad.zero_()
+        # One that nothing clears must not stop the rows for good.
+        sound = [it for it in model.parameters() if _is_finite(it.grad)]
     for link in links:
-        link.accumulated = held
+        link.accumulated = block
     try:
         yield
     finally:
         for link in links:
             link.accumulated = None
-    if scaler is not None and scaler.is_enabled():
-        if not all(gradient.values.isfinite().all() for gradient in held):
-            return
-        scale = scaler.get_scale()
-        held = [gradient.times(1 / scale) for gradient in held]
-    push(held)
+    if block.scaler is None or not block.gradients:
+        return push(block.gradients)
+    if scaler.get_scale() != scale:
+        raise RuntimeError("nothing was pushed, because the scale has changed; call update() after the block")
+    device = modules[0].stand_in.device
+    if overflow_of(block.gradients, device).isnan() or not all(_is_finite(it.grad) for it in sound):
+        report_overflow(scaler, device)
+        return skip(block.gradients)
+    return push(gradient.times(1 / scale) for gradient in block.gradients)
+
+
+def _is_finite(grad: Tensor | None) -> bool:
+    return grad is None or bool(torch.isfinite(grad._values() if grad.is_sparse else grad).all())

@@ -19,6 +19,7 @@ from embedps.torch._devices import to_device
 from embedps.torch._link import Link
 from embedps.torch._optimizer import register
 from embedps.torch._pulling import Found, Lookup
+from embedps.torch._stand_in import untied
 
 MODES = ("sum", "mean", "max")
 
@@ -66,6 +67,10 @@ class RemoteModule(nn.Module):
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)
         register(self)
+
+    def _apply(self, *args: Any, **options: Any) -> Any:
+        with untied(self.stand_in):
+            return super()._apply(*args, **options)
 
     def _load_from_state_dict(
         self, state: Any, prefix: str, metadata: Any, strict: bool, missing: list[str], *rest: Any

@@ -2,27 +2,30 @@
 
 import warnings
 import weakref
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from functools import cache
+from functools import cache, wraps
 from typing import Any, TypeVar
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch import nn
+from torch.nn.modules.module import register_module_module_registration_hook
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from embedps._connection import Connection
+from embedps.torch import _scalers, _wrappers
 from embedps.torch._held import Held
-from embedps.torch._link import Link
-from embedps.torch._pushing import Gradient, push
+from embedps.torch._pushing import Gradient, push, skip
 from embedps.torch._schedules import rate_factor, undo_old_schedule, watch_new_optimizers
+from embedps.torch._stand_in import tie
 
 Optimizer = TypeVar("Optimizer", bound=torch.optim.Optimizer)
 
 _modules: weakref.WeakSet[Any] = weakref.WeakSet()
-_attached: MutableMapping[Any, dict[Link, Held]] = weakref.WeakKeyDictionary()
 
 
 def register(module: Any) -> None:
-    _install_hook()
+    _install_hooks()
     _modules.add(module)
 
 
@@ -39,11 +42,13 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
     `optimizer` was made with.
 
     Args:
-        optimizer: Any optimizer that was given the modules' parameters, as by `model.parameters()`.
+        optimizer: Any optimizer that was given the modules' parameters, as by `model.parameters()`. From then
+            on the step of any other that has them pushes too.
         schedule: Has no effect any more. With 0.2.0, all workers but one had to turn it off.
 
     Raises:
         ValueError: It has no module, or was made with a learning rate of 0 for one.
+        TypeError: PyTorch does not report its steps.
 
     Examples:
         >>> import torch, embedps.torch
@@ -57,11 +62,18 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
         >>> round(users.table.pull([7]).item(), 3)
         -2.0
     """
-    members = list(_members(optimizer))
-    if not members:
+    if not any(_members(optimizer)):
         raise ValueError("the optimizer has no module of embedps.torch; build it from model.parameters()")
-    for module, group in members:
-        rate_factor(optimizer, module._link, group)
+    optimizers = [optimizer]
+    for each in optimizers:
+        optimizers += (inner := [it for it in _wrappers.inside(each) if any(_members(it))])
+        if not inner and not getattr(type(each).step, "hooked", False):
+            raise TypeError(
+                f"PyTorch does not report the steps of a {type(each).__name__}; derive it from "
+                "torch.optim.Optimizer, and call that class's __init__"
+            )
+        for module, group in [] if inner else _members(each):
+            rate_factor(each, module._link, group)
     if not schedule:
         warnings.warn(
             "schedule=False has no effect: the rows follow every worker's own learning rate; to keep theirs "
@@ -69,12 +81,25 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
             FutureWarning,
             stacklevel=2,
         )
-    attached = {}
-    for module, _ in members:
-        attached[module._link] = Held()
-        module._link.attached = weakref.ref(attached[module._link])
-    _attached[optimizer] = attached
+    for each in optimizers:
+        _join(each)
     return optimizer
+
+
+def _join(optimizer: Any) -> None:
+    modules = [module for module, _ in _members(optimizer)]
+    for module in modules:
+        tie(module.stand_in, module._link.held)
+        module._link.held.optimizers.add(optimizer)
+    _tie_tables([module._link.held for module in modules])
+
+
+def _tie_tables(helds: list[Held]) -> None:
+    """Modules of one optimizer that have a table in common are as layers that share a parameter."""
+    known = [it for held in helds for each in held.tied if (it := each()) is not None]
+    helds = list(dict.fromkeys([*known, *helds]))
+    for held in helds:
+        held.tied = [weakref.ref(it) for it in helds if it.tables.keys() & held.tables.keys()]
 
 
 def _members(optimizer: Any) -> Iterator[tuple[Any, dict[str, Any]]]:
@@ -87,22 +112,66 @@ def _members(optimizer: Any) -> Iterator[tuple[Any, dict[str, Any]]]:
 
 
 @cache
-def _install_hook() -> None:
+def _install_hooks() -> None:
     register_optimizer_step_pre_hook(_before_step)
+    register_optimizer_step_post_hook(_after_step)
+    register_module_module_registration_hook(_note_parallel)
+    _scalers.watch(_note_skip)
     watch_new_optimizers(_members)
+    add_param_group = torch.optim.Optimizer.add_param_group
+
+    @wraps(add_param_group)
+    def add_and_attach(self: Any, param_group: dict[str, Any]) -> None:
+        add_param_group(self, param_group)
+        if any(it is self for module in living_modules() for it in module._link.held.optimizers):
+            _join(self)
+
+    torch.optim.Optimizer.add_param_group = add_and_attach
+
+
+def _note_parallel(outer: nn.Module, _: str, inner: nn.Module | None) -> None:
+    if isinstance(outer, nn.parallel.DistributedDataParallel) and inner is not None:
+        parameters = {id(it) for it in inner.parameters()}
+        for module in living_modules():
+            if id(module.stand_in) in parameters:
+                module._link.held.parallel = weakref.ref(outer)
+
+
+def _note_skip(optimizer: Any) -> None:
+    helds = (module._link.held for module, _ in _members(optimizer))
+    skip(gradient for held in helds if not held.is_pushed for gradient in held.gradients)
 
 
 @torch.compiler.disable
 def _before_step(optimizer: Any, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
-    """It must come before the step, because some optimizers change gradients in place."""
-    closure = options.get("closure", args[1] if len(args) > 1 else None)
-    if not callable(closure) or not any(_members(optimizer)):
-        _step(optimizer)
+    """The rows go first, so that a step which raises has changed nothing, and can be tried again."""
+    members = list(_members(optimizer))
+    if members:
+        deferred = {module for inner in _wrappers.inside(optimizer) for module, _ in _members(inner)}
+        members = [(module, group) for module, group in members if module not in deferred]
+    if members and _wrappers.defer_to_parent(optimizer):
         return None
+    closure = options.get("closure", args[1] if len(args) > 1 else None)
+    if not callable(closure) or not members:
+        try:
+            _step(optimizer, members)
+        except BaseException:
+            # A GradScaler leaves these behind if the step raises, and would then divide by its scale twice.
+            for lent in "grad_scale", "found_inf":
+                vars(optimizer).pop(lent, None)
+            raise
+        return None
+    has_pushed = False
 
     def compute_and_push() -> Any:
+        nonlocal has_pushed
         loss = closure()
-        _step(optimizer)
+        # A line search calls it again and again, and that is still one step.
+        if has_pushed:
+            _mark_pushed(optimizer, (module._link.held for module, _ in members))
+        else:
+            _step(optimizer, members)
+        has_pushed = True
         return loss
 
     if "closure" in options:
@@ -110,21 +179,47 @@ def _before_step(optimizer: Any, args: tuple[Any, ...], options: dict[str, Any])
     return (args[0], compute_and_push, *args[2:]), options
 
 
-def _step(optimizer: Any) -> None:
+@torch.compiler.disable
+def _after_step(optimizer: Any, *_: Any) -> None:
+    for module in living_modules():
+        held = module._link.held
+        if held.stepping is not None and held.stepping() is optimizer:
+            held.stepping = None
+
+
+def _mark_pushed(optimizer: Any, helds: Iterable[Held]) -> None:
+    for held in helds:
+        held.stepping, held.is_pushed = weakref.ref(optimizer), True
+
+
+def _step(optimizer: Any, members: list[tuple[Any, dict[str, Any]]]) -> None:
+    for module in living_modules():
+        module._link.habits.on_any_step()
     # A GradScaler leaves it to a fused optimizer to unscale, and to skip the step after an overflow.
     scale, overflow = getattr(optimizer, "grad_scale", None), getattr(optimizer, "found_inf", None)
-    attached = _attached.get(optimizer, {})
     gradients: list[Gradient] = []
-    for module, group in _members(optimizer):
-        link, grad = module._link, module.stand_in.grad
-        if link not in attached:
-            link.habits.on_step(grad, group.get("lr"))
+    links = []
+    for module, group in members:
+        link, held = module._link, module._link.held
+        if not held.is_attached and not held.gradients:
+            link.habits.on_step(group.get("lr"))
             continue
-        factor = rate_factor(optimizer, link, group)
-        taken = [replace(each, rate_factor=factor) for each in attached[link].take(grad)]
-        if not taken or overflow:
+        held.optimizers.add(optimizer)
+        # A step around this one has pushed them, or a try of it that raised later.
+        if held.stepping is not None:
             continue
-        gradients += taken if scale is None else [each.times(1 / scale.to(grad.device)) for each in taken]
+        links.append(link)
+        if not (due := held.due()) or overflow:
+            continue
+        factor = (-1 if group.get("maximize") else 1) / (1 if scale is None else scale)
+        rate = rate_factor(optimizer, link, group)
+        gradients += (replace(gradient.times(factor), rate_factor=rate) for gradient in due)
     for each in gradients:
         undo_old_schedule(each.table, each.rate_factor, each.timeout)
-    push(gradients)
+
+    def on_accepted(connection: Connection) -> None:
+        _mark_pushed(optimizer, (link.held for link in links if link.connection is connection))
+
+    push(gradients, on_accepted)
+    for link in links:
+        link.held.stepping = weakref.ref(optimizer)

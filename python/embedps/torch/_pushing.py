@@ -4,6 +4,7 @@ import math
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -19,7 +20,7 @@ from embedps._connection import Connection, Late
 from embedps._errors import HugeGradient, ShardUnavailable
 from embedps._table import Table
 from embedps._table import push as push_arrays
-from embedps.torch._devices import Download, has_streams, to_device
+from embedps.torch._devices import Download, adopt, has_streams, to_device
 from embedps.torch._pulling import SignedIds
 
 # A push in the background is tried again and again, and copied each time.
@@ -30,7 +31,7 @@ _Batches = dict[Table, tuple[NDArray[Any], NDArray[Any]]]
 
 @dataclass
 class Gradient:
-    """For some distinct IDs of one table. Nothing else uses `values`."""
+    """For some distinct IDs of one table. Nothing changes `values`, so they can be pushed again."""
 
     table: Table
     ids: SignedIds
@@ -44,15 +45,37 @@ class Gradient:
     rate_factor: float = 1.0
 
     def times(self, factor: float | Tensor) -> "Gradient":
+        if isinstance(factor, Tensor) and isinstance(self.factor, Tensor):
+            factor = factor.to(self.factor.device)
         return replace(self, factor=self.factor * factor)
+
+    def settled(self) -> "Gradient":
+        """The same, with a factor of 1."""
+        adopt(self.values)
+        if isinstance(self.factor, Tensor):
+            return replace(self, values=self.values * to_device(self.factor, self.values.device), factor=1.0)
+        return self if self.factor == 1 else replace(self, values=self.values * self.factor, factor=1.0)
+
+
+def overflow_of(gradients: Iterable[Gradient], device: torch.device) -> Tensor:
+    """NaN if any of them is not finite, and otherwise 0. It does not wait for the device."""
+    overflow = torch.zeros((), dtype=torch.float32, device=device)
+    for gradient in gradients:
+        if len(gradient.ids):
+            adopt(gradient.values)
+            ends = replace(gradient, values=torch.stack(gradient.values.aminmax())).settled().values
+            overflow += to_device((ends * 0).sum(), device)
+    return overflow
 
 
 def merge(gradients: Iterable[Gradient]) -> list[Gradient]:
-    """Sums them, so that no row comes twice. They must have the same factor."""
+    """Sums them, so that no row comes twice."""
     merged: dict[str, Gradient] = {}
     for new in gradients:
         old = merged.setdefault(new.table.name, new)
         if old is not new:
+            if isinstance(old.factor, Tensor) or isinstance(new.factor, Tensor) or old.factor != new.factor:
+                old, new = old.settled(), new.settled()
             both = torch.from_numpy(np.concatenate([old.ids, new.ids])).to(new.values.device)
             ids, places = torch.unique(both, return_inverse=True)
             values = new.values.new_zeros(len(ids), new.table.dim)
@@ -70,7 +93,40 @@ _unchecked: MutableMapping[
 ] = weakref.WeakKeyDictionary()
 
 
-def push(gradients: Iterable[Gradient]) -> None:
+# For each writer and table, the batches whose steps a scaler has skipped since the last push, each with the
+# client's count of resumes.
+_skipped: MutableMapping[Connection, dict[str, list[tuple[int, int]]]] = weakref.WeakKeyDictionary()
+
+
+def skip(gradients: Iterable[Gradient]) -> None:
+    """Notes that the current batch has no push. An earlier life may have left it on some shards."""
+    for table in {gradient.table for gradient in gradients}:
+        batches = table._connection.batches
+        # Only a push needs a number.
+        with suppress(ValueError):
+            if (number := batches.number(_callers.threads(), [table.name])) is not None:
+                skipped = _skipped.setdefault(table._connection, {})
+                skipped.setdefault(table.name, []).append((number, batches.resumes))
+
+
+def _give_up_skipped(connection: Connection, table: Table, batch: int, timeout: float) -> None:
+    """Not before a later batch would pass them, since a loop may try a skipped batch again."""
+    skipped = _skipped.get(connection, {}).get(table.name, [])
+    for number, resumes in list(skipped):
+        if number < batch and resumes == connection.batches.resumes:
+            # What an earlier push has to report must not be taken for a refusal of this number.
+            connection.in_order(timeout)
+            # The table is past it already, or lacks an earlier batch, as the next push will say.
+            with suppress(ValueError):
+                table.push([], np.zeros((0, table.dim), np.float32), timeout, batch=number)
+        if number <= batch or resumes != connection.batches.resumes:
+            skipped.remove((number, resumes))
+
+
+def push(
+    gradients: Iterable[Gradient],
+    on_accepted: Callable[[Connection], None] = lambda _: None,
+) -> None:
     """Makes one push for each client."""
     by_client: dict[Connection, list[Gradient]] = defaultdict(list)
     for gradient in gradients:
@@ -82,7 +138,7 @@ def push(gradients: Iterable[Gradient]) -> None:
         for connection, group in by_client.items()
     }
     for connection, group in by_client.items():
-        _push(connection, group, rates[connection], numbers[connection])
+        _push(connection, group, rates[connection], numbers[connection], on_accepted)
 
 
 def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
@@ -100,20 +156,15 @@ def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
 
 
 def _push(
-    connection: Connection, gradients: Sequence[Gradient], rates: Mapping[str, float], batch: int | None
+    connection: Connection,
+    gradients: Sequence[Gradient],
+    rates: Mapping[str, float],
+    batch: int | None,
+    on_accepted: Callable[[Connection], None],
 ) -> None:
     # Whichever is not the training thread multiplies: the GPU, or else the thread that sends.
-    factors = []
-    for gradient in gradients:
-        factor, device = gradient.factor, gradient.values.device
-        if not has_streams(device):
-            factors.append(float(factor))
-            continue
-        factors.append(1.0)
-        if isinstance(factor, Tensor):
-            gradient.values.mul_(to_device(factor, device))
-        elif factor != 1:
-            gradient.values.mul_(factor)
+    gradients = [it.settled() if has_streams(it.values.device) else it for it in gradients]
+    factors = [float(gradient.factor) for gradient in gradients]
     download = Download([gradient.values for gradient in gradients])
     timeout = max(gradient.timeout for gradient in gradients)
     resumes = None if batch is None else connection.batches.resumes
@@ -124,7 +175,7 @@ def _push(
         for gradient, values, factor in zip(gradients, download.wait(), factors, strict=True):
             if factor != 1:
                 with np.errstate(all="ignore"):
-                    values *= factor
+                    values = values * factor
             parts[gradient.table.name].append((gradient, values))
         return {
             same[0][0].table: (_join([part.ids for part, _ in same]), _join([values for _, values in same]))
@@ -132,6 +183,9 @@ def _push(
         }
 
     def send(batches: _Batches, timeout: float) -> None:
+        if batch is not None:
+            for table in batches:
+                _give_up_skipped(connection, table, batch, timeout)
         ack, _ = push_arrays(connection, batches, as_seconds(timeout), rate_factors=rates, batch=batch)
         _unchecked.setdefault(connection, {})[ack._native] = _native.this_process(), resumes
 
@@ -154,7 +208,14 @@ def _push(
     if any(gradient.in_background for gradient in gradients):
         connection.push_in_background(send_late, timeout)
     else:
-        send(gather(), timeout)
+        # After this, a warning that a filter has made an error is of this push, which was then sent.
+        _, left_s = connection.in_order(timeout)
+        try:
+            send(gather(), left_s)
+        except HugeGradient:
+            on_accepted(connection)
+            raise
+    on_accepted(connection)
 
 
 def _insist(send: Callable[[], None]) -> None:

@@ -1,0 +1,240 @@
+"""How PyTorch's tools reach an attached module's gradients: through the `.grad` of its stand-in.
+
+In Python that is a tensor without memory, which sees every operation on it. Norms are taken of the rows.
+Scaling, unscaling, clamping and clearing are done to the rows. Any other change is refused, and so is a
+scaling after a read that the rows would have answered otherwise. Autograd and DistributedDataParallel work
+below Python, on the parameter's own gradient, so their averaging is never taken for a change.
+"""
+
+import weakref
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim.optimizer import _foreach_supported_types as _types_for_optimizers
+from torch.utils._foreach_utils import _foreach_supported_types as _types_for_clipping
+from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils.weak import WeakIdKeyDictionary
+
+from embedps.torch import _norms
+from embedps.torch._held import Held, own_grad
+from embedps.torch._pushing import overflow_of
+
+_WAY_OUT = (
+    "they can be clipped with torch.nn.utils, scaled by mul_ and div_, and cleared; for anything else leave "
+    "out the parameters named stand_in, and have gradient_scale average the rows"
+)
+_NORMS = ("linalg_vector_norm", "norm")
+_UNSCALE = "_amp_foreach_non_finite_check_and_unscale_"
+_HARMLESS = (torch.isfinite, Tensor.isfinite, torch.isinf, Tensor.isinf, torch.isnan, Tensor.isnan)
+
+_helds = WeakIdKeyDictionary()
+
+
+class StandIn(nn.Parameter):
+    @property
+    def grad(self) -> Tensor | None:
+        return _get_grad(self)
+
+    @grad.setter
+    def grad(self, new: Tensor | None) -> None:
+        _set_grad(self, new)
+
+    @grad.deleter
+    def grad(self) -> None:
+        _set_grad(self, None)
+
+
+def tie(stand_in: Tensor, held: Held) -> None:
+    if type(stand_in) not in (nn.Parameter, StandIn):
+        raise TypeError(
+            f"the stand_in of an attached module has become a {type(stand_in).__name__}; keep the modules of "
+            "embedps.torch out of FSDP and whatever else replaces parameters"
+        )
+    # The optimizer has this very object, so it cannot be replaced.
+    stand_in.__class__ = StandIn
+    _helds[stand_in], held.stand_in = weakref.ref(held), weakref.ref(stand_in)
+
+
+@contextmanager
+def untied(stand_in: Tensor) -> Iterator[None]:
+    """For moving it to another device or dtype, which is no change to the rows' gradients."""
+    held = _helds.pop(stand_in, None)
+    try:
+        yield
+    finally:
+        if held is not None:
+            _helds[stand_in] = held
+
+
+def _held_of(stand_in: Tensor) -> Held | None:
+    held = _helds[stand_in]() if stand_in in _helds else None
+    return held if held is not None and (held.is_attached or held.gradients) else None
+
+
+@torch.compiler.disable
+def _get_grad(stand_in: Tensor) -> Tensor | None:
+    held, own = _held_of(stand_in), own_grad(stand_in)
+    return own if held is None or own is None else RowsGrad(held, own, held.clearings)
+
+
+@torch.compiler.disable
+def _set_grad(stand_in: Tensor, new: Tensor | None) -> None:
+    if (held := _held_of(stand_in)) is not None:
+        if isinstance(new, RowsGrad) and new.held is held and new.clearings == held.clearings:
+            return
+        if new is None or held.stepping is None:
+            if new is not None and (isinstance(new, RowsGrad) or held.were_diverted or new.any()):
+                held.refuse(f"were replaced; {_WAY_OUT}")
+            held.clear()
+            held.clearings += 1
+    torch._C.TensorBase.grad.__set__(stand_in, new)
+
+
+class RowsGrad(Tensor):
+    """Its one element reads as the 2-norm of the rows' gradients."""
+
+    held: Held
+    own: Tensor
+    # Once the parameter has been given another gradient, or none, this one no longer reaches the rows.
+    clearings: int
+
+    def __new__(cls, held: Held, own: Tensor, clearings: int) -> "RowsGrad":
+        new: RowsGrad = Tensor._make_wrapper_subclass(cls, own.shape, dtype=own.dtype, device=own.device)
+        new.held, new.own, new.clearings = held, own, clearings
+        return new
+
+    @property
+    def is_current(self) -> bool:
+        return self.clearings == self.held.clearings and self.held.flag is not None
+
+    @property
+    def reaches_rows(self) -> bool:
+        """What an optimizer does to it in its step is its own algorithm, and the rows have their table's."""
+        return self.is_current and self.held.stepping is None
+
+    def value(self) -> Tensor:
+        return _norms.norm(self.held, 2).view(self.shape) if self.reaches_rows else self.own
+
+    @classmethod
+    @torch.compiler.disable
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with torch._C.DisableTorchFunctionSubclass():
+            if func in _HARMLESS or func is Tensor.__repr__:
+                return func(args[0].value(), **kwargs or {})
+            if func in (
+                Tensor.numpy,
+                Tensor.tolist,
+                Tensor.__array__,
+                Tensor.__reduce_ex__,
+                Tensor.__deepcopy__,
+            ):
+                return func(args[0].clone(), *args[1:], **kwargs or {})
+            if func == Tensor.data.__set__:
+                return _replace_data(*args)
+            return func(*args, **kwargs or {})
+
+    @classmethod
+    @torch.compiler.disable
+    def __torch_dispatch__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs, name = kwargs or {}, func._schema.name.split("::")[1].removeprefix("_foreach_")
+        given = dict(zip((it.name for it in func._schema.arguments), args, strict=False)) | kwargs
+        if func.is_view:
+            view = func(args[0].own, *args[1:], **kwargs)
+            return tree_map_only(Tensor, lambda it: _like(args[0], it), view)
+        # A collective's schema does not say that it writes.
+        writes = (it.name for it in func._schema.arguments if it.alias_info and it.alias_info.is_write)
+        written = _among([given.get(it) for it in writes] if func.namespace == "aten" else args)
+        for grad in written:
+            _change(grad, name, given)
+
+        def plain(grad: RowsGrad) -> Tensor:
+            return grad.own if any(grad is it for it in written) else _read(grad, name, given)
+
+        args, kwargs = tree_map_only(RowsGrad, plain, (args, kwargs))
+        return func(*args, **kwargs)
+
+
+# Or one stand-in would keep all of a model's parameters from the kernels that take many tensors at once.
+_types_for_optimizers.append(StandIn)
+_types_for_clipping.append(RowsGrad)
+
+
+def _like(grad: RowsGrad, view: Tensor) -> Tensor:
+    return RowsGrad(grad.held, view, grad.clearings) if view.numel() == 1 else view
+
+
+def _among(arguments: Any) -> list[RowsGrad]:
+    return [it for it in tree_leaves(arguments) if isinstance(it, RowsGrad)]
+
+
+def _replace_data(target: Tensor, new: Tensor) -> None:
+    if not isinstance(target, RowsGrad):
+        target.data = new.clone()
+    elif target.reaches_rows and not (isinstance(new, RowsGrad) and new.held is target.held):
+        target.held.refuse(f"were replaced; {_WAY_OUT}")
+
+
+def _read(grad: RowsGrad, name: str, given: dict[str, Any]) -> Tensor:
+    """A tensor for which the operation answers as for the rows, if there is one."""
+    if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
+        return grad.own
+    exponent = given.get("exponent")
+    if name in _NORMS:
+        order = next((given[it] for it in ("ord", "p") if given.get(it) is not None), 2)
+        value = _norms.measure(grad.held, order)
+    elif name == "pow" and isinstance(exponent, int | float) and exponent == 2:
+        value = _norms.measure(grad.held, 2)
+    else:
+        value = grad.value()
+        grad.held.misread = f"{name} had read their stand-in, which has only their norm; {_WAY_OUT}"
+    return value.to(grad.dtype).view(grad.shape)
+
+
+def _change(grad: RowsGrad, name: str, given: dict[str, Any]) -> None:
+    def operand(*names: str) -> Any:
+        """An operation on many tensors may have one for each."""
+        found = next((given[it] for it in names if it in given), None)
+        if isinstance(found, list | tuple):
+            return found[next(nth for nth, it in enumerate(given["self"]) if it is grad)]
+        return found
+
+    held, number = grad.held, operand("other", "scalar", "scalars", "value")
+    if name == "zero_" or (name == "fill_" and number == 0):
+        if grad.is_current:
+            held.clear()
+    elif not grad.reaches_rows:
+        return
+    elif name == _UNSCALE:
+        for gradient in held.gradients:
+            found = given["found_inf"]
+            found.masked_fill_(overflow_of([gradient], found.device).isnan(), 1)
+        held.unscale(given["inv_scale"].clone())
+    elif name in ("mul_", "div_") and not isinstance(number, RowsGrad) and not given.get("rounding_mode"):
+        held.scale(number, divides=name == "div_")
+    elif name in _BOUNDS:
+        _clamp(held, *_BOUNDS[name](operand))
+    else:
+        held.refuse(f"were changed by {name}; {_WAY_OUT}")
+
+
+_BOUNDS: dict[str, Callable[[Callable[..., Any]], tuple[Any, Any]]] = {
+    "clamp_": lambda operand: (operand("min"), operand("max")),
+    "clamp_min_": lambda operand: (operand("min", "other", "scalar", "scalars"), None),
+    "clamp_max_": lambda operand: (None, operand("max", "other", "scalar", "scalars")),
+}
+
+
+def _clamp(held: Held, least: Any, most: Any) -> None:
+    least, most = (None if it is None else float(it) for it in (least, most))
+    if _norms.is_a_share(held) or len(held.sharers()) > 1:
+        held.refuse(
+            "were clipped by value, but other workers or modules have a share of them; use clip_grad_norm_, "
+            "or the table optimizer's max_gradient"
+        )
+    # That would give a gradient to every row that was not looked up.
+    if (least or 0) > 0 or (most or 0) < 0:
+        held.refuse(f"were clamped to a range without 0; {_WAY_OUT}")
+    held.clamp(least, most)

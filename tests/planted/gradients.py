@@ -1,0 +1,39 @@
+"""Bugs that give the rows another gradient than PyTorch would."""
+
+from planted.bug import Bug, Edit, PythonTest
+
+TORCH = "python/embedps/torch"
+GRADIENTS = "tests/test_torch_gradients.py"
+
+BUGS = [
+    Bug(
+        "refused-change-is-pushed",
+        "A step pushes gradients after a change to them was refused.",
+        [Edit(f"{TORCH}/_held.py", "if self._refusal is not None", "@ and False")],
+        PythonTest(
+            "tests/test_torch_clipping.py",
+            "test_a_change_that_the_rows_cannot_follow_is_refused_until_it_is_cleared",
+            "DID NOT RAISE",
+        ),
+    ),
+    Bug(
+        "wrapper-pushes-first",
+        "The step of a wrapper pushes before it has clipped.",
+        [Edit(f"{TORCH}/_optimizer.py", "if module not in deferred", "@ or True")],
+        PythonTest(
+            "tests/test_torch_random_loops.py", "test_random_loops_train_as_plain_pytorch_does", "not close"
+        ),
+    ),
+    Bug(
+        "second-try-pushes-twice",
+        "A step that is tried again repeats the push that one of its clients had accepted.",
+        [Edit(f"{TORCH}/_optimizer.py", "if held.stepping is not None:", "if False:")],
+        PythonTest(GRADIENTS, "test_a_second_try_does_not_repeat_the_push_of_another_client", "(-2.0, -0.5)"),
+    ),
+    Bug(
+        "scaled-pass-is-pushed",
+        "A pass is pushed though a GradScaler has scaled it.",
+        [Edit(f"{TORCH}/_scalers.py", "if undone_by not in _open and", "if False and")],
+        PythonTest("tests/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "-196608"),
+    ),
+]

@@ -251,6 +251,17 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
 - [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
 - [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
+- [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
+- [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)
+- [462: A copy that was once full never followed again](462-a-full-copy-never-followed-again.md)
+- [463: One changed table stopped all the others when the follower restarted](463-one-table-stopped-a-restart.md)
+- [464: A follower hung when its destination was made anew](464-a-follower-outlived-its-cluster.md)
+- [465: A follower on a slow link never got a row](465-a-follower-on-a-slow-link.md)
+- [466: A follower of many tables used up its own connections](466-a-follower-used-up-its-connections.md)
+- [467: A follower's memory grew with the number of tables](467-a-followers-memory-grew.md)
+- [468: Followers of two sources fenced each other](468-followers-of-two-sources.md)
+- [469: `changes` failed or outlasted its timeout while one node was silent](469-changes-and-a-silent-node.md)
+- [470: `changes` and `snapshot` needed a connection to every leader](470-changes-and-snapshots-needed-the-leader.md)
 - [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
 - [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
 - [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)

@@ -24,7 +24,6 @@ from bucket import S3
 from cluster import PATIENCE_S, Node, StartCluster
 from intruder import AS_TRAINER, prove, token
 from network import shell
-from test_follow import Follow
 from test_follow import follow as follow
 from test_snapshots import remote as remote
 from test_snapshots import s3 as s3
@@ -127,26 +126,6 @@ def test_a_snapshot_gets_over_a_narrow_link_to_s3(
         f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"
     )
     cluster.run("snapshot", remote)
-
-
-@pytest.mark.open_bug("A follower's memory grows with the number of tables", but=["control"], always=False)
-@pytest.mark.parametrize("tables", [1, 24], ids=["control", "24 tables"])
-def test_a_followers_memory_does_not_grow_with_the_number_of_tables(
-    start_cluster: StartCluster, follow: Follow, tables: int
-) -> None:
-    """A follower makes the first copy of 1.5 GiB of rows, in one table or in 24.
-    One round has 64 MiB, so 512 MiB must be ample either way."""
-    memory = ["--durability", "memory"]
-    source, destination = (start_cluster(1, replicas=1, init_arguments=memory) for _ in range(2))
-    with source.connect() as client:
-        for nth in range(tables):
-            fill(client.table(f"t{nth}", 256), 1536 / tables)
-    follower = follow(source, destination)
-    for nth in range(tables):
-        follower.wait_until_level(f"t{nth}")
-    peak = peak_mib(follower.process)
-    print(f"the follower took {peak} MiB")
-    assert peak <= 512
 
 
 @pytest.mark.open_bug("A train token can stop a shard's expiry", but=["control"])

@@ -1,10 +1,23 @@
 """`Table.changes`: a store that applies them ends with the table's rows."""
 
+import contextlib
+import time
+from pathlib import Path
+from typing import Any
+
 import numpy as np
 import pytest
 
 import embedps
 from cluster import PATIENCE_S, StartCluster, eventually
+from network import Network
+
+IDS = np.arange(3000)
+
+
+def count(table: embedps.Table, ids: Any = IDS) -> Any:
+    """Adds 1 to the rows of a table with the default optimizer."""
+    return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S)
 
 
 class Store:
@@ -121,3 +134,63 @@ def test_a_read_token_reads_changes_through_a_failover(
                 node.start()
                 cluster.wait_healthy()
             assert store.starts == 4
+
+
+def test_changes_keeps_its_timeout_while_one_node_of_three_is_silent(start_cluster: StartCluster) -> None:
+    """There are 512 shards, which all serve, and one node hangs.
+    With `timeout=1`, `changes` must return or raise after about two seconds at most."""
+    cluster = start_cluster(shards=512)
+    with cluster.connect() as client:
+        table = client.table("t", 4)
+        cursor = table.changes().cursor
+        cluster.nodes[0].pause()
+        table.pull(IDS, PATIENCE_S)
+        time.sleep(2)
+        began = time.monotonic()
+        with contextlib.suppress(embedps.ShardUnavailable):
+            table.changes(cursor, timeout=1)
+        assert time.monotonic() - began < 4
+
+
+def test_an_old_cursor_starts_over_while_one_node_of_three_is_silent(start_cluster: StartCluster) -> None:
+    """The replicas no longer know a cursor's changes, and one of them hangs. Every shard serves.
+    So `changes` must start over, at the latest when it is called again."""
+    cluster = start_cluster()
+    with cluster.connect() as client:
+        table = client.table("t", 4)
+        cursor = table.changes().cursor
+        count(table).result(PATIENCE_S)
+        for node in cluster.nodes:
+            node.kill()
+        cluster.start()
+        cluster.wait_healthy()
+        cluster.nodes[0].pause()
+        time.sleep(2)
+        assert len(table.changes(timeout=5).ids) == len(IDS)
+        for _ in range(3):
+            with contextlib.suppress(embedps.ShardUnavailable):
+                assert len(table.changes(cursor, timeout=5).ids) == len(IDS)
+                return
+        table.changes(cursor, timeout=5)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("call", ["changes", "snapshot"])
+def test_a_worker_that_cannot_reach_one_leader_reads_changes_and_takes_snapshots(
+    start_cluster: StartCluster, tmp_path: Path, call: str
+) -> None:
+    """The worker cannot reach one node of three, though the other nodes do. Pulls and pushes go round it.
+    So must `changes` and `snapshot`, since every shard serves."""
+    network = Network()
+    cluster = start_cluster(prepare=network.attach)
+    cluster.wait_settled()
+    hidden = next(it for it in map(cluster.leader, range(4)) if it is not cluster.catalog_leader())
+    with cluster.connect() as client:
+        table = client.table("t", 4)
+        network.hide([hidden])
+        count(table).result(PATIENCE_S)
+        assert (table.pull(IDS, PATIENCE_S) == 1).all()
+        if call == "changes":
+            assert len(table.changes(timeout=20).ids) == len(IDS)
+        else:
+            client.snapshot(tmp_path, timeout=20).result(PATIENCE_S)

@@ -380,7 +380,7 @@ def test_fewer_bits_and_the_least_roles(
         assert np.abs(server.table("t").pull(IDS) - rows).max() < 1 / 254 + 1 / 2048
         assert follower.metric("read_bytes_total") < rows.size * 4 / 2
         # Now that the copy is there, the first thing to be refused is the writer's name.
-        mistaken = follow(source, destination, "t", *tokens, f"{tmp_path}/False-read")
+        mistaken = follow(source, destination, "t", *tokens, f"{tmp_path}/False-read", *options[1:])
         assert "needs a train token" in mistaken.error()
         follower.wait_until_level()
 

@@ -3,6 +3,7 @@
 from planted.bug import Bug, Edit, PythonTest, RustTest
 
 FEED = "crates/admin/src/feed.rs"
+FOLLOWER = "crates/follow/src/follower.rs"
 COPY = "crates/follow/src/copy.rs"
 DIFFERS = "the copy differs"
 MODEL = RustTest("crates/table/tests/changes.rs", "a_reader_ends_with_the_rows_of_the_shard", DIFFERS)
@@ -15,6 +16,10 @@ def scripted(name: str, says: str) -> RustTest:
 
 def real(name: str, says: str) -> PythonTest:
     return PythonTest("tests/test_follow.py", name, says)
+
+
+def setback(name: str, says: str) -> PythonTest:
+    return PythonTest("tests/test_follow_setbacks.py", name, says)
 
 
 BUGS = [
@@ -51,7 +56,7 @@ BUGS = [
     Bug(
         "bookmark-before-rows",
         "A follower saves its bookmark before the rows up to it.",
-        [Edit(COPY, "pages.push((nth, began, checked, feed));", "shard.feed = feed; @")],
+        [Edit(COPY, "pages.push((nth, began, checked, feed, allowance));", "shard.feed = feed; @")],
         real(ORDER, DIFFERS),
     ),
     Bug(
@@ -69,7 +74,13 @@ BUGS = [
     Bug(
         "follower-takes-no-name",
         "A second follower does not fence the first.",
-        [Edit("crates/follow/src/writer.rs", "client.take_name(&self.name, PATIENCE).await?;", "")],
+        [
+            Edit(
+                "crates/follow/src/writer.rs",
+                "destination.under_name(&self.name, PATIENCE).await?",
+                "destination.clone()",
+            )
+        ],
         real("test_a_second_follower_fences_the_first", "to be fenced|has gone back"),
     ),
     Bug(
@@ -81,9 +92,27 @@ BUGS = [
     Bug(
         "copy-taken-for-original",
         "A follower with swapped addresses takes up a copy that appears after its start.",
-        [Edit(COPY, "ends.check_direction(client, &original).await?;", "None;")],
+        [Edit(FOLLOWER, "self.check_direction(client, &original).await?;", "None;")],
         real(
             "test_a_follower_with_swapped_addresses_never_writes_to_the_source", "trained rows were deleted"
         ),
+    ),
+    Bug(
+        "bookmark-outlives-recover",
+        "A follower goes on from its bookmark though `recover` has undone deletions that it made for room.",
+        [Edit(COPY, "history(feed) != history(shard.feed)", "@ && false")],
+        setback("test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source", DIFFERS),
+    ),
+    Bug(
+        "copy-rounds-unasked",
+        "A follower writes a float32 table into a float16 copy that it finds.",
+        [Edit(FOLLOWER, "[Storage::Float32, ", "@Storage::Float16, ")],
+        setback("test_a_follower_whose_only_copy_would_round_exits", "to refuse to round"),
+    ),
+    Bug(
+        "lag-of-an-unheard-copy",
+        "A follower vouches for a copy whose cluster it does not hear.",
+        [Edit("crates/follow/src/metrics.rs", "<= MAX_BLINDNESS", "@ || true")],
+        setback("test_the_lag_is_infinite_while_the_destination_is_not_heard", "the lag to be unknown"),
     ),
 ]

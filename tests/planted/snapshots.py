@@ -32,6 +32,12 @@ BUGS = [
         story("snapshots", "a_replica_that_was_being_built_at_a_cut_does_not_serve_it", "served wrongly"),
     ),
     Bug(
+        "cut-taken-twice",
+        "A late copy of the request for a cut takes another.",
+        [Edit(f"{GROUP}/cuts.rs", "self.cuts.position_of(*key)", "@.filter(|_| false)")],
+        story("snapshots", "a_late_copy_of_the_request_for_a_cut_leaves_it_as_it_is", "the cut is replaced"),
+    ),
+    Bug(
         "snapshot-returns-early",
         "`snapshot` returns before the shards are cut.",
         [Edit("python/embedps/_snapshots.py", "transfer.wait_for_cut()", "pass")],

@@ -20,7 +20,6 @@ BUGS = [
     ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
     ("Nodes never replace a connection among themselves that carries nothing", [12], ["stuck-nodes"]),
-    ("The lag does not count what the destination has lost", [37], ["follow-lag"]),
     (
         "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",
         [2, 5, 8, 25],

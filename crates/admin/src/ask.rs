@@ -1,12 +1,14 @@
 //! One request to one node, with a short timeout, over a connection that is kept for the next.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use embedps_net::{Callee, Connection, Credentials, Error, Purpose};
 use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// For what a node answers from memory.
 pub(crate) const QUICK: Duration = Duration::from_secs(2);
@@ -16,19 +18,55 @@ pub(crate) const SLOW: Duration = Duration::from_secs(5);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 /// For [`Links::ask_in_turn`]. Each takes a connection, of which a node allows a read token few.
 const MAX_TURNS_PER_NODE: usize = 8;
+/// How often a request looks whether any bytes have come.
+const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
 /// The node's answer, why it gave none, or why it was not heard.
-type Reply = Result<Result<Answer, Decline>, Error>;
+pub(crate) type Reply = Result<Result<Answer, Decline>, Error>;
 
 pub(crate) struct Links {
     credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
-    turns: Mutex<BTreeMap<Address, Arc<Semaphore>>>,
+    peers: Mutex<BTreeMap<Address, Arc<Peer>>>,
+}
+
+/// What the requests to one node share.
+struct Peer {
+    turns: Semaphore,
+    /// Of all its connections.
+    pulse: Pulse,
+    /// When a request was made that it has left unanswered, unless it has been heard since.
+    silent_since: Mutex<Option<Instant>>,
+}
+
+/// When a request last got on. That tells a slow link from a silent node.
+pub(crate) struct Pulse(Mutex<Instant>);
+
+impl Pulse {
+    pub(crate) fn new() -> Self {
+        Self(Mutex::new(Instant::now()))
+    }
+
+    pub(crate) fn last(&self) -> Instant {
+        *lock(&self.0)
+    }
+
+    fn beat(&self, at: Instant) {
+        let mut last = lock(&self.0);
+        *last = at.max(*last);
+    }
+
+    /// Returns once it has not got on for this long.
+    pub(crate) async fn stopped_for(&self, time: Duration) {
+        while self.last().elapsed() < time {
+            sleep_until(self.last() + time).await;
+        }
+    }
 }
 
 impl Links {
     pub(crate) fn new(credentials: Credentials) -> Self {
-        Self { credentials, idle: Mutex::default(), turns: Mutex::default() }
+        Self { credentials, idle: Mutex::default(), peers: Mutex::default() }
     }
 
     /// Asks the node of exactly this name.
@@ -37,28 +75,78 @@ impl Links {
         node: &Address,
         cluster: Option<ClusterId>,
         op: Op,
-        timeout: Duration,
+        limit: Duration,
     ) -> Reply {
-        self.call(node, Callee::Member(cluster), op, timeout).await
+        self.call(node, Callee::Member(cluster), op, limit).await
     }
 
-    /// As [`Links::ask`], for a caller that may have any number of requests at once. The wait counts towards the timeout.
-    pub(crate) async fn ask_in_turn(
+    /// As [`Links::ask`], but a follower passes it on to its leader.
+    pub(crate) async fn ask_through(
         &self,
         node: &Address,
         cluster: ClusterId,
         op: Op,
-        timeout: Duration,
+        limit: Duration,
     ) -> Reply {
-        let turns = {
-            let mut all = self.turns.lock().expect("nothing panics under this lock");
-            all.entry(node.clone()).or_insert_with(|| Semaphore::new(MAX_TURNS_PER_NODE).into()).clone()
+        let asking = self.send(node, Callee::Member(Some(cluster)), op, true, &|| ());
+        timeout(limit, asking).await.unwrap_or(Err(Error::TimedOut))
+    }
+
+    /// For a caller that may have any number of requests at once, with large answers. It times out only when `pulse` has
+    /// stopped for `silence`: no byte of the answer has come, or none from the node while it waits for its turn.
+    pub(crate) async fn ask_in_turn(
+        &self,
+        (node, cluster): (&Address, ClusterId),
+        (op, relay): (Op, bool),
+        pulse: &Pulse,
+        silence: Duration,
+    ) -> Reply {
+        let peer = self.peer(node);
+        let hear = || {
+            let now = Instant::now();
+            pulse.beat(now);
+            peer.pulse.beat(now);
+            *lock(&peer.silent_since) = None;
         };
         let asking = async {
-            let _turn = turns.acquire().await;
-            self.ask(node, Some(cluster), op, timeout).await
+            let mut waiting = pin!(peer.turns.acquire());
+            let _turn = loop {
+                let turn = timeout(LOOK_PERIOD, &mut waiting).await;
+                pulse.beat(peer.pulse.last());
+                if let Ok(turn) = turn {
+                    break turn;
+                }
+            };
+            self.send(node, Callee::Member(Some(cluster)), op, relay, &hear).await
         };
-        tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))
+        let reply = tokio::select! {
+            biased;
+            reply = asking => reply,
+            () = pulse.stopped_for(silence) => Err(Error::TimedOut),
+        };
+        if reply.is_err() && !relay {
+            self.note_silence(node, pulse);
+        }
+        reply
+    }
+
+    /// The node has kept this request waiting. That counts unless it has answered others meanwhile.
+    pub(crate) fn note_silence(&self, node: &Address, pulse: &Pulse) {
+        let (peer, since) = (self.peer(node), pulse.last());
+        if peer.pulse.last() <= since {
+            lock(&peer.silent_since).get_or_insert(since);
+        }
+    }
+
+    /// For how long the node has left the requests of [`Links::ask_in_turn`] unanswered, if it has.
+    pub(crate) fn silence_of(&self, node: &Address) -> Option<Duration> {
+        lock(&self.peer(node).silent_since).map(|since| since.elapsed())
+    }
+
+    fn peer(&self, node: &Address) -> Arc<Peer> {
+        let (turns, silent_since) = (Semaphore::new(MAX_TURNS_PER_NODE), Mutex::default());
+        let new = || Arc::new(Peer { turns, pulse: Pulse::new(), silent_since });
+        lock(&self.peers).entry(node.clone()).or_insert_with(new).clone()
     }
 
     /// Who is at each of these addresses, as far as that shows quickly.
@@ -66,23 +154,25 @@ impl Links {
         embedps_net::meet(seeds.to_vec(), Purpose::Client, &self.credentials, QUICK).await
     }
 
+    pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, limit: Duration) -> Reply {
+        timeout(limit, self.send(node, callee, op, false, &|| ())).await.unwrap_or(Err(Error::TimedOut))
+    }
+
     /// A connection serves one request at a time, and is dropped with a request that gets no response.
-    pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, timeout: Duration) -> Reply {
+    /// `hear` is called whenever some of the response has come.
+    async fn send(&self, node: &Address, callee: Callee, op: Op, relay: bool, hear: &impl Fn()) -> Reply {
         let cluster = if let Callee::Member(cluster) = callee { cluster } else { None };
-        let request = Request { cluster, relay: false, id: embedps_net::random(), op };
-        let asking = async {
-            // A kept connection may lead to a process that has since been restarted.
-            if let Some(connection) = self.take_idle(node)
-                && callee.check(node, &connection.identity).is_ok()
-                && let Ok(response) = self.exchange(node, connection, request.clone()).await
-            {
-                return Ok(response);
-            }
-            let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
-            self.exchange(node, connection, request).await
-        };
-        let response = tokio::time::timeout(timeout, asking).await.unwrap_or(Err(Error::TimedOut))?;
-        Ok(response.result)
+        let request = Request { cluster, relay, id: embedps_net::random(), op };
+        // A kept connection may lead to a process that has since been restarted.
+        if let Some(connection) = self.take_idle(node)
+            && callee.check(node, &connection.identity).is_ok()
+            && let Ok(response) = self.exchange(node, connection, request.clone(), hear).await
+        {
+            return Ok(response.result);
+        }
+        let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
+        hear();
+        Ok(self.exchange(node, connection, request, hear).await?.result)
     }
 
     async fn exchange(
@@ -90,13 +180,20 @@ impl Links {
         node: &Address,
         mut link: Connection,
         request: Request,
+        hear: &impl Fn(),
     ) -> Result<Response, Error> {
         let id = request.id;
         link.writer.write(request).await?;
         loop {
-            let response: Response = link.reader.read().await?;
+            let arrived_bytes = link.reader.arrived_bytes();
+            let read = timeout(LOOK_PERIOD, link.reader.read::<Response>()).await;
+            if link.reader.arrived_bytes() != arrived_bytes {
+                hear();
+            }
+            let Ok(response) = read else { continue };
+            let response = response?;
             if response.id == id {
-                let mut idle = self.idle.lock().expect("nothing panics under this lock");
+                let mut idle = lock(&self.idle);
                 if idle.len() == MAX_IDLE_CONNECTIONS {
                     idle.remove(0);
                 }
@@ -107,7 +204,7 @@ impl Links {
     }
 
     fn take_idle(&self, node: &Address) -> Option<Connection> {
-        let mut idle = self.idle.lock().expect("nothing panics under this lock");
+        let mut idle = lock(&self.idle);
         let at = idle.iter().rposition(|(address, _)| address == node)?;
         Some(idle.remove(at).1)
     }
@@ -121,4 +218,8 @@ pub(crate) fn excuse(node: &Address, reply: Reply) -> String {
         Ok(Err(decline)) => format!("{node}: {decline}"),
         Err(error) => format!("{node}: {error}"),
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }

@@ -1,7 +1,8 @@
 //! Asks one shard's voters in turn until one answers, through elections and moves.
 //!
 //! A voter that is late may be paused, or only slow. So the others are asked meanwhile, and its own request stays under way,
-//! though not beyond the caller's patience.
+//! though not beyond the caller's patience. It may also lead and be out of this caller's reach alone, so between two rounds a
+//! follower is asked to pass the request on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
-use crate::ask::{SLOW, excuse};
+use crate::ask::{QUICK, SLOW, excuse};
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
 
 /// Only a leader takes such a request up, so asking the others costs next to nothing.
@@ -75,6 +76,8 @@ impl<'a> Caller<'a> {
         let mut maps = FuturesUnordered::new();
         // Of each voter's last reply, and whether that said that it lacks the cut.
         let mut excuses = BTreeMap::<Address, (String, bool)>::new();
+        // Those whose last reply was that they do not lead. They are still asked directly too, since one may come to.
+        let (mut followers, mut relayed, mut relays) = (BTreeSet::new(), FuturesUnordered::new(), 0);
         let mut may_ask = true;
         loop {
             let voters = self.voters();
@@ -99,11 +102,26 @@ impl<'a> Caller<'a> {
                     let (admin, callee) = (self.admin, Callee::Member(Some(self.map.cluster)));
                     maps.push(async move { admin.map_of(&node, callee).await });
                 }
+                if step == voters.len()
+                    && may_ask
+                    && relayed.is_empty()
+                    && op.relayable_to().is_some()
+                    && voters.iter().any(|voter| !followers.contains(voter))
+                    && let Some(node) = followers.iter().cycle().nth(relays).cloned()
+                {
+                    let (cluster, op) = (self.map.cluster, op.clone());
+                    relayed.push(async move { (links.ask_through(&node, cluster, op, QUICK).await, node) });
+                    relays += 1;
+                }
                 let until = Instant::now() + if asked.is_some() { late_after } else { RETRY_PAUSE };
                 loop {
                     let (reply, node) = tokio::select! {
                         biased;
                         Some(replied) = requests.next() => replied,
+                        Some(replied) = relayed.next() => match replied {
+                            (Ok(Ok(_)), _) => replied,
+                            _ => continue,
+                        },
                         Some(map) = maps.next() => {
                             if let Ok(map) = map && map.version > self.map.version {
                                 self.map = map;
@@ -112,6 +130,11 @@ impl<'a> Caller<'a> {
                         }
                         () = sleep_until(until.min(end)) => break,
                     };
+                    if matches!(reply, Ok(Err(Decline::NotLeader))) {
+                        followers.insert(node.clone());
+                    } else {
+                        followers.remove(&node);
+                    }
                     let lacks_cut = matches!(reply, Ok(Err(Decline::NoCut(_))));
                     let why = match reply {
                         Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),

@@ -3,22 +3,32 @@
 //! Each answer comes with a claim for the state that it was read from, and the next request shows that claim. So no page
 //! is older by the shard's log than the one before, whoever gives it. The claim also tells when `recover` has cut the log
 //! short, and the feed then starts over.
+//!
+//! A voter is late only while no byte of its answer comes. The next is then asked beside it, and all feeds of the [`Admin`]
+//! ask it last until it is heard again.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{Address, Answer, ClaimFate, ClusterMap, Decline, Op, ShardId, SignedClaim};
 use embedps_table::{Bookmark, ChangePage, ChangeQuery, TableId, Wire};
-use futures_util::future::select_ok;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::ask::{QUICK, SLOW, excuse};
+use crate::ask::{Pulse, QUICK, SLOW, excuse};
 use crate::{Admin, Error, RETRY_PAUSE};
 
-/// For a voter's answer. It doubles with each that runs out, since the link may be slow rather than the voter.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(750);
+const LATE_AFTER: Duration = Duration::from_millis(750);
+/// For a voter that was late for others, and has not been heard since.
+const LATE_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// For a barrier that a follower passes on, to a leader that may be gone. It doubles with each try.
+const FIRST_RELAY_TIMEOUT: Duration = Duration::from_millis(250);
 /// When some voters do not reach back to the bookmark, how long the others are waited for before starting over.
 const SEARCH_TIME: Duration = Duration::from_secs(3);
 /// A replica keeps changes only once it has been asked. So with one read in so many the others are asked too.
@@ -31,7 +41,7 @@ pub struct Feed {
     pub seen: Option<SignedClaim>,
     /// Without one, it starts over.
     pub bookmark: Option<Bookmark>,
-    /// Picks the voter to ask, and grows when one fails.
+    /// Picks the voter to ask first, which is the one that has answered last.
     turn: u8,
     reads: u8,
 }
@@ -65,7 +75,7 @@ impl Feed {
         Self { seen, bookmark, ..Self::default() }
     }
 
-    /// The next page. It fails after `patience` without one. `map` gives the newest that the caller knows.
+    /// The next page. It fails after `patience` unless one is on its way. `map` gives the newest that the caller knows.
     pub async fn read(
         mut self,
         admin: &Arc<Admin>,
@@ -73,61 +83,152 @@ impl Feed {
         request: &FeedRequest,
         patience: Duration,
     ) -> Result<FeedPage, Error> {
-        let (shard, began, mut timeout) = (request.shard, Instant::now(), FIRST_TIMEOUT);
-        let mut first_miss = None;
-        loop {
-            let map = map();
-            let voters = map.placement(shard).into_iter().flat_map(|placement| &placement.members.voters);
-            let voters: Vec<_> = voters.map(|voter| voter.node.clone()).collect();
-            let (mut excuses, mut misses, mut barrier) = (Vec::new(), 0, None);
-            if request.is_exact {
-                barrier = barrier_of(admin, &map, shard, &voters).await.map_err(|why| excuses.push(why)).ok();
-            }
-            for _ in voters.iter().filter(|_| barrier.is_some() == request.is_exact) {
-                let node = &voters[(shard.0 as usize + usize::from(self.turn)) % voters.len()];
-                let (claims, query) = (self.seen.into_iter().chain(barrier).collect(), self.query(request));
-                let op = Op::Changes { shard, claims, query: query.into() };
-                match admin.links.ask_in_turn(node, map.cluster, op, timeout).await {
-                    Ok(Ok(Answer::Changes { claim, page: Some(page) })) => {
-                        let begins = self.bookmark.is_none();
-                        if begins || self.reads.is_multiple_of(READS_PER_REMINDER) {
-                            remind(admin, &map, request, voters.iter().filter(|other| *other != node));
+        let (shard, links, began) = (request.shard, &admin.links, Instant::now());
+        // It doubles whenever it runs out, since the link may be slow rather than the voter.
+        let mut silence = QUICK;
+        let mut barrier = None;
+        // Whatever changes the question makes the answers that are under way useless.
+        'question: loop {
+            let (mut requests, mut awaited) = (FuturesUnordered::new(), BTreeMap::new());
+            let (mut excuses, mut missed, mut first_miss) = (BTreeMap::new(), BTreeSet::new(), None);
+            let mut may_ask = true;
+            loop {
+                let map = map();
+                let voters = map.placement(shard).into_iter().flat_map(|placement| &placement.members.voters);
+                let voters: Vec<_> = voters.map(|voter| voter.node.clone()).collect();
+                if request.is_exact && barrier.is_none() {
+                    let patience = patience.saturating_sub(began.elapsed()).min(QUICK);
+                    let found = barrier_of(admin, &map, shard, &voters, patience).await;
+                    barrier = found.map_err(|whys| excuses = whys).ok();
+                }
+                let order = if barrier.is_some() == request.is_exact {
+                    self.order(admin, shard, &voters)
+                } else {
+                    Vec::new()
+                };
+                // The step after the last voter's is the pause between two rounds.
+                for step in order.into_iter().map(Some).chain([None]) {
+                    let (pulse, mut late_after) = (Arc::new(Pulse::new()), RETRY_PAUSE);
+                    if let Some(node) = step {
+                        if !may_ask || awaited.contains_key(node) || missed.contains(node) {
+                            continue;
                         }
-                        (self.seen, self.bookmark) = (Some(claim), Some(page.next));
-                        self.reads = self.reads.wrapping_add(1);
-                        return Ok(FeedPage { page: *page, begins, feed: self });
+                        late_after = links.silence_of(node).map_or(LATE_AFTER, |_| LATE_AGAIN_AFTER);
+                        awaited.insert(node.clone(), pulse.clone());
+                        let (claims, query) =
+                            (self.seen.into_iter().chain(barrier).collect(), self.query(request));
+                        let op = Op::Changes { shard, claims, query: query.into() };
+                        let (node, cluster, pulse) = (node.clone(), map.cluster, pulse.clone());
+                        requests.push(async move {
+                            (links.ask_in_turn((&node, cluster), (op, false), &pulse, silence).await, node)
+                        });
+                    } else if let Some(first_miss) = first_miss {
+                        let search_time = SEARCH_TIME.min(patience / 2);
+                        let is_no_hope =
+                            |node| missed.contains(node) || links.silence_of(node) >= Some(search_time);
+                        let is_arriving =
+                            awaited.values().any(|it: &Arc<Pulse>| it.last().elapsed() < LATE_AGAIN_AFTER);
+                        if (voters.iter().all(is_no_hope) || Instant::now() >= first_miss + search_time)
+                            && !is_arriving
+                            && self.bookmark.take().is_some()
+                        {
+                            continue 'question;
+                        }
                     }
-                    Ok(Ok(Answer::Changes { page: None, .. })) => misses += 1,
-                    Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
-                    Ok(Err(Decline::Outdated(old, fate))) if self.seen.is_some_and(|it| it.claim == old) => {
-                        match fate {
-                            ClaimFate::Renewed(claim) => self.seen = Some(claim),
-                            ClaimFate::Lost | ClaimFate::Unknown => (self.seen, self.bookmark) = (None, None),
+                    loop {
+                        let (reply, node) = tokio::select! {
+                            biased;
+                            Some(replied) = requests.next() => replied,
+                            () = pulse.stopped_for(late_after) => {
+                                step.iter().for_each(|node| links.note_silence(node, &pulse));
+                                break;
+                            }
+                        };
+                        awaited.remove(&node);
+                        match reply {
+                            Ok(Ok(Answer::Changes { claim, page: Some(page) })) => {
+                                let begins = self.bookmark.is_none();
+                                if begins || self.reads.is_multiple_of(READS_PER_REMINDER) {
+                                    remind(
+                                        admin,
+                                        &map,
+                                        request,
+                                        voters.iter().filter(|other| **other != node),
+                                    );
+                                }
+                                (self.seen, self.bookmark) = (Some(claim), Some(page.next));
+                                self.reads = self.reads.wrapping_add(1);
+                                self.turn_to(&node, shard, &voters);
+                                return Ok(FeedPage { page: *page, begins, feed: self });
+                            }
+                            Ok(Ok(Answer::Changes { page: None, .. })) if self.bookmark.is_some() => {
+                                first_miss.get_or_insert_with(Instant::now);
+                                self.turn_to(&node, shard, &voters);
+                                missed.insert(node.clone());
+                            }
+                            Ok(Ok(Answer::Refused(refusal))) => return Err(refusal.into()),
+                            Ok(Err(Decline::Outdated(old, fate)))
+                                if self.seen.is_some_and(|it| it.claim == old) =>
+                            {
+                                match fate {
+                                    ClaimFate::Renewed(claim) => self.seen = Some(claim),
+                                    ClaimFate::Lost | ClaimFate::Unknown => {
+                                        (self.seen, self.bookmark) = (None, None)
+                                    }
+                                }
+                                continue 'question;
+                            }
+                            Ok(Err(Decline::LacksPush)) if self.seen.is_some() => {
+                                (self.seen, self.bookmark) = (None, None);
+                                continue 'question;
+                            }
+                            other @ Ok(Err(Decline::Outdated(..) | Decline::LacksPush))
+                                if barrier.is_some() =>
+                            {
+                                if began.elapsed() >= patience {
+                                    return Err(unserved(shard, [excuse(&node, other)]));
+                                }
+                                barrier = None;
+                                sleep(RETRY_PAUSE).await;
+                                continue 'question;
+                            }
+                            other => {
+                                if matches!(other, Err(embedps_net::Error::TimedOut)) {
+                                    silence = silence.saturating_mul(2).min(patience.max(QUICK));
+                                }
+                                excuses.insert(node.clone(), excuse(&node, other));
+                            }
                         }
-                    }
-                    Ok(Err(Decline::LacksPush)) => (self.seen, self.bookmark) = (None, None),
-                    other => {
-                        if matches!(other, Err(embedps_net::Error::TimedOut)) {
-                            timeout = timeout.saturating_mul(2).min(patience.max(FIRST_TIMEOUT));
+                        if step == Some(&node) {
+                            break;
                         }
-                        excuses.push(excuse(node, other));
                     }
                 }
-                self.turn = self.turn.wrapping_add(1);
+                may_ask = began.elapsed() < patience;
+                let is_silent = |(node, pulse): (_, &Arc<Pulse>)| {
+                    links.silence_of(node).is_some() && pulse.last().elapsed() >= LATE_AGAIN_AFTER
+                };
+                if !may_ask && missed.is_empty() && awaited.iter().all(is_silent) {
+                    let whys =
+                        awaited.keys().map(|it| (it.clone(), excuse(it, Err(embedps_net::Error::TimedOut))));
+                    excuses.extend(whys);
+                    return Err(unserved(shard, excuses.into_values()));
+                }
             }
-            let is_missed = misses > 0
-                && (misses == voters.len()
-                    || first_miss.get_or_insert_with(Instant::now).elapsed()
-                        >= SEARCH_TIME.min(patience / 2));
-            if is_missed && self.bookmark.take().is_some() {
-                continue;
-            }
-            if began.elapsed() >= patience {
-                let why = format!("shard {shard} does not serve ({})", excuses.join("; "));
-                return Err(Error::TimedOut { what: "changes", why });
-            }
-            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// In which to ask the voters.
+    fn order<'a>(&self, admin: &Admin, shard: ShardId, voters: &'a [Address]) -> Vec<&'a Address> {
+        let first = (shard.0 as usize + usize::from(self.turn)) % voters.len().max(1);
+        let mut order: Vec<_> = voters[first..].iter().chain(&voters[..first]).collect();
+        order.sort_by_cached_key(|node| admin.links.silence_of(node).is_some());
+        order
+    }
+
+    fn turn_to(&mut self, node: &Address, shard: ShardId, voters: &[Address]) {
+        let in_turn = voters.iter().cycle().skip(shard.0 as usize % voters.len().max(1)).take(voters.len());
+        self.turn = in_turn.take_while(|voter| *voter != node).count() as u8;
     }
 
     fn query(&self, request: &FeedRequest) -> ChangeQuery {
@@ -136,22 +237,68 @@ impl Feed {
     }
 }
 
-/// All are asked at once, so that one that is silent costs no time.
+fn unserved(shard: ShardId, excuses: impl IntoIterator<Item = String>) -> Error {
+    let why = format!("shard {shard} does not serve ({})", Vec::from_iter(excuses).join("; "));
+    Error::TimedOut { what: "changes", why }
+}
+
+/// All are asked at once, so that one that is silent costs no time. If one is, those that do not lead are then asked to
+/// pass it on, since the leader may be out of this caller's reach alone.
 async fn barrier_of(
     admin: &Admin,
     map: &ClusterMap,
     shard: ShardId,
     voters: &[Address],
-) -> Result<SignedClaim, String> {
-    if voters.is_empty() {
-        return Err("it has no voter".into());
-    }
-    let ask =
-        async |node| match admin.links.ask_in_turn(node, map.cluster, Op::Barrier { shard }, QUICK).await {
-            Ok(Ok(Answer::Saved { claim, .. })) => Ok(claim),
-            other => Err(excuse(node, other)),
+    patience: Duration,
+) -> Result<SignedClaim, BTreeMap<Address, String>> {
+    let (began, links) = (Instant::now(), &admin.links);
+    let ask = async |node: &Address, relay: bool, silence| {
+        let (op, pulse) = (Op::Barrier { shard }, Pulse::new());
+        let mut asking = pin!(links.ask_in_turn((node, map.cluster), (op, relay), &pulse, silence));
+        let reply = tokio::select! {
+            biased;
+            reply = &mut asking => reply,
+            () = pulse.stopped_for(LATE_AFTER), if !relay => {
+                links.note_silence(node, &pulse);
+                asking.await
+            }
         };
-    select_ok(voters.iter().map(|node| Box::pin(ask(node)))).await.map(|(claim, _)| claim)
+        match reply {
+            Ok(Ok(Answer::Saved { claim, .. })) => Ok(claim),
+            other => Err((matches!(other, Ok(Err(Decline::NotLeader))), excuse(node, other))),
+        }
+    };
+    let unanswered = AtomicUsize::new(voters.len());
+    let insist = async |node: &Address| {
+        let (mut result, mut silence) = (ask(node, false, QUICK).await, FIRST_RELAY_TIMEOUT);
+        unanswered.fetch_sub(1, Ordering::Relaxed);
+        while let Err((true, _)) = result {
+            if voters.iter().any(|voter| links.silence_of(voter).is_some()) {
+                sleep(RETRY_PAUSE).await;
+                result = ask(node, true, silence).await.or(result);
+                silence = QUICK.min(2 * silence);
+                if began.elapsed() >= patience {
+                    break;
+                }
+            } else if unanswered.load(Ordering::Relaxed) > 0 {
+                sleep(RETRY_PAUSE).await;
+            } else {
+                break;
+            }
+        }
+        result.map_err(|(_, why)| (node.clone(), why))
+    };
+    let (mut asks, mut excuses) = (FuturesUnordered::new(), BTreeMap::new());
+    for node in voters {
+        asks.push(insist(node));
+    }
+    while let Some(result) = asks.next().await {
+        match result {
+            Ok(claim) => return Ok(claim),
+            Err((node, why)) => drop(excuses.insert(node, why)),
+        }
+    }
+    Err(excuses)
 }
 
 /// Has these voters keep the table's changes, by asking for the smallest page there is.
@@ -165,6 +312,9 @@ fn remind<'a>(
         let query = ChangeQuery { table, after: None, wire, max_bytes: 0, to_check: Bytes::new() };
         let op = Op::Changes { shard, claims: Arc::default(), query: query.into() };
         let (admin, node, cluster) = (admin.clone(), node.clone(), map.cluster);
-        tokio::spawn(async move { drop(admin.links.ask_in_turn(&node, cluster, op, SLOW).await) });
+        tokio::spawn(async move {
+            let pulse = Pulse::new();
+            drop(timeout(SLOW, admin.links.ask_in_turn((&node, cluster), (op, false), &pulse, SLOW)).await)
+        });
     }
 }

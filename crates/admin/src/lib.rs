@@ -30,8 +30,8 @@ mod verify;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_net::Credentials;
-use embedps_protocol::{Address, NodeReport, Refusal, ShardId};
+use embedps_net::{Credentials, TwoClusters};
+use embedps_protocol::{Address, ClusterId, NodeReport, Refusal, ShardId};
 
 pub use embedps_protocol::Source;
 pub use feed::{Feed, FeedPage, FeedRequest};
@@ -71,6 +71,11 @@ impl Admin {
     pub fn new(addresses: Vec<Address>, credentials: Credentials) -> Self {
         Self { seeds: addresses, links: ask::Links::new(credentials) }
     }
+
+    /// Fails if one of the addresses now leads to another cluster than this one.
+    pub async fn check_cluster(&self, cluster: ClusterId) -> Result<(), TwoClusters> {
+        TwoClusters::check(cluster, &self.links.meet(&self.seeds).await)
+    }
 }
 
 /// Why an operation was not carried out, or not to its end.
@@ -91,7 +96,7 @@ pub enum Error {
     )]
     AlreadyInitialized(Address),
     #[error("{0}")]
-    TwoClusters(#[from] embedps_net::TwoClusters),
+    TwoClusters(#[from] TwoClusters),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("{0}")]

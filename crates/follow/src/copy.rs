@@ -3,7 +3,8 @@
 //! No row is put over a newer one, because of three rules.
 //!
 //! - A shard's pages follow each other in the order of its log ([`Feed`]), and each is saved before the next is asked for.
-//! - The claim of a page is saved before its rows are sent. So whoever takes over reads nothing older than they are.
+//! - The claim of a page is saved before its rows are sent. So whoever takes over reads nothing older than they are, and
+//!   learns if a `recover` has lost them. It also begins at a barrier, for the sake of [`crate::room`].
 //! - Whoever takes over has fenced this process on every shard before it reads those claims.
 //!
 //! No change is missed, because a bookmark is saved only after the rows up to it.
@@ -14,24 +15,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_admin::{Feed, FeedPage, FeedRequest};
 use embedps_client::{Client, Edit, Keys};
-use embedps_protocol::{ClusterMap, MAX_STALENESS, Refusal, ShardId};
+use embedps_protocol::{ClusterMap, Refusal, ShardId};
 use embedps_table::{Changes, Table, mix};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::budget::{Allowance, Place};
 use crate::follower::Ends;
-use crate::leftovers::Search;
-use crate::metrics::Meter;
+use crate::leftovers::{LISTING_PERIOD, Search};
+use crate::metrics::{Basis, Meter};
 use crate::record::{self, Record};
-use crate::writer::histories;
-use crate::{Error, PATIENCE, page_bytes};
+use crate::writer::{histories, save};
+use crate::{Error, PATIENCE, ROUND_BYTES};
 
 /// A record is saved this often even if nothing changes, which is how an idle follower learns that it is fenced.
 const HEARTBEAT: Duration = Duration::from_secs(1);
-/// How often it looks whether more of the copy's IDs have been listed.
-const LISTING_PERIOD: Duration = Duration::from_millis(10);
-/// In one push, so that any node takes it.
-const MAX_EDIT_BYTES: usize = 4 << 20;
+/// A shard's pages begin with at most this, so that a slow link shows results soon.
+const FIRST_PAGE_BYTES: u32 = 1 << 20;
+/// They double with each full one that is saved within this.
+const QUICK_PAGE_TIME: Duration = Duration::from_secs(4);
 
 pub(crate) struct Copy<'a> {
     ends: &'a Arc<Ends>,
@@ -41,12 +43,14 @@ pub(crate) struct Copy<'a> {
     original: Table,
     table: Table,
     records: Table,
+    basis: Basis,
     /// What all shards' records have in common.
     blank: Record,
     shards: Vec<Shard>,
     reads: JoinSet<Read>,
     search: Option<Search>,
     saved_at: Instant,
+    place: Place,
 }
 
 /// One of the source's.
@@ -57,6 +61,9 @@ struct Shard {
     leftovers: Leftovers,
     is_reading: bool,
     has_more: bool,
+    /// Whether it has sent a page since the copy was resumed.
+    has_begun: bool,
+    page_bytes: u32,
     /// The copy has all that the shard had at this time.
     level_at: Option<Instant>,
 }
@@ -72,6 +79,7 @@ struct Read {
     shard: usize,
     began: Instant,
     checked: Bytes,
+    allowance: Allowance,
     result: Result<FeedPage, embedps_admin::Error>,
 }
 
@@ -83,14 +91,8 @@ impl<'a> Copy<'a> {
         meter: &'a Meter,
         name: &str,
     ) -> Result<Self, Error> {
-        // Pushes of an attempt that has failed must not land after anything that this one reads.
-        client.flush(PATIENCE).await?;
-        let original = ends.source.open_table(name, PATIENCE).await?;
-        // A record that was acknowledged to another client may take this long to show, at either end.
-        sleep(MAX_STALENESS).await;
-        // This is what allows it to overwrite and delete rows at the destination.
-        let origin = ends.check_direction(client, &original).await?;
-        let table = ends.find_copy(client, &original).await?;
+        let (original, origin, table) = ends.open(client, name).await?;
+        meter.set_unfit(false);
         let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
         let source = ends.source.map();
@@ -109,14 +111,15 @@ impl<'a> Copy<'a> {
         // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
         let first = Record { origin, ..found[0].filter(|it| it.source == blank.source).unwrap_or(blank) };
         if found[0] != Some(first) {
-            client.edit(&records, &ids[..1], Edit::Weights(&first.encode()), PATIENCE).await?;
-            client.flush(PATIENCE).await?;
+            save(client, &records, &ids[..1], Edit::Weights(&first.encode()), meter).await?;
         }
         let table = match table {
             Some(table) => table,
             None => ends.create_copy(client, &original).await?,
         };
-        let blank = Record { fingerprint: fingerprint(ends, &original, &table, &client.map()), ..blank };
+        let destination = client.map();
+        let basis = Basis::new(table.id, &destination);
+        let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };
         let usable = record::usable(&found, blank);
         let shard = |record: &Record| Shard {
             feed: Feed::at(record.seen, record.bookmark),
@@ -124,11 +127,27 @@ impl<'a> Copy<'a> {
             leftovers: if record.has_leftovers { Leftovers::Possible } else { Leftovers::None },
             is_reading: false,
             has_more: true,
-            level_at: meter.level_at(),
+            has_begun: false,
+            page_bytes: FIRST_PAGE_BYTES,
+            level_at: meter.level_at(basis),
         };
         let (shards, blank) = (usable.iter().map(shard).collect(), Record { origin, ..usable[0] });
-        let (reads, search, saved_at) = (JoinSet::new(), None, Instant::now());
-        Ok(Self { ends, client, meter, original, table, records, blank, shards, reads, search, saved_at })
+        let (reads, search, saved_at, place) = (JoinSet::new(), None, Instant::now(), Place::default());
+        Ok(Self {
+            ends,
+            client,
+            meter,
+            original,
+            table,
+            records,
+            basis,
+            blank,
+            shards,
+            reads,
+            search,
+            saved_at,
+            place,
+        })
     }
 
     /// Returns once a restore or a `recover` calls for starting over.
@@ -143,7 +162,8 @@ impl<'a> Copy<'a> {
             self.seek_leftovers()?;
             let reads = self.read(is_due).await;
             self.write(reads).await?;
-            self.meter.set_level_at(self.shards.iter().map(|shard| shard.level_at).min().flatten());
+            self.meter
+                .set_level_at(self.shards.iter().map(|shard| shard.level_at).min().flatten(), self.basis);
             if !self.has_more() {
                 let pause = if self.search.is_some() { LISTING_PERIOD } else { HEARTBEAT };
                 sleep_until(due.min(Instant::now() + pause)).await;
@@ -158,12 +178,7 @@ impl<'a> Copy<'a> {
 
     fn is_current(&self) -> bool {
         let (source, destination) = (self.ends.source.map(), self.client.map());
-        let is_gone = |map: &ClusterMap, table: &Table| {
-            map.tables.version >= table.id.0 && map.tables.get(table.id).is_none()
-        };
-        !is_gone(&source, &self.original)
-            && !is_gone(&destination, &self.table)
-            && fingerprint(self.ends, &self.original, &self.table, &destination) == self.blank.fingerprint
+        !source.tables.has_dropped(self.original.id) && self.basis.holds_in(&destination)
     }
 
     /// One search at a time, for all shards that have started over before it.
@@ -176,27 +191,47 @@ impl<'a> Copy<'a> {
             |shard: &Shard| shard.leftovers == Leftovers::Possible && shard.feed.bookmark.is_some();
         if self.search.is_none() && self.shards.iter().any(is_ready) {
             self.shards.iter_mut().filter(|it| is_ready(it)).for_each(|it| it.leftovers = Leftovers::Sought);
-            let copy = (self.ends.destination_admin.clone(), self.client.map(), self.table.id);
             let wanted = self.shards.iter().map(|shard| shard.leftovers == Leftovers::Sought);
-            self.search = Some(Search::begin(copy, self.ends.source.map(), wanted));
+            self.search = Some(Search::begin(self.ends.clone(), self.client.map(), self.table.id, wanted));
         }
         self.search.as_mut().map_or(Ok(()), Search::advance)
     }
 
+    /// Large if some shard has more to send than a small page takes, and the table's turn comes soon.
+    async fn allowance(&mut self) -> Allowance {
+        let (budget, shards) = (&self.ends.budget, self.shards.len() as u32);
+        let small = budget.small(shards);
+        let wants_more =
+            |it: &Shard| it.has_begun && it.has_more && !it.is_reading && it.page_bytes > small.page_bytes;
+        if !self.shards.iter().any(wants_more) {
+            self.place = Place::default();
+            return small;
+        }
+        // Pages that have come late may hold the very turn that it waits for.
+        let patience =
+            if self.reads.is_empty() { self.ends.options.interval.min(HEARTBEAT) } else { Duration::ZERO };
+        budget.large(&mut self.place, shards, patience).await.unwrap_or(small)
+    }
+
     /// A shard that is late holds up one round. What it sends is left for a later one.
     async fn read(&mut self, is_due: bool) -> Vec<Read> {
-        let (began, max_bytes, mut awaited) = (Instant::now(), page_bytes(self.shards.len() as u32), 0);
+        let (allowance, dim) = (self.allowance().await, self.original.spec.dim);
+        let (began, mut awaited) = (Instant::now(), 0);
         for (nth, shard) in self.shards.iter_mut().enumerate().filter(|(_, shard)| !shard.is_reading) {
             let to_check = self.search.as_ref().map(|search| search.to_check(nth)).unwrap_or_default();
             if !is_due && !shard.has_more && to_check.is_empty() {
                 continue;
             }
             let (ends, feed, table) = (self.ends.clone(), shard.feed, self.original.id);
+            // The allowance is for the rows once they are unpacked.
+            let max_bytes =
+                shard.page_bytes.min(allowance.page_bytes) / dim.div_ceil(ends.options.wire.words(dim));
+            let (is_exact, allowance) = (!shard.has_begun, allowance.clone());
             self.reads.spawn(async move {
                 let (shard, wire) = (ShardId(nth as u32), ends.options.wire);
-                let request = FeedRequest { shard, table, wire, max_bytes, to_check, is_exact: false };
+                let request = FeedRequest { shard, table, wire, max_bytes, to_check, is_exact };
                 let result = feed.read(&ends.source_admin, || ends.source.map(), &request, PATIENCE).await;
-                Read { shard: nth, began, checked: request.to_check, result }
+                Read { shard: nth, began, checked: request.to_check, allowance, result }
             });
             shard.is_reading = true;
             awaited += 1;
@@ -216,7 +251,7 @@ impl<'a> Copy<'a> {
 
     async fn write(&mut self, reads: Vec<Read>) -> Result<(), Error> {
         let (mut changes, mut pages) = (Changes::default(), Vec::new());
-        for Read { shard: nth, began, checked, result } in reads {
+        for Read { shard: nth, began, checked, allowance, result } in reads {
             let shard = &mut self.shards[nth];
             (shard.is_reading, shard.has_more) = (false, false);
             let FeedPage { page, begins, feed } = match result {
@@ -228,22 +263,32 @@ impl<'a> Copy<'a> {
                     continue;
                 }
             };
+            // A `recover` may have lost deletions that were made for room, and of which no saved claim tells.
+            let history = |feed: Feed| feed.seen.map(|it| it.claim.history);
+            if !begins && history(feed) != history(shard.feed) {
+                (shard.feed, shard.has_more) = (Feed::at(feed.seen, None), true);
+                continue;
+            }
             changes.extend(&page, self.original.spec.dim, self.ends.options.wire)?;
             self.meter.count_page(page.batch.len(), begins);
-            (shard.feed.seen, shard.has_more) = (feed.seen, page.more);
+            (shard.feed.seen, shard.has_more, shard.has_begun) = (feed.seen, page.more, true);
             if begins {
                 (shard.feed.bookmark, shard.leftovers) = (None, Leftovers::Possible);
             }
-            pages.push((nth, began, checked, feed));
+            pages.push((nth, began, checked, feed, allowance));
         }
         let has_changes = changes != Changes::default();
         if has_changes || self.saved_at.elapsed() >= HEARTBEAT {
             self.save_records().await?;
             self.save_rows(&changes).await?;
         }
-        for (nth, began, checked, feed) in pages {
+        for (nth, began, checked, feed, allowance) in pages {
             let shard = &mut self.shards[nth];
             shard.feed = feed;
+            if shard.has_more && shard.page_bytes <= allowance.page_bytes && began.elapsed() < QUICK_PAGE_TIME
+            {
+                shard.page_bytes = ROUND_BYTES.min(2 * shard.page_bytes);
+            }
             self.search.iter_mut().for_each(|search| search.handle_checked(nth, &checked));
             if !shard.has_more && shard.leftovers == Leftovers::None {
                 shard.level_at = Some(began);
@@ -268,21 +313,13 @@ impl<'a> Copy<'a> {
             }
         }
         self.saved_at = Instant::now();
-        self.client.edit(&self.records, &ids, Edit::Weights(&rows), PATIENCE).await?;
-        Ok(self.client.flush(PATIENCE).await?)
+        save(self.client, &self.records, &ids, Edit::Weights(&rows), self.meter).await
     }
 
-    async fn save_rows(&self, Changes { ids, weights, deleted }: &Changes) -> Result<(), Error> {
+    async fn save_rows(&mut self, Changes { ids, weights, deleted }: &Changes) -> Result<(), Error> {
         // First, since they make room.
-        for ids in deleted.chunks(MAX_EDIT_BYTES / size_of::<u64>()) {
-            self.client.edit(&self.table, ids, Edit::Delete, PATIENCE).await?;
-        }
-        let dim = self.table.spec.dim as usize;
-        let rows = MAX_EDIT_BYTES / (size_of::<u64>() + dim * size_of::<f32>());
-        for (ids, weights) in ids.chunks(rows).zip(weights.chunks(rows * dim)) {
-            self.client.edit(&self.table, ids, Edit::Weights(weights), PATIENCE).await?;
-        }
-        self.client.flush(PATIENCE).await?;
+        save(self.client, &self.table, deleted, Edit::Delete, self.meter).await?;
+        save(self.client, &self.table, ids, Edit::Weights(weights), self.meter).await?;
         self.meter.count_rows(ids.len(), deleted.len());
         Ok(())
     }

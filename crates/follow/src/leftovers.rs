@@ -5,6 +5,7 @@
 //! in their right place among the shard's other changes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_admin::Admin;
@@ -15,8 +16,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{self, error::TryRecvError};
 use tokio::task::JoinSet;
 
+use crate::follower::Ends;
 use crate::{Error, PATIENCE};
 
+/// How often to look whether more of the copy's IDs have been listed.
+pub(crate) const LISTING_PERIOD: Duration = Duration::from_millis(10);
 /// In one request, and about as many wait for each shard.
 const MAX_CHECKED_IDS: usize = 16 << 10;
 const PARALLEL_SCANS: usize = 4;
@@ -38,17 +42,22 @@ pub(crate) struct Search {
 impl Search {
     /// It covers the rows that are in the copy by now, of those source shards for which `wanted` is true.
     pub(crate) fn begin(
-        (admin, map, table): (Arc<Admin>, Arc<ClusterMap>, TableId),
-        source: Arc<ClusterMap>,
+        ends: Arc<Ends>,
+        map: Arc<ClusterMap>,
+        table: TableId,
         wanted: impl Iterator<Item = bool>,
     ) -> Self {
         let ((sender, pages), mut listing) = (mpsc::channel(MAX_LISTED_PAGES), JoinSet::new());
+        let source = ends.source.map();
         listing.spawn(async move {
+            let _turn = ends.budget.searches.acquire().await;
             let shards = stream::iter(0..map.settings.shards).map(Ok);
-            let list = |shard| list(&admin, map.clone(), ShardId(shard), table, &sender);
+            let list = |shard| list(&ends.destination_admin, map.clone(), ShardId(shard), table, &sender);
             if let Err(error) = shards.try_for_each_concurrent(PARALLEL_SCANS, list).await {
                 let _ = sender.send(Err(error)).await;
             }
+            // The pages that wait take memory too, so the turn lasts until they are taken.
+            let _ = sender.reserve_many(MAX_LISTED_PAGES).await;
         });
         let queues = wanted.map(|is_wanted| is_wanted.then(Vec::new)).collect();
         Self { source, queues, pages, is_listed: false, _listing: listing }

@@ -3,17 +3,20 @@
 //! The source knows nothing of its readers, and waits for none. It keeps the IDs of recent changes, and sends the rows that they
 //! have now. A reader that has missed some starts over, which is always right and only costs time.
 
+mod budget;
 mod copy;
 mod follower;
 mod leftovers;
 mod metrics;
 mod reader;
 mod record;
+mod room;
 mod writer;
 
 use std::time::Duration;
 
-use embedps_client::{Client, Config};
+use embedps_client::{Client, Config, Outcome};
+use embedps_protocol::Refusal;
 
 pub use self::follower::{Options, follow};
 pub use self::metrics::Metrics;
@@ -43,6 +46,12 @@ pub enum Error {
     Swapped(String),
     #[error("{0}")]
     Unfit(String),
+    #[error("table {table:?} at --to {flaw}; drop it there, and it is made anew")]
+    UnfitCopy { table: String, flaw: &'static str },
+    #[error(
+        "{0} now leads to another cluster than at this follower's start; if that was made anew, start the follower again"
+    )]
+    OtherCluster(&'static str),
     #[error(transparent)]
     Client(embedps_client::Error),
     #[error(transparent)]
@@ -54,6 +63,15 @@ pub enum Error {
 impl From<embedps_client::Error> for Error {
     fn from(error: embedps_client::Error) -> Self {
         if error.is_fenced() { Self::Fenced } else { Self::Client(error) }
+    }
+}
+
+impl Error {
+    /// Whether the destination has refused a push for lack of memory.
+    fn is_lack_of_room(&self) -> bool {
+        let Self::Client(embedps_client::Error::Push(reports)) = self else { return false };
+        let mut outcomes = reports.iter().flat_map(|report| &report.shards);
+        outcomes.any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::OutOfMemory))
     }
 }
 

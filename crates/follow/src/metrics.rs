@@ -6,18 +6,47 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use embedps_protocol::ClusterMap;
+use embedps_table::TableId;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
+use crate::writer::histories;
+
 /// Between two complaints about one table.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);
+/// A destination that has not been heard for so long may have lost anything.
+const MAX_BLINDNESS: Duration = Duration::from_secs(5);
 
 /// Of all tables. Clones share them.
 #[derive(Clone, Default)]
-pub struct Metrics(Arc<Mutex<BTreeMap<String, Arc<Meter>>>>);
+pub struct Metrics {
+    meters: Arc<Mutex<BTreeMap<String, Arc<Meter>>>>,
+    destination: Arc<Mutex<Option<Sight>>>,
+}
+
+/// The destination's map, and when its catalog last vouched for it.
+type Sight = (Arc<ClusterMap>, Instant);
+
+/// What holds a copy's rows. A `restore`, a drop or a `recover` at the destination ends it, and may take rows of any age.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Basis {
+    table: TableId,
+    histories: u64,
+}
+
+impl Basis {
+    pub(crate) fn new(table: TableId, destination: &ClusterMap) -> Self {
+        Self { table, histories: histories(destination) }
+    }
+
+    pub(crate) fn holds_in(&self, destination: &ClusterMap) -> bool {
+        !destination.tables.has_dropped(self.table) && self.histories == histories(destination)
+    }
+}
 
 /// Of one table.
 pub(crate) struct Meter {
@@ -28,7 +57,9 @@ pub(crate) struct Meter {
 #[derive(Clone, Copy, Default)]
 struct Readings {
     /// The copy has all that the source had then. Of what an earlier process has left, the age is not known.
-    level_at: Option<Instant>,
+    level: Option<(Instant, Basis)>,
+    /// Whether the last attempt found a copy that only its operator can mend.
+    is_unfit: bool,
     complained_at: Option<Instant>,
     rows: u64,
     deleted_rows: u64,
@@ -39,22 +70,33 @@ struct Readings {
 impl Metrics {
     pub(crate) fn meter(&self, table: &str) -> Arc<Meter> {
         let meter = Arc::new(Meter { table: table.into(), readings: Mutex::default() });
-        lock(&self.0).insert(table.into(), meter.clone());
+        lock(&self.meters).insert(table.into(), meter.clone());
         meter
     }
 
     pub(crate) fn forget(&self, table: &str) {
-        lock(&self.0).remove(table);
+        lock(&self.meters).remove(table);
+    }
+
+    /// The tables' tasks may be waiting for either cluster, so their lag is judged by this.
+    pub(crate) fn see_destination(&self, map: Arc<ClusterMap>, asked_at: Instant) {
+        *lock(&self.destination) = Some((map, asked_at));
+    }
+
+    pub(crate) fn are_all_unfit(&self) -> bool {
+        lock(&self.meters).values().all(|meter| lock(&meter.readings).is_unfit)
     }
 
     /// The lag is worked out now, so it grows even if the follower is stuck.
     #[rustfmt::skip]
     pub fn text(&self) -> String {
         let label = |table: &str| [("table", table.replace('\\', "\\\\").replace('"', "\\\""))];
-        let tables: Vec<_> = lock(&self.0).values().map(|it| (label(&it.table), *lock(&it.readings))).collect();
+        let tables: Vec<_> = lock(&self.meters).values().map(|it| (label(&it.table), *lock(&it.readings))).collect();
         let (mut registry, lag) = (Registry::with_prefix("embedps_follow"), Family::<_, Gauge<f64, AtomicU64>>::default());
+        let sight = lock(&self.destination).clone();
         for (label, readings) in &tables {
-            lag.get_or_create(label).set(readings.level_at.map_or(f64::INFINITY, |at| at.elapsed().as_secs_f64()));
+            let known = sight.as_ref().and_then(|sight| readings.lag(sight));
+            lag.get_or_create(label).set(known.map_or(f64::INFINITY, |lag| lag.as_secs_f64()));
         }
         registry.register("lag_seconds", "Since the last moment of which the copy has every change", lag);
         let mut count = |name, help, value: fn(&Readings) -> u64| {
@@ -72,13 +114,25 @@ impl Metrics {
     }
 }
 
+impl Readings {
+    fn lag(&self, (destination, seen_at): &Sight) -> Option<Duration> {
+        let (at, _) = self.level.filter(|(_, basis)| basis.holds_in(destination))?;
+        // A round that ends level has saved a record just before, and would have noticed a loss.
+        (at.max(*seen_at).elapsed() <= MAX_BLINDNESS).then(|| at.elapsed())
+    }
+}
+
 impl Meter {
-    pub(crate) fn level_at(&self) -> Option<Instant> {
-        lock(&self.readings).level_at
+    pub(crate) fn level_at(&self, basis: Basis) -> Option<Instant> {
+        lock(&self.readings).level.filter(|(_, then)| *then == basis).map(|(at, _)| at)
     }
 
-    pub(crate) fn set_level_at(&self, time: Option<Instant>) {
-        lock(&self.readings).level_at = time;
+    pub(crate) fn set_level_at(&self, time: Option<Instant>, basis: Basis) {
+        lock(&self.readings).level = time.map(|at| (at, basis));
+    }
+
+    pub(crate) fn set_unfit(&self, is_unfit: bool) {
+        lock(&self.readings).is_unfit = is_unfit;
     }
 
     pub(crate) fn count_page(&self, bytes: usize, begins: bool) {

@@ -72,9 +72,11 @@ impl Reader {
     ) -> Result<Batch, Error> {
         let (cursor, began) = (cursor.map(Cursor::decode).transpose()?, Instant::now());
         let left = || timeout.saturating_sub(began.elapsed());
+        let limit =
+            || timeout.saturating_add(LAST_WORD_TIME).max(MIN_PATIENCE).saturating_sub(began.elapsed());
         loop {
             let table = self.client.open_table(name, left()).await?;
-            match self.read_table(&table, cursor.as_ref(), wire, left()).await {
+            match self.read_table(&table, cursor.as_ref(), wire, left, limit).await {
                 // A restore may have put another table in its place.
                 Err(Error::Unavailable(_) | Error::TableDropped(_)) if !left().is_zero() => {}
                 result => return result,
@@ -82,12 +84,14 @@ impl Reader {
         }
     }
 
+    /// Nodes are tried again while some time is `left`, and awaited up to the `limit`. Both are the whole call's.
     async fn read_table(
         &self,
         table: &Table,
         cursor: Option<&Cursor>,
         wire: Wire,
-        timeout: Duration,
+        left: impl Fn() -> Duration,
+        limit: impl Fn() -> Duration,
     ) -> Result<Batch, Error> {
         let (map, began) = (self.client.map(), Instant::now());
         let shards = map.settings.shards;
@@ -103,11 +107,10 @@ impl Reader {
             }
             let (max_bytes, to_check) = (page_bytes(shards), Default::default());
             let request = FeedRequest { shard, table: table.id, wire, max_bytes, to_check, is_exact: true };
-            let patience = timeout.min(ATTEMPT).saturating_sub(began.elapsed());
+            let patience = left().min(ATTEMPT.saturating_sub(began.elapsed()));
             // A page that is under way may outlast the attempt, since the link may be slow, but not the call.
-            let limit = timeout.saturating_add(LAST_WORD_TIME).saturating_sub(began.elapsed());
             let reading = feed.read(&self.admin, || self.client.map(), &request, patience);
-            let result = tokio::time::timeout(limit.max(MIN_PATIENCE), reading).await.unwrap_or_else(|_| {
+            let result = tokio::time::timeout(limit(), reading).await.unwrap_or_else(|_| {
                 let why = format!("shard {shard} does not serve (some of its nodes do not respond)");
                 Err(embedps_admin::Error::TimedOut { what: "changes", why })
             });
@@ -135,7 +138,7 @@ impl Reader {
                 Err(embedps_admin::Error::Refused(refusal)) => return Err(Error::Refused(refusal)),
                 Err(error) => {
                     outages.push(Outage { shard, reason: error.to_string() });
-                    is_given_up.store(began.elapsed() >= timeout, Ordering::Relaxed);
+                    is_given_up.store(left().is_zero(), Ordering::Relaxed);
                 }
             }
         }

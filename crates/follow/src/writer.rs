@@ -5,14 +5,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_admin::Admin;
-use embedps_client::Client;
+use embedps_client::{Client, Edit};
 use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::mix;
+use embedps_table::{Table, mix};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::follower::Ends;
+use crate::metrics::Meter;
 use crate::record::name_hash;
 use crate::{Error, PATIENCE, connect};
 
@@ -20,19 +20,22 @@ use crate::{Error, PATIENCE, connect};
 const MAX_TABLE_BYTES: usize = 200;
 const PARALLEL_SHARDS: usize = 8;
 const MAP_PAUSE: Duration = Duration::from_millis(100);
+/// In one push, so that any node takes it.
+const MAX_EDIT_BYTES: usize = 4 << 20;
 
 pub(crate) struct Writer {
     name: String,
+    is_of_table: bool,
     ends: Arc<Ends>,
     /// With the [`histories`] from before it took the name.
     held: Option<(Client, u64)>,
 }
 
 impl Writer {
-    /// Of one table, or else of the right to take up new ones.
+    /// Of one table, or else of the right to take up the source's new ones.
     pub(crate) fn new(table: Option<&str>, ends: &Arc<Ends>) -> Self {
         let name = match table {
-            None => "follow".into(),
+            None => format!("follow@{}", ends.source.map().cluster),
             Some(table) if table.len() <= MAX_TABLE_BYTES => format!("follow/{table}"),
             Some(table) => {
                 format!(
@@ -42,7 +45,7 @@ impl Writer {
                 )
             }
         };
-        Self { name, ends: ends.clone(), held: None }
+        Self { name, is_of_table: table.is_some(), ends: ends.clone(), held: None }
     }
 
     /// Does the work as this writer. Whoever was it before is fenced on every shard by then.
@@ -50,21 +53,13 @@ impl Writer {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let ends = self.ends.clone();
-        let (to, admin) = (&ends.options.to, &ends.destination_admin);
+        let before = present_histories(&self.ends).await?;
         let client = match &self.held {
-            Some((client, _)) => client.clone(),
-            None => connect("--to", to).await?,
+            Some((client, taken_in)) if *taken_in == before => client.clone(),
+            _ => self.held.insert((self.take().await?, before)).0.clone(),
         };
-        let before = present_histories(&client, admin).await?;
-        let client = match self.held.as_ref().map(|(_, taken_in)| *taken_in == before) {
-            Some(true) => client,
-            // A client takes a name only once.
-            Some(false) => self.take(connect("--to", to).await?, before).await?,
-            None => self.take(client, before).await?,
-        };
-        let result = work(client.clone()).await;
-        if matches!(result, Err(Error::Fenced)) && present_histories(&client, admin).await? != before {
+        let result = work(client).await;
+        if matches!(result, Err(Error::Fenced)) && present_histories(&self.ends).await? != before {
             return Err(Error::Unfit("a shard at --to has been recovered".into()));
         }
         result
@@ -74,11 +69,56 @@ impl Writer {
         self.held.is_some()
     }
 
-    async fn take(&mut self, client: Client, histories: u64) -> Result<Client, Error> {
+    /// The tables' writers share one client. The other pushes nothing, and needs its own to ask whether it is fenced.
+    async fn take(&self) -> Result<Client, Error> {
+        if self.is_of_table {
+            return Ok(self.ends.destination.under_name(&self.name, PATIENCE).await?);
+        }
+        let client = connect("--to", &self.ends.options.to).await?;
+        if client.map().cluster != self.ends.destination.map().cluster {
+            return Err(Error::OtherCluster("--to"));
+        }
         client.take_name(&self.name, PATIENCE).await?;
-        self.held = Some((client.clone(), histories));
         Ok(client)
     }
+}
+
+/// Makes the edit, and waits for every shard's last word however long that takes: sending it again would be no quicker.
+/// It is no `flush`, which would report the failures of other tables too.
+pub(crate) async fn save(
+    client: &Client,
+    table: &Table,
+    ids: &[u64],
+    edit: Edit<'_>,
+    meter: &Meter,
+) -> Result<(), Error> {
+    let dim = if matches!(edit, Edit::Delete) { 0 } else { table.spec.dim as usize };
+    let rows = MAX_EDIT_BYTES / (size_of::<u64>() + dim * size_of::<f32>());
+    let (mut acks, mut result) = (Vec::new(), Ok(()));
+    'sending: for (nth, ids) in ids.chunks(rows).enumerate() {
+        let edit = match edit {
+            Edit::Weights(all) => Edit::Weights(&all[nth * rows * dim..][..ids.len() * dim]),
+            other => other,
+        };
+        loop {
+            match client.edit(table, ids, edit, PATIENCE).await {
+                Ok(ack) => break acks.push(ack),
+                Err(error @ embedps_client::Error::Unavailable(_)) => meter.complain(error),
+                Err(error) => {
+                    result = Err(error);
+                    break 'sending;
+                }
+            }
+        }
+    }
+    let mut failures = Vec::new();
+    for ack in &acks {
+        while timeout(PATIENCE, ack.wait()).await.is_err() {
+            meter.complain(embedps_client::Error::Unavailable(client.unanswered()));
+        }
+        failures.extend(ack.report().filter(|report| !report.is_saved()).cloned());
+    }
+    Ok(if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures)) }?)
 }
 
 /// It changes with each `recover` of a shard.
@@ -87,8 +127,9 @@ pub(crate) fn histories(map: &ClusterMap) -> u64 {
 }
 
 /// A shard that has been recovered serves before the map says so, while `recover` still runs. So this waits until every shard agrees with the map.
-async fn present_histories(client: &Client, admin: &Admin) -> Result<u64, Error> {
-    let began = Instant::now();
+async fn present_histories(ends: &Ends) -> Result<u64, Error> {
+    let _turn = ends.budget.starts.acquire().await;
+    let (client, admin, began) = (&ends.destination, &ends.destination_admin, Instant::now());
     loop {
         let map = client.map();
         let scans = (0..map.settings.shards).map(|it| admin.scan(map.clone(), ShardId(it), PATIENCE));

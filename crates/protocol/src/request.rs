@@ -128,6 +128,9 @@ impl Op {
             Self::Push { shard, .. }
             | Self::Offer { shard, .. }
             | Self::Writers { shard, .. }
+            | Self::Barrier { shard }
+            | Self::Cut { shard, .. }
+            | Self::AwaitTables { shard, .. }
             | Self::OpenSession { shard, .. }
             | Self::CloseSession { shard, .. } => Some(*shard),
             Self::LatestMap { .. } | Self::DropTable { .. } | Self::SetRate { .. } => Some(ShardId::CATALOG),

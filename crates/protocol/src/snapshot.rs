@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum CutStep {
-    /// Has every replica keep these tables as they are at this entry, whose index names the *cut*. It takes the place
-    /// of an earlier cut with this key, whose answer was lost.
+    /// Has every replica keep these tables as they are at this entry, whose index names the *cut*. A replica that
+    /// has a cut with this key keeps that and answers with it, since a copy of the request may come after the answer.
     Take { key: u64, tables: Vec<TableId> },
     /// The rows before `to` have been read, and the others are still wanted. [`Cursor::END`] ends the cut, and so does a
     /// [lease](crate::Settings::lease) without this step.

@@ -203,6 +203,11 @@ impl Core {
         fenced.map_or(Ok(()), |writer| Err(Error::Fenced(writer.name.clone())))
     }
 
+    /// The key with which [`WriterCall::TakeAside`] has taken the name. It is given once.
+    pub(crate) fn fetch_key(&mut self, name: &str) -> Option<u64> {
+        self.writers.keys_aside.remove(name)
+    }
+
     /// Forgets a call. A push cannot be taken back.
     pub(crate) fn cancel(&mut self, call: CallId) {
         self.pulls.cancel(&mut self.cx, call);

@@ -36,7 +36,7 @@ impl Pushes {
     ) -> Result<Vec<Outage>, Error> {
         let writer = match &self.writer {
             None if plan.number.is_some() => return Err(Error::no_writer()),
-            None => None,
+            None => plan.writer.clone(),
             Some(writer) => Some(Arc::new(writer.tag(&plan.tables, plan.number)?)),
         };
         let (mut admitted, mut skipped, mut full) = (Vec::new(), Vec::new(), Vec::new());

@@ -27,6 +27,8 @@ pub enum WriterCall {
     List,
     /// Forgets a writer's positions, and fences its process.
     Forget(Arc<str>),
+    /// As `Take`, but only for the pushes that bring its key. The client's others stay as they are.
+    TakeAside(Arc<str>),
 }
 
 /// By writer and table, the least position of all shards: each has every batch below it. One that is not listed is 0.
@@ -38,6 +40,8 @@ pub(super) struct WriterCalls {
     calls: BTreeMap<CallId, Call>,
     /// The requests that lack an answer, by serial number. Each round has new ones, so no answer is taken for another's.
     requests: BTreeMap<u64, (CallId, Asking, WriterOp)>,
+    /// Of the names that [`WriterCall::TakeAside`] has taken, until they are fetched.
+    pub keys_aside: BTreeMap<Arc<str>, u64>,
 }
 
 struct Call {
@@ -115,7 +119,7 @@ impl WriterCalls {
         deadline: Time,
     ) -> Result<(), Error> {
         let name = match &what {
-            WriterCall::Take(name) | WriterCall::Forget(name) => {
+            WriterCall::Take(name) | WriterCall::TakeAside(name) | WriterCall::Forget(name) => {
                 embedps_protocol::check_writer_name(name).map_err(Error::Invalid)?;
                 name.clone()
             }
@@ -198,8 +202,8 @@ impl WriterCalls {
         let (round, name) = (std::mem::take(&mut call.round), call.name.clone());
         let is_held_by = |holder: Option<u64>| round.holders == [holder.map(fingerprint)].into();
         match &call.what {
-            WriterCall::Take(_) | WriterCall::Forget(_) if !call.is_changing => {
-                let holder = matches!(call.what, WriterCall::Take(_)).then(|| cx.draw_key());
+            WriterCall::Take(_) | WriterCall::TakeAside(_) | WriterCall::Forget(_) if !call.is_changing => {
+                let holder = (!matches!(call.what, WriterCall::Forget(_))).then(|| cx.draw_key());
                 (call.is_changing, call.holder) = (true, holder);
                 for (shard, seen) in round.seen {
                     let name = name.clone();
@@ -211,7 +215,9 @@ impl WriterCalls {
                 }
                 return;
             }
-            WriterCall::Take(_) | WriterCall::Forget(_) if !is_held_by(call.holder) => {
+            WriterCall::Take(_) | WriterCall::TakeAside(_) | WriterCall::Forget(_)
+                if !is_held_by(call.holder) =>
+            {
                 (call.is_changing, call.starts_at) = (false, Some(cx.backoff(call.failures)));
                 call.failures += 1;
                 return cx.wake(Task::Writers(id));
@@ -230,6 +236,7 @@ impl WriterCalls {
                 }
                 tables.iter().for_each(|table| writer.resume(*table, round.known(&name, *table)));
             }
+            WriterCall::TakeAside(_) => self.keys_aside.extend(call.holder.map(|key| (name, key))),
             WriterCall::List | WriterCall::Forget(_) => {}
         }
         self.end(cx, id, Ok(round.least()));

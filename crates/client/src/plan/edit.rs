@@ -67,6 +67,12 @@ impl PushPlan {
                 .iter()
                 .for_each(|(at, _)| batch.extend_from_slice(cast_slice(&values[at * width..][..width])));
         }
-        Ok(Self { tables: vec![table.clone()], parts: parts(batches).collect(), largest: 0.0, number: None })
+        Ok(Self {
+            tables: vec![table.clone()],
+            parts: parts(batches).collect(),
+            largest: 0.0,
+            number: None,
+            writer: None,
+        })
     }
 }

@@ -4,9 +4,11 @@
 //! gradients of an ID are added in the order given, so the sum does not depend on the number of threads. It is
 //! rounded for the wire only once it is whole.
 
+use std::sync::Arc;
+
 use bytemuck::cast_slice;
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, ShardId};
+use embedps_protocol::{ClusterMap, ShardId, WriterTag};
 use embedps_table::cpu::{prefetch_unaligned, vectorized};
 use embedps_table::{Table, batch};
 
@@ -32,6 +34,8 @@ pub struct PushPlan {
     /// The magnitude of its largest gradient.
     pub(crate) largest: f32,
     pub(crate) number: Option<u64>,
+    /// Whose push it is, if the client has no name of its own.
+    pub(crate) writer: Option<Arc<WriterTag>>,
 }
 
 impl PushPlan {
@@ -76,6 +80,7 @@ impl PushPlan {
             parts: parts(batches).collect(),
             largest: largest.into_iter().fold(0.0, f32::max),
             number: None,
+            writer: None,
         })
     }
 

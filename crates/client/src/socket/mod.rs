@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
-use embedps_protocol::{Address, Batch, ClusterMap, Decline, Refusal, ShardId};
+use embedps_protocol::{Address, Batch, ClusterMap, Decline, Refusal, ShardId, WriterTag};
 use embedps_table::{Table, TableSpec};
 use tokio::time::Instant;
 
@@ -59,6 +59,8 @@ impl Config {
 pub struct Client {
     owner: Arc<Owner>,
     callers: Arc<[Caller]>,
+    /// See [`Client::under_name`].
+    writer: Option<Arc<WriterTag>>,
 }
 
 /// The driver's tasks keep the driver alive, so it takes another count to know when to stop them.
@@ -89,7 +91,7 @@ impl Client {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
         let owner = Arc::new(Owner(Driver::start(config, credentials)));
-        let (client, started) = (Self { owner, callers: Arc::default() }, Instant::now());
+        let (client, started) = (Self { owner, callers: Arc::default(), writer: None }, Instant::now());
         let check = |state: &mut State, _, is_late: bool| {
             if state.core.map().is_some() {
                 return Some(Ok(()));
@@ -240,7 +242,7 @@ impl Client {
 
     /// The same client, for some of those that share it. See [`Client::flush`].
     pub fn on_behalf_of(&self, callers: impl IntoIterator<Item = Caller>) -> Self {
-        Self { owner: self.owner.clone(), callers: callers.into_iter().collect() }
+        Self { callers: callers.into_iter().collect(), ..self.clone() }
     }
 
     /// For a push that was promised to somebody, and then could not be made. It counts as refused by the shards of its
@@ -290,6 +292,7 @@ impl Client {
         skip_when_late: Skip,
         timeout: Duration,
     ) -> Result<(Ack, Vec<Outage>), Error> {
+        let plan = PushPlan { writer: self.writer.clone(), ..plan };
         let admit = |state: &mut State, now, is_late| match state.core.push(
             now,
             &plan,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::Batch;
+use embedps_protocol::{Batch, WriterTag};
 use embedps_table::Table;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -17,6 +17,15 @@ impl Client {
     /// Call it once, before any push.
     pub async fn take_name(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         self.ask_shards(WriterCall::Take(name.into()), timeout).await.map(drop)
+    }
+
+    /// The same client, whose pushes are those of the writer of that name, without numbers. So many writers can share
+    /// one set of connections. It fences as [`Client::take_name`] does, and is for clients that never call that.
+    pub async fn under_name(&self, name: &str, timeout: Duration) -> Result<Self, Error> {
+        self.ask_shards(WriterCall::TakeAside(name.into()), timeout).await?;
+        let holder = self.driver().lock().core.fetch_key(name).ok_or_else(|| Error::Fenced(name.into()))?;
+        let tag = WriterTag { name: name.into(), holder, batch: None };
+        Ok(Self { writer: Some(tag.into()), ..self.clone() })
     }
 
     /// As [`Client::push_many`] and [`Client::edit`], with the number of a batch if there is one.

@@ -1,23 +1,30 @@
 //! Has the rows follow the [cuts](crate::read::Cuts) that snapshots take.
 
-use embedps_protocol::{Answer, CutStep, Decline};
+use embedps_protocol::{Answer, CutStep, Decline, Position};
 use embedps_table::Cursor;
 
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::asker::Asker;
 use crate::context::Context;
+use crate::push::Outcome;
 
 impl Replica {
-    pub(super) fn apply_cut(&mut self, cx: &mut Context, index: u64, step: &CutStep) {
+    pub(super) fn apply_cut(&mut self, cx: &mut Context, position: Position, step: &CutStep) -> Outcome {
+        if let CutStep::Take { key, .. } = step
+            && let Some(earlier) = self.cuts.position_of(*key)
+        {
+            let claim = cx.sign(self.shard, self.claim_at(earlier));
+            return Outcome::Other(Answer::Saved { claim, credit_bytes: 0 });
+        }
         match *step {
             // Before that, some rows may be ahead of this entry, or missing.
             CutStep::Take { key, ref tables } if matches!(self.stage, Stage::Joined { .. }) => {
                 let writers = self.state.writers.after("").collect();
-                if let Some(ended) = self.cuts.take(cx.now, key, index, writers) {
+                if let Some(ended) = self.cuts.take(cx.now, key, position, writers) {
                     self.thaw(cx, ended, Cursor::END);
                 }
-                cx.rows(self.shard, RowJob::Freeze { index, tables: tables.clone() });
+                cx.rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone() });
                 self.row_work.note_changed_rows();
             }
             CutStep::Take { .. } => {}
@@ -27,6 +34,7 @@ impl Replica {
                 }
             }
         }
+        Outcome::Saved
     }
 
     pub(crate) fn read_cut_writers(

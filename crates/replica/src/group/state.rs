@@ -141,10 +141,7 @@ impl Replica {
                 self.take_digest(cx, *from);
                 return Outcome::Saved;
             }
-            Command::Cut(step) => {
-                self.apply_cut(cx, index, step);
-                return Outcome::Saved;
-            }
+            Command::Cut(step) => return self.apply_cut(cx, entry.position, step),
             Command::Catalog(changes) => {
                 return Outcome::Other(self.apply_catalog(cx, entry.position, changes));
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embedps_protocol::{CutFate, Time, WriterPage, WriterState};
+use embedps_protocol::{CutFate, Position, Time, WriterPage, WriterState};
 use embedps_table::Cursor;
 
 /// Each adds to the work of a push. Beyond them, the oldest gives way.
@@ -20,7 +20,7 @@ pub(crate) struct Cuts(Vec<Cut>);
 
 struct Cut {
     key: u64,
-    index: u64,
+    position: Position,
     /// The rows before this have been let go.
     from: Cursor,
     heard: Time,
@@ -32,13 +32,23 @@ struct Cut {
 }
 
 impl Cuts {
-    pub(crate) fn take(&mut self, now: Time, key: u64, index: u64, writers: Vec<WriterState>) -> Option<u64> {
-        let replaced = self.0.iter().position(|cut| cut.key == key);
-        let ended = replaced.or((self.0.len() >= MAX_CUTS).then_some(0)).map(|at| self.0.remove(at).index);
+    /// Of the entry at which the cut with this key was taken.
+    pub(crate) fn position_of(&self, key: u64) -> Option<Position> {
+        self.0.iter().find(|cut| cut.key == key).map(|cut| cut.position)
+    }
+
+    pub(crate) fn take(
+        &mut self,
+        now: Time,
+        key: u64,
+        position: Position,
+        writers: Vec<WriterState>,
+    ) -> Option<u64> {
+        let ended = (self.0.len() >= MAX_CUTS).then(|| self.0.remove(0).position.index);
         let writer_bytes = writers.iter().map(bytes_of).sum::<usize>() as u64;
         self.0.push(Cut {
             key,
-            index,
+            position,
             from: Cursor::START,
             heard: now,
             writers,
@@ -53,27 +63,27 @@ impl Cuts {
     pub(crate) fn advance(&mut self, now: Time, key: u64, to: Cursor) -> Option<u64> {
         let cut = self.0.iter_mut().find(|cut| cut.key == key)?;
         (cut.from, cut.heard) = (cut.from.max(to), now);
-        let index = cut.index;
+        let index = cut.position.index;
         self.0.retain(|cut| cut.from < Cursor::END);
         Some(index)
     }
 
     pub(crate) fn end_silent(&mut self, now: Time, lease: Duration) -> Vec<u64> {
-        self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.index).collect()
+        self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.position.index).collect()
     }
 
     /// It is remembered, so that its reader learns why.
     pub(crate) fn end_for_room(&mut self, index: u64) {
         self.0
             .iter_mut()
-            .filter(|cut| cut.index == index)
+            .filter(|cut| cut.position.index == index)
             .for_each(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new()));
     }
 
     pub(crate) fn handle_measured(&mut self, sizes: &[(u64, u64)]) {
         for cut in &mut self.0 {
             cut.row_bytes =
-                sizes.iter().find(|(index, _)| *index == cut.index).map_or(0, |(_, bytes)| *bytes);
+                sizes.iter().find(|(index, _)| *index == cut.position.index).map_or(0, |(_, bytes)| *bytes);
         }
     }
 
@@ -82,11 +92,15 @@ impl Cuts {
         self.0
             .iter()
             .filter(|cut| !cut.is_out_of_room)
-            .map(|cut| (cut.row_bytes + cut.writer_bytes, cut.index))
+            .map(|cut| (cut.row_bytes + cut.writer_bytes, cut.position.index))
     }
 
     pub(crate) fn writers(&self, key: u64, index: u64, skip: usize) -> Result<WriterPage, CutFate> {
-        let cut = self.0.iter().find(|cut| (cut.key, cut.index) == (key, index)).ok_or(CutFate::Unknown)?;
+        let cut = self
+            .0
+            .iter()
+            .find(|cut| (cut.key, cut.position.index) == (key, index))
+            .ok_or(CutFate::Unknown)?;
         self.check(index, cut.from)?;
         let (mut rest, mut writers, mut bytes) = (cut.writers.iter().skip(skip), Vec::new(), 0);
         while bytes < PAGE_BYTES
@@ -100,7 +114,7 @@ impl Cuts {
 
     /// Whether the cut at this index can be read from there on.
     pub(crate) fn check(&self, index: u64, from: Cursor) -> Result<(), CutFate> {
-        match self.0.iter().find(|cut| cut.index == index && cut.from <= from) {
+        match self.0.iter().find(|cut| cut.position.index == index && cut.from <= from) {
             Some(cut) if cut.is_out_of_room => Err(CutFate::OutOfRoom),
             Some(_) => Ok(()),
             None => Err(CutFate::Unknown),

@@ -93,6 +93,27 @@ fn a_cut_is_the_same_on_every_replica_that_serves_it() {
 }
 
 #[test]
+fn a_late_copy_of_the_request_for_a_cut_leaves_it_as_it_is() {
+    tell(
+        |_| {},
+        |world| {
+            let table = world.map().unwrap().tables.tables[0].id;
+            let take = Op::Cut { shard: SHARD, step: CutStep::Take { key: 7, tables: vec![table] } };
+            let Answer::Saved { claim, .. } = insist(world, SHARD, &take) else { panic!("no claim") };
+            let nodes = cast(world);
+            let rows = read(world, nodes[0], table, claim).expect("the leader has taken the cut");
+            world.tell_as(nodes[1], true, take.clone());
+            world.run_for(Duration::from_secs(1));
+            let again = insist(world, SHARD, &take);
+            assert!(matches!(again, Answer::Saved { claim: it, .. } if it == claim), "the cut is replaced");
+            for node in nodes {
+                assert!(read(world, node, table, claim).as_ref() == Some(&rows), "the cut is replaced");
+            }
+        },
+    );
+}
+
+#[test]
 fn a_replica_that_was_being_built_at_a_cut_does_not_serve_it() {
     tell(
         |plan| plan.limits.copy_bytes_per_s = 8000,

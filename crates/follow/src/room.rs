@@ -1,0 +1,56 @@
+//! Gets a copy out of a full destination, by deleting the rows that its source no longer has.
+//!
+//! A full node takes deletions and nothing else, not even a record. So no bookmark moves, and these deletions have no saved
+//! claim. They are newer than all before them and older than all after, because every feed of a follower begins at a barrier.
+//! And if a `recover` at the source undoes them, the shard has a new history, at which a follower always starts over.
+
+use std::sync::Arc;
+
+use embedps_admin::{Feed, FeedRequest};
+use embedps_client::{Client, Edit};
+use embedps_protocol::ShardId;
+use embedps_table::Changes;
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::follower::Ends;
+use crate::leftovers::{LISTING_PERIOD, Search};
+use crate::metrics::Meter;
+use crate::writer::save;
+use crate::{Error, PATIENCE};
+
+/// One pass over the copy. `client` must be the table's writer.
+pub(crate) async fn make_room(
+    ends: &Arc<Ends>,
+    client: &Client,
+    meter: &Meter,
+    name: &str,
+) -> Result<(), Error> {
+    let (original, _, Some(copy)) = ends.open(client, name).await? else { return Ok(()) };
+    let (source, wire) = (ends.source.map(), ends.options.wire);
+    let mut feeds = vec![Feed::default(); source.shards.len()];
+    let mut search = Search::begin(ends.clone(), client.map(), copy.id, feeds.iter().map(|_| true));
+    while !search.is_done() {
+        search.advance()?;
+        let asks = feeds.iter().enumerate().map(|(nth, feed)| (nth, *feed, search.to_check(nth)));
+        let asks: Vec<_> = asks.filter(|(.., to_check)| !to_check.is_empty()).collect();
+        let reads = try_join_all(asks.into_iter().map(|(nth, feed, to_check)| async move {
+            let (shard, is_exact) = (ShardId(nth as u32), feed.seen.is_none());
+            let request = FeedRequest { shard, table: original.id, wire, max_bytes: 0, to_check, is_exact };
+            let page = feed.read(&ends.source_admin, || ends.source.map(), &request, PATIENCE).await?;
+            Ok::<_, Error>((nth, request.to_check, page))
+        }));
+        let (reads, mut changes) = (reads.await?, Changes::default());
+        for (nth, checked, read) in &reads {
+            changes.extend(&read.page, original.spec.dim, wire)?;
+            search.handle_checked(*nth, checked);
+            feeds[*nth] = read.feed;
+        }
+        save(client, &copy, &changes.deleted, Edit::Delete, meter).await?;
+        meter.count_rows(0, changes.deleted.len());
+        if reads.is_empty() {
+            sleep(LISTING_PERIOD).await;
+        }
+    }
+    Ok(())
+}

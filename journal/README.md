@@ -299,3 +299,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
 - [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
 - [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)
+- [495: Nodes kept a connection that carried nothing](495-stuck-connections-between-nodes.md)
+- [496: Large pushes that outlasted their grants turned each other away](496-grants-that-lapsed-on-the-way.md)
+- [497: With train tokens, a full link never drained](497-a-deadline-for-requests-with-tokens.md)
+- [498: The client hung up on a push that drained slowly through a proxy](498-a-push-that-drained-slowly.md)
+- [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
+- [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
+- [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 import urllib.request
 import warnings
 from collections.abc import Callable, Sequence
@@ -15,8 +16,11 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually, reserve_port
+from wires import settled_leader, worker
 
 ONE = np.ones((1, 1), np.float32)
+IDS = np.arange(100)
+MINUS_ONES = np.full((100, 2), -1, dtype=np.float32)
 
 
 def counter(client: embedps.Client, shard: int = 0) -> tuple[embedps.Table, np.ndarray]:
@@ -265,3 +269,30 @@ def test_former_members_that_know_only_each_other_serve_nothing_and_halt_nothing
         cluster.wait_settled(away_from=former)
         add(table, ids, 1)
     assert not any("MAY BE LOST" in node.log.read_text() for node in present)
+
+
+def test_a_push_ends_after_a_rollback_though_the_last_leader_that_it_knew_is_gone(
+    start_cluster: StartCluster,
+) -> None:
+    """The cluster goes back to old disks, and so to lower terms. Then the leader that the client knew dies.
+    The client must believe the others about its heir, so that its push ends and the shard halts."""
+    cluster = start_cluster(shards=1)
+    disks = {node: node.save_disk() for node in cluster.nodes}
+    cluster.start()
+    for _ in range(4):
+        cluster.wait_healthy()
+        cluster.leader(0).restart()
+    leader = settled_leader(cluster)
+    with worker(cluster) as client:
+        table = client.table("counts", dim=2)
+        table.push(IDS, MINUS_ONES).result(PATIENCE_S)
+        time.sleep(1)
+        for node, disk in disks.items():
+            node.power_off()
+            node.restore_disk(disk)
+        cluster.start()
+        cluster.wait_healthy()
+        leader.kill()
+        eventually(lambda: cluster.status()["shards"][0]["leader"], "an heir")
+        with pytest.raises(embedps.Error):
+            table.push(IDS, MINUS_ONES).result(30)

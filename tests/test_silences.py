@@ -4,12 +4,15 @@ import contextlib
 import select
 import socket
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Container, Iterator
 
 import numpy as np
 import pytest
 
 from cluster import PATIENCE_S, Node, StartCluster, eventually, reserve_port
+from wires import BOUND_S, CLIENTS, LOG_LANE, NODES, Proxies, settled_leader, worker
+from wires import proxies as proxies
 
 IDS = np.arange(100)
 MINUS_ONES = np.full((100, 2), -1, dtype=np.float32)
@@ -79,3 +82,38 @@ def test_a_node_says_what_its_shards_wait_for(start_cluster: StartCluster) -> No
     for node in cluster.nodes[1:]:
         node.resume()
     eventually(lambda: "no shard is held up any more" in log.read_text(), "its end")
+
+
+@pytest.mark.parametrize("lanes", [NODES, LOG_LANE], ids=["all_lanes", "log_lane"])
+def test_nodes_replace_connections_among_themselves_that_carry_nothing(
+    start_cluster: StartCluster, proxies: Proxies, lanes: Container[int]
+) -> None:
+    """All three nodes run, and any new connection between them would work.
+    So the shards must serve again without a restart."""
+    cluster = start_cluster(prepare=proxies.attach)
+    settled_leader(cluster)
+    with worker(cluster) as client:
+        table = client.table("counts", dim=2)
+        table.push(IDS, MINUS_ONES).result(PATIENCE_S)
+        proxies.get_stuck(lanes)
+        table.push(IDS, MINUS_ONES).result(BOUND_S)
+
+
+def test_a_worker_finds_a_new_leader_though_its_connections_to_the_followers_carry_nothing(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    """A connection that carries nothing is replaced after about 12 s. That must hold for those over which
+    the client only asks who leads, or a push never finds the heir of a dead leader."""
+    cluster = start_cluster(shards=1, prepare=proxies.attach)
+    leader = settled_leader(cluster)
+    with worker(cluster) as client:
+        table = client.table("counts", dim=2)
+        table.push(IDS, MINUS_ONES).result(PATIENCE_S)
+        eventually(lambda: table.pull(IDS).any() and len(client.stats()["slowest_nodes"]) == 3, "all three")
+        time.sleep(1)
+        proxies.get_stuck(CLIENTS)
+        leader.kill()
+        push = table.push(IDS, MINUS_ONES)
+        with cluster.connect() as newcomer:
+            newcomer.table("counts").push(IDS + 100, MINUS_ONES).result(PATIENCE_S)
+        push.result(BOUND_S)

@@ -19,7 +19,6 @@ BUGS = [
         ["nearly-full-repair"],
     ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
-    ("Nodes never replace a connection among themselves that carries nothing", [12], ["stuck-nodes"]),
     (
         "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",
         [2, 5, 8, 25],

@@ -173,7 +173,9 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             Impasse::Entries => {
                 "check the disks of the replicas, and that large packets get through between them"
             }
-            Impasse::Map => "check that the other nodes can open connections to it, and use idle ones",
+            Impasse::Map | Impasse::Relays => {
+                "check that the other nodes can open connections to it, and use idle ones"
+            }
         };
         return format!(
             "the leader on {leader} holds pushes up, because {impasse}. It gives way if the others can do without \

@@ -11,6 +11,7 @@ mod connection;
 mod credentials;
 mod handshake;
 mod identity;
+mod life;
 mod outbox;
 mod reader;
 mod secret;
@@ -29,6 +30,7 @@ pub use connection::{Connection, accept, accept_anybody, connect, meet, socket_f
 pub use credentials::{Credentials, Pass, Reloaded};
 pub use handshake::Purpose;
 pub use identity::{Callee, TwoClusters};
+pub use life::{Arrivals, LOOK_PERIOD, MAX_SILENT_LOOKS, PULSE_BYTES, keep_pulsing};
 pub use outbox::Outbox;
 pub use reader::Reader;
 pub use sources::{SettingError, Sources};
@@ -45,6 +47,10 @@ pub enum Error {
     Closed,
     #[error("no answer in time")]
     TimedOut,
+    #[error(
+        "the connection stood, but nothing arrived on it; check any proxy on the way, and whether the other side is paused"
+    )]
+    Silent,
     #[error("the other side does not speak the embedps protocol; check the address and the port")]
     Stranger,
     #[error(

@@ -10,6 +10,8 @@ use bytes::Bytes;
 use embedps_protocol::codec::{self, Encoded, Message};
 use tokio::sync::Notify;
 
+use crate::PULSE_BYTES;
+
 /// A handle to the queue; its clones share it. One [`Writer`](crate::Writer) at a time drains it.
 #[derive(Clone)]
 pub struct Outbox(Arc<Shared>);
@@ -77,9 +79,16 @@ impl Outbox {
         queued
     }
 
+    /// A message that waits shows as much life, once it gets through.
+    pub(crate) fn pulse(&self) {
+        if self.queued_bytes() == 0 && self.push((vec![Bytes::from_static(&[0; PULSE_BYTES])], PULSE_BYTES)) {
+            self.wake_writer();
+        }
+    }
+
     fn push(&self, (chunks, bytes): (Vec<Bytes>, usize)) -> bool {
         let mut state = self.state();
-        if state.closed || (state.bytes > 0 && state.bytes + bytes > self.0.bound_bytes) {
+        if state.closed || (state.bytes > PULSE_BYTES && state.bytes + bytes > self.0.bound_bytes) {
             return false;
         }
         state.chunks.extend(chunks);

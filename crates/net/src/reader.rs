@@ -8,8 +8,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use embedps_protocol::codec::{self, MAX_MESSAGE_BYTES, Message};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::Error;
 use crate::traffic::{Meter, TURN_BYTES};
+use crate::{Arrivals, Error};
 
 /// Small, because a node has one for each of thousands of clients.
 const BUFFER_BYTES: usize = 16 << 10;
@@ -20,26 +20,43 @@ pub struct Reader {
     buffer: BytesMut,
     /// The message under way, and its final length.
     partial: Option<(Vec<u8>, usize)>,
+    arrivals: Arrivals,
     pub(crate) meter: Meter,
 }
 
 impl Reader {
     /// Reads messages from any stream.
     pub fn new(stream: impl AsyncRead + Send + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream), buffer: BytesMut::new(), partial: None, meter: Meter::receiving() }
+        Self {
+            stream: Box::new(stream),
+            buffer: BytesMut::new(),
+            partial: None,
+            arrivals: Arrivals::default(),
+            meter: Meter::receiving(),
+        }
     }
 
     /// All that has arrived, whether or not its messages are whole.
     pub fn arrived_bytes(&self) -> u64 {
-        self.meter.bytes
+        self.arrivals.bytes()
     }
 
-    /// The next message, or [`Error::Closed`]. Cancelling the call loses nothing.
+    /// The same count, for looking at during a read.
+    pub fn arrivals(&self) -> Arrivals {
+        self.arrivals.clone()
+    }
+
+    /// The next message that is no pulse, or [`Error::Closed`]. Cancelling the call loses nothing.
     pub async fn read<M: Message>(&mut self) -> Result<M, Error> {
-        Ok(codec::decode(self.read_bytes().await?)?)
+        loop {
+            let bytes = self.read_bytes().await?;
+            if !bytes.is_empty() {
+                return Ok(codec::decode(bytes)?);
+            }
+        }
     }
 
-    /// As [`Reader::read`], but not yet decoded.
+    /// As [`Reader::read`], but not yet decoded. A pulse is empty.
     pub async fn read_bytes(&mut self) -> Result<Bytes, Error> {
         loop {
             self.meter.share_thread().await;
@@ -120,6 +137,7 @@ impl Reader {
             }
         };
         self.meter.count(read_bytes);
+        self.arrivals.count(read_bytes);
         if read_bytes == 0 { Err(Error::Closed) } else { Ok(()) }
     }
 }

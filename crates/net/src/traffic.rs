@@ -76,19 +76,17 @@ fn segments(socket: RawFd) -> Option<u32> {
 /// One direction of one connection.
 pub(crate) struct Meter {
     total: &'static AtomicU64,
-    /// Of this direction alone.
-    pub(crate) bytes: u64,
     turn_bytes: usize,
     packets: Option<Arc<Packets>>,
 }
 
 impl Meter {
     pub(crate) fn sending() -> Self {
-        Self { total: &SENT_BYTES, bytes: 0, turn_bytes: 0, packets: None }
+        Self { total: &SENT_BYTES, turn_bytes: 0, packets: None }
     }
 
     pub(crate) fn receiving() -> Self {
-        Self { total: &RECEIVED_BYTES, bytes: 0, turn_bytes: 0, packets: None }
+        Self { total: &RECEIVED_BYTES, turn_bytes: 0, packets: None }
     }
 
     pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
@@ -98,7 +96,6 @@ impl Meter {
     pub(crate) fn count(&mut self, bytes: usize) {
         self.packets.iter().for_each(|packets| packets.read());
         self.total.fetch_add(bytes as u64, Ordering::Relaxed);
-        self.bytes += bytes as u64;
         self.turn_bytes += bytes;
     }
 

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use embedps_net::{Error, Reader, Writer};
+use embedps_net::{Error, Reader, Writer, keep_pulsing};
 use embedps_protocol::{Answer, Refusal, Response};
 use embedps_replica::ConnectionId;
 
@@ -49,25 +49,41 @@ pub(crate) async fn serve(
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
     loop {
         open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
-        let (read, turn) = if reader.announced_bytes().await? < LARGE_BYTES {
-            (guest.read(reader).await, None)
-        } else {
-            let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
-            (read, Some(turn))
-        };
-        let (arrival, _quota) = read?;
-        let room = open.inbox.room_for_request(&arrival.bytes).await;
-        let request = arrival.decode()?;
-        let needed = request.op.needs();
-        if guest.role >= needed {
-            open.inbox.request(open.id, request, (room, turn));
-        } else {
-            if let Some(wish) = audit::describe(&request.op, None) {
-                complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));
-            }
-            let why = format!("this needs {needed}, and the client has {}", guest.role);
-            let result = Ok(Answer::Refused(Refusal::Invalid(why)));
-            let _ = open.outlet.outbox.send(Response::bare(request.id, result));
+        let is_large = reader.announced_bytes().await? >= LARGE_BYTES;
+        // The client's probes wait behind this request, so only pulses can tell it that the connection works.
+        tokio::select! {
+            biased;
+            result = read_request(open, guest, reader, is_large) => result?,
+            never = keep_pulsing(&open.outlet.outbox) => match never {},
         }
     }
+}
+
+async fn read_request(
+    open: &Open<'_>,
+    guest: &Guest,
+    reader: &mut Reader,
+    is_large: bool,
+) -> Result<(), Error> {
+    let (read, turn) = if is_large {
+        let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
+        (read, Some(turn))
+    } else {
+        (guest.read(reader).await, None)
+    };
+    let (arrival, _quota) = read?;
+    let room = open.inbox.room_for_request(&arrival.bytes).await;
+    let request = arrival.decode()?;
+    let needed = request.op.needs();
+    if guest.role >= needed {
+        open.inbox.request(open.id, request, (room, turn));
+    } else {
+        if let Some(wish) = audit::describe(&request.op, None) {
+            complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));
+        }
+        let why = format!("this needs {needed}, and the client has {}", guest.role);
+        let result = Ok(Answer::Refused(Refusal::Invalid(why)));
+        let _ = open.outlet.outbox.send(Response::bare(request.id, result));
+    }
+    Ok(())
 }

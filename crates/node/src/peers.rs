@@ -7,6 +7,8 @@
 //! Frames go both ways on one connection, so that TCP's acknowledgements ride on them. It is the one that the node
 //! with the lesser name has made. The other node still makes its own, to check whom the name leads to, and uses the
 //! shared one only while both have the same process at their far end. So nobody gets a node's frames by claiming its name.
+//!
+//! Both ends of every connection send pulses, and hang up when nothing arrives. So one that is stuck either way is replaced.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -15,7 +17,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_net::{Callee, Connection, Credentials, Error, Outbox, Purpose, Reader, Writer, now};
+use embedps_net::{
+    Callee, Connection, Credentials, Error, Outbox, PULSE_BYTES, Purpose, Reader, Writer, keep_pulsing, now,
+};
 use embedps_protocol::codec::decode;
 use embedps_protocol::peer::{Frame, Hello, Lane};
 use embedps_protocol::{Address, Time};
@@ -25,7 +29,7 @@ use crate::express::Express;
 use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
 
-/// A connection that has carried nothing for this long, or at most twice as long, is closed.
+/// A connection that has carried no frame for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 /// Well under an election's timeout, so a node that comes back hears its leaders before it stands.
@@ -76,7 +80,7 @@ impl Exchange {
         mut reader: Reader,
         mut writer: Writer,
     ) -> Result<(), Error> {
-        let Hello { from, process } = reader.read().await?;
+        let Hello { from, process } = reader.arrivals().unless_silent(reader.read()).await?;
         writer.write(self.hello.clone()).await?;
         let accepted = Accepted { exchange: self, key: (from, lane), outbox: self.outbox(lane) };
         if accepted.key.0 < self.hello.from {
@@ -92,16 +96,20 @@ impl Exchange {
         mut writer: Writer,
         outbox: &Outbox,
     ) -> Result<(), Error> {
+        let arrivals = reader.arrivals();
         let reading = async {
             loop {
-                let bytes = reader.read_bytes().await?;
+                let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
                 let size = bytes.len();
-                self.inbox.frame(lane, decode(bytes)?, size).await;
+                if size > 0 {
+                    self.inbox.frame(lane, decode(bytes)?, size).await;
+                }
             }
         };
         tokio::select! {
             result = writer.drain(outbox) => result,
             result = reading => result,
+            never = keep_pulsing(outbox) => match never {},
         }
     }
 
@@ -167,7 +175,9 @@ impl Peers {
         call.was_used = true;
         // It must not overtake what still waits for this node's own connection.
         let shared = accepted.filter(|(process, _)| {
-            *process != NOBODY && *process == call.reached.load(Relaxed) && call.outbox.queued_bytes() == 0
+            *process != NOBODY
+                && *process == call.reached.load(Relaxed)
+                && call.outbox.queued_bytes() <= PULSE_BYTES
         });
         let _ = shared.as_ref().map_or(&call.outbox, |(_, outbox)| outbox).send(frame);
         if now() >= self.next_sweep {

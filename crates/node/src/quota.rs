@@ -11,7 +11,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_net::{Error, Reader};
@@ -19,7 +18,6 @@ use embedps_protocol::codec::{self, DecodeError, MAX_MESSAGE_BYTES, MAX_READ_REQ
 use embedps_protocol::{Request, Role};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
 
 use crate::strangers::complain;
 
@@ -27,9 +25,6 @@ use crate::strangers::complain;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
 const SMALL_BYTES: usize = 16 << 10;
-/// A request that holds room must arrive within this, and a second more for each [`SLOWEST_BYTES_PER_S`].
-const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
-const SLOWEST_BYTES_PER_S: u64 = 4 << 20;
 
 pub(crate) struct Quotas {
     pub(crate) owner: Arc<Quota>,
@@ -158,16 +153,18 @@ impl Guest {
         self.quota.answers.clone()
     }
 
-    /// The next request, which is safe to decode, and the room to keep until the inbox has taken it.
+    /// The next request, which is safe to decode, and the room to keep until the inbox has taken it. It may
+    /// take any time to arrive, but one that stands still ends its connection.
     pub(crate) async fn read(
         &self,
         reader: &mut Reader,
     ) -> Result<(Arrival, Option<OwnedSemaphorePermit>), Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
-        let max_bytes = self.quota.max_request_bytes;
+        let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
         if length <= SMALL_BYTES || (is_owner && !is_too_large) {
-            return Ok((Arrival { bytes: reader.read_bytes().await?, is_too_large: false }, None));
+            let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
+            return Ok((Arrival { bytes, is_too_large: false }, None));
         }
         at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })?;
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
@@ -182,9 +179,7 @@ impl Guest {
             at_most(size_of::<u32>() + head_bytes(&head), head.len())?;
             Ok(codec::leave_out(&head, max_bytes, keeper.finish()))
         };
-        let patience = ARRIVAL_PATIENCE + Duration::from_secs(length as u64 / SLOWEST_BYTES_PER_S);
-        let patience = if is_owner { Duration::MAX } else { patience };
-        let bytes = timeout(patience, read).await.map_err(|_| Error::TimedOut)??;
+        let bytes = arrivals.unless_silent(read).await?;
         at_most(head_bytes(&bytes), max_head_bytes)?;
         Ok((Arrival { bytes, is_too_large }, room))
     }

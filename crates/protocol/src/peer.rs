@@ -380,6 +380,8 @@ pub struct Prospects {
     pub needs_no_leader: bool,
     /// Whether it hears no leader, and could help to elect one.
     pub is_unled: bool,
+    /// Whether the pushes that it passes on to its leader do not get through.
+    pub cannot_relay: bool,
     /// How often the time has doubled for which the group's leader may get nothing done.
     pub doublings: u8,
 }

@@ -147,6 +147,8 @@ pub enum Impasse {
     Entries,
     /// Others have a newer map, which does not reach it. It turns away the pushes of clients that know newer tables.
     Map,
+    /// The pushes that its followers pass on do not get through to it.
+    Relays,
 }
 
 impl std::fmt::Display for Impasse {
@@ -156,6 +158,7 @@ impl std::fmt::Display for Impasse {
             Self::Log => "its log is full",
             Self::Entries => "its entries are not committed and applied",
             Self::Map => "it cannot get the newest map",
+            Self::Relays => "the pushes that its followers pass on do not reach it",
         })
     }
 }

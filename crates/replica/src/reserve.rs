@@ -2,12 +2,16 @@
 //!
 //! Such a request must get its turn, so a queue cannot simply turn it down. But if every shard could hold one, a
 //! node with many would have no bound. So they borrow from one reserve. Any other request costs a comparison.
+//!
+//! Room for a push that is still to come is only *promised*. That holds back further promises, but not a push that has
+//! arrived. Otherwise slow senders would each be turned away for the sake of the next, for ever.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 pub(crate) struct Reserve {
     account: Arc<Account>,
+    promises: Arc<Account>,
     bound_bytes: usize,
 }
 
@@ -20,33 +24,51 @@ struct Account {
 /// Is paid back when it is dropped, however its request or its replica ends.
 pub(crate) struct Loan(Option<(Arc<Account>, usize)>);
 
+/// Is withdrawn when it is dropped.
+pub(crate) struct Promise(Loan);
+
 impl Reserve {
     pub(crate) fn new(bound_bytes: usize) -> Self {
-        Self { account: Arc::default(), bound_bytes }
+        Self { account: Arc::default(), promises: Arc::default(), bound_bytes }
     }
 
     /// While this grows, those who wait for a loan are in a line that moves.
     pub(crate) fn repayments(&self) -> u64 {
-        self.account.repayments.load(Relaxed)
+        self.account.repayments.load(Relaxed) + self.promises.repayments.load(Relaxed)
     }
 
     /// What a request of `bytes` needs to enter a queue of `queue_bytes`, unless too much is lent. An idle reserve
     /// covers any request.
     pub(crate) fn cover(&self, bytes: usize, queue_bytes: usize) -> Option<Loan> {
+        if bytes <= queue_bytes { Some(Loan(None)) } else { self.lend(&self.account, bytes, 0) }
+    }
+
+    /// As [`Self::cover`], for requests that are still to come.
+    pub(crate) fn promise(&self, bytes: usize, queue_bytes: usize) -> Option<Promise> {
         if bytes <= queue_bytes {
-            return Some(Loan(None));
+            return Some(Promise(Loan(None)));
         }
-        let lent_bytes = self.account.lent_bytes.load(Relaxed);
-        (lent_bytes == 0 || lent_bytes + bytes <= self.bound_bytes).then(|| {
-            self.account.lent_bytes.fetch_add(bytes, Relaxed);
-            Loan(Some((self.account.clone(), bytes)))
+        self.lend(&self.promises, bytes, self.account.lent_bytes.load(Relaxed)).map(Promise)
+    }
+
+    /// Turns so much of a promise into a loan, unless requests that came earlier have taken the room.
+    pub(crate) fn redeem(&self, promise: &mut Promise, bytes: usize) -> Option<Loan> {
+        let part = promise.0.split_off(bytes);
+        if part.0.is_none() { Some(part) } else { self.lend(&self.account, bytes, 0) }
+    }
+
+    fn lend(&self, account: &Arc<Account>, bytes: usize, other_bytes: usize) -> Option<Loan> {
+        let taken_bytes = account.lent_bytes.load(Relaxed) + other_bytes;
+        (taken_bytes == 0 || taken_bytes + bytes <= self.bound_bytes).then(|| {
+            account.lent_bytes.fetch_add(bytes, Relaxed);
+            Loan(Some((account.clone(), bytes)))
         })
     }
 }
 
 impl Loan {
     /// Makes a loan of its own of up to so many of its bytes.
-    pub(crate) fn split_off(&mut self, bytes: usize) -> Self {
+    fn split_off(&mut self, bytes: usize) -> Self {
         Self(self.0.as_mut().map(|(account, left_bytes)| {
             let bytes = bytes.min(*left_bytes);
             *left_bytes -= bytes;

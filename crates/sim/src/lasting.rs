@@ -4,12 +4,12 @@
 //! Here fewer than half as many nodes as a group has voters get faults that last. The others suffer passing ones, which
 //! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
 //!
-//! Four kinds of fault are left out, because the README's known issues list them as open bugs:
+//! Two kinds of fault are left out, because the README's known issues list them as open bugs:
 //! - No node reboots or loses data beside the minority ("If one node is dead and another reboots", or "is stuck").
 //! - The nodes' memory is unequal, but ample ("A follower with less room than its leader").
-//! - No link or lane stays cut between two sound nodes, or between one and a worker. And a worker's connection across a cut
-//!   always times out (the connections that "carry nothing").
-//! - A node that is cut off from a worker has no other fault ("A leader that workers reach neither directly nor through").
+//!
+//! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
+//! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
 
 use std::time::Duration;
 
@@ -73,11 +73,13 @@ impl Lasting {
             return;
         }
         self.minority.push(node);
-        if self.dice.chance(0.1) {
+        if self.dice.chance(0.25) {
             let mut sides = [[Host::Node(node)], [Host::Worker(self.dice.below(self.world.workers.len()))]];
             sides.rotate_left(self.dice.below(2));
             self.world.cut(&sides[0], &sides[1], self.dice.chance(0.5), None);
-            return;
+            if self.dice.chance(0.3) {
+                return;
+            }
         }
         // It may first have to recover, or to be replaced.
         if self.dice.chance(0.15) {

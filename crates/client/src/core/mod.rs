@@ -298,9 +298,9 @@ impl Core {
         }
     }
 
-    /// Whether the node has been probed, and has said nothing since.
+    /// Whether the node has been probed or asked who leads, and has said nothing since.
     pub(crate) fn awaits_probe(&self, node: &Address) -> bool {
-        self.cx.nodes.is_doubted(node)
+        self.cx.nodes.is_awaited(node)
     }
 
     /// Runs the tasks that are due.

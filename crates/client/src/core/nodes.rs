@@ -36,6 +36,8 @@ struct Node {
     /// When the oldest probe since it was last heard from was sent.
     probed_since: Option<Time>,
     last_probe: Option<Time>,
+    /// It has been sent a probe or a question on this connection since it was last heard from.
+    is_asked: bool,
     /// Its probes are numbered: the last one sent, and the last one answered.
     probe_sent: Attempt,
     probe_answered: Attempt,
@@ -78,6 +80,10 @@ impl Node {
         self.probed_since.is_some() || self.probe_sent != self.probe_answered
     }
 
+    fn is_silent(&self, now: Time, patience: Duration) -> bool {
+        self.failure.is_some() || self.probed_since.is_some_and(|at| at + patience <= now)
+    }
+
     fn may_be_probed(&self, now: Time, period: Duration) -> bool {
         self.probe_sent_at.is_none_or(|at| at + period <= now)
     }
@@ -118,7 +124,7 @@ impl Nodes {
     pub(super) fn heard(&mut self, address: &Address) -> bool {
         let node = self.node(address);
         (node.probed_since, node.watched_since) = (None, None);
-        node.failure = None;
+        (node.failure, node.is_asked) = (None, false);
         std::mem::take(&mut node.missed)
     }
 
@@ -138,6 +144,16 @@ impl Nodes {
     /// Whether it owes the answer to a probe.
     pub(super) fn is_doubted(&self, address: &Address) -> bool {
         self.get(address).is_some_and(|node| node.probed_since.is_some())
+    }
+
+    /// As [`Self::is_doubted`], but a question about a leader counts too.
+    pub(super) fn is_awaited(&self, address: &Address) -> bool {
+        self.get(address).is_some_and(|node| node.is_asked || node.probed_since.is_some())
+    }
+
+    /// Whether its connection has failed, or it has ignored a probe for `patience`.
+    pub(super) fn is_silent(&self, now: Time, address: &Address, patience: Duration) -> bool {
+        self.get(address).is_some_and(|node| node.is_silent(now, patience))
     }
 
     /// Since when it is known to have been silent. An old failure says nothing of a node not probed since.
@@ -221,7 +237,7 @@ impl Context {
     /// and its answer will wake every task.
     pub(super) fn is_silent(&mut self, address: &Address, shard: ShardId, patience: Duration) -> bool {
         let node = self.nodes.node(address);
-        let silent = node.failure.is_some() || node.probed_since.is_some_and(|at| at + patience <= self.now);
+        let silent = node.is_silent(self.now, patience);
         if silent {
             node.missed = true;
             self.probe(address, shard);
@@ -302,7 +318,7 @@ impl Context {
     fn send_probe(&mut self, address: &Address, shard: ShardId) {
         let node = self.nodes.node(address);
         let number = node.probe_sent.wrapping_add(1);
-        (node.probe_sent, node.probe_sent_at) = (number, Some(self.now));
+        (node.probe_sent, node.probe_sent_at, node.is_asked) = (number, Some(self.now), true);
         // That one may have been lost, and would make this one's answer look late.
         node.timed.take_if(|(_, sent)| self.now - *sent > self.limits.prompt);
         node.timed.get_or_insert((number, self.now));

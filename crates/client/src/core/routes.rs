@@ -93,6 +93,7 @@ impl Context {
         if let Err(Decline::Outdated(claim, fate)) = &response.result {
             self.retire_claim(shard, claim, *fate);
         }
+        let is_forsaken = self.is_leader_forsaken(shard, from);
         let (now, soonest, route) = (self.now, self.limits.max_backoff, self.route(shard));
         let before = route.leader.clone();
         if let Err(decline) = &response.result {
@@ -110,13 +111,12 @@ impl Context {
             let stands = |why: &Decline| matches!(why, Decline::TooFewReplicas(_)) && !is_saved;
             route.declines.retain(|(node, _, why)| node != from || stands(why));
         }
-        // A leader's own word counts even with a lower term, which it has after a rollback.
+        // After a rollback terms are lower. So the leader's own word counts whatever its term, and anybody's if it is gone.
         if let Some(hint) = &response.leader
             && !matches!(response.result, Err(Decline::WrongCluster(_)))
-            && route
-                .leader
-                .as_ref()
-                .is_none_or(|known| known.term < hint.term || (known.node == *from && hint.node == *from))
+            && route.leader.as_ref().is_none_or(|known| {
+                known.term < hint.term || is_forsaken || (known.node == *from && hint.node == *from)
+            })
         {
             route.leader = Some(hint.clone());
         }
@@ -138,6 +138,18 @@ impl Context {
             self.doubt_map();
         }
         changed
+    }
+
+    /// Whether the known leader is silent, and no node but `from` has lately named it.
+    fn is_leader_forsaken(&self, shard: ShardId, from: &Address) -> bool {
+        let is_witness = |(node, at): &(Address, Time)| node != from && self.now - *at < self.limits.resend;
+        self.routes.get(&shard).is_some_and(|route| {
+            route
+                .leader
+                .as_ref()
+                .is_some_and(|it| self.nodes.is_silent(self.now, &it.node, self.limits.outage))
+                && !route.named_by.as_ref().is_some_and(is_witness)
+        })
     }
 
     fn retire_claim(&mut self, shard: ShardId, claim: &Claim, fate: ClaimFate) {

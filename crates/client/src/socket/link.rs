@@ -5,24 +5,20 @@
 //!
 //! The kernel ends a connection whose bytes go unconfirmed. But they may be confirmed and never read, as by a proxy
 //! that is stuck, and the core sends nothing more until its probe is answered. So that silence is a failure too.
+//! A node sends pulses while a request is arriving, so one that drains slowly out of buffers on the way is no silence.
 
 use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
-use embedps_net::{Callee, Connection, Error, Outbox, Purpose, Reader};
+use embedps_net::{Callee, Connection, Error, LOOK_PERIOD, MAX_SILENT_LOOKS, Outbox, Purpose, Reader};
 use embedps_protocol::Address;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::driver::Driver;
 
 const MAX_BATCH_RESPONSES: usize = 64;
-/// A connection is given up after so many looks in a row have found a probe unanswered, and no byte on its way.
-/// Looks are counted, and not time, so that a worker that was paused does not blame its nodes.
-const MAX_SILENT_LOOKS: u32 = 5;
-const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
 pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outbox: Outbox) {
     loop {

@@ -17,7 +17,7 @@ use embedps_protocol::{PushTag, SessionId, Time};
 
 use super::line::Line;
 use crate::asker::REQUEST_COST_BYTES;
-use crate::reserve::{Loan, Reserve};
+use crate::reserve::{Loan, Promise, Reserve};
 
 /// What a waiting offer takes.
 const OFFER_BYTES: usize = 512;
@@ -55,7 +55,7 @@ struct WaitingOffer<A> {
 struct Grant {
     bytes: usize,
     until: Time,
-    loan: Loan,
+    promise: Promise,
 }
 
 struct Waiting<R> {
@@ -114,7 +114,7 @@ impl<A: Copy, R> Inbox<A, R> {
         bounds: InboxBounds,
         reserve: &Reserve,
     ) -> bool {
-        let granted = pusher.and_then(|session| self.use_grant(session, bytes));
+        let granted = pusher.and_then(|session| self.use_grant(session, bytes, reserve));
         let was_granted = granted.is_some();
         let loan = if let Some(loan) = granted {
             loan
@@ -131,15 +131,18 @@ impl<A: Copy, R> Inbox<A, R> {
     }
 
     /// A grant may be for several pushes. It ends once there is too little left for another.
-    fn use_grant(&mut self, session: SessionId, bytes: usize) -> Option<Loan> {
+    fn use_grant(&mut self, session: SessionId, bytes: usize, reserve: &Reserve) -> Option<Loan> {
         let Entry::Occupied(mut entry) = self.grants.entry(session) else { return None };
         let grant = entry.get_mut();
         grant.bytes = grant.bytes.checked_sub(bytes)?;
-        if grant.bytes >= REQUEST_COST_BYTES {
-            return Some(grant.loan.split_off(bytes));
+        let loan = reserve.redeem(&mut grant.promise, bytes);
+        if loan.is_none() {
+            self.granted_bytes -= bytes;
         }
-        self.granted_bytes -= grant.bytes;
-        Some(entry.remove().loan)
+        if loan.is_none() || grant.bytes < REQUEST_COST_BYTES {
+            self.granted_bytes -= entry.remove().bytes;
+        }
+        loan
     }
 
     /// Says whether it may wait. A session has one offer, which keeps its place when it is repeated.
@@ -186,9 +189,10 @@ impl<A: Copy, R> Inbox<A, R> {
             .filter(|it| !it.is_doubted && self.granted_bytes < bounds.half_bytes())?
             .offer;
         let (session, bytes) = (next.tag.session, next.bytes);
-        let loan = reserve.cover(bytes, bounds.half_bytes())?;
+        let promise = reserve.promise(bytes, bounds.half_bytes())?;
         self.granted_bytes += bytes;
-        let earlier = self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, loan });
+        let earlier =
+            self.grants.insert(session, Grant { bytes, until: now + bounds.grant_lifetime, promise });
         assert!(earlier.is_none(), "an offer ends its session's earlier grant");
         self.offers.pop().map(|waiting| waiting.offer)
     }
@@ -308,6 +312,27 @@ mod tests {
         assert_eq!([7, 8, 9, 0].map(&mut arrives), [true, true, false, true]);
         inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
         assert_eq!(inbox.grant(now, BOUNDS, &reserve).map(|offer| offer.asker), Some(2));
+    }
+
+    #[test]
+    fn a_push_that_has_outlasted_its_grant_goes_before_one_of_any_shard_that_has_not_arrived() {
+        const BYTES: usize = 40 << 20;
+        let ([mut late, mut other], reserve) = ([(); 2].map(|()| Inbox::default()), Reserve::new(BYTES));
+        let now = Time::default() + BOUNDS.grant_lifetime;
+        [&mut late, &mut other].into_iter().for_each(|inbox| offer(inbox, 0, BYTES));
+        assert!(late.grant(Time::default(), BOUNDS, &reserve).is_some());
+        assert!(other.grant(now, BOUNDS, &reserve).is_none());
+        late.tick(now, Duration::ZERO);
+        assert!(other.grant(now, BOUNDS, &reserve).is_some());
+
+        let arrives =
+            |inbox: &mut Inbox<u64, u64>| inbox.take_in(now, (Some(session(0)), BYTES, 0), BOUNDS, &reserve);
+        assert_eq!([&mut late, &mut other].map(arrives), [true, false], "the reserve holds one");
+        offer(&mut other, 0, BYTES);
+        assert!(other.grant(now, BOUNDS, &reserve).is_none());
+        drop(late.pop());
+        assert!(other.grant(now, BOUNDS, &reserve).is_some() && arrives(&mut other));
+        assert_eq!(other.granted_bytes, BYTES);
     }
 
     #[test]

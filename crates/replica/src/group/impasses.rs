@@ -32,6 +32,7 @@ impl Replica {
                 && !self.retreat.declines_lead(cx.now),
             needs_no_leader,
             is_unled: needs_no_leader && leader.is_none() && self.is_eligible(cx),
+            cannot_relay: self.cannot_relay(cx),
             doublings: self.patience.doublings(),
         }
     }
@@ -86,7 +87,7 @@ impl Replica {
     }
 
     /// The likeliest cause first.
-    fn obstacles(&self, cx: &Context, voters: &Voters) -> [Option<Obstacle>; 4] {
+    fn obstacles(&self, cx: &Context, voters: &Voters) -> [Option<Obstacle>; 5] {
         let mut others = self.state.members.voters.iter().filter(|voter| voter.id != self.meta.id);
         let is_avoidable = others.any(|voter| self.prospects_of(cx, voter.id).needs_no_leader);
         let obstacle =
@@ -102,6 +103,7 @@ impl Replica {
                 is_avoidable: self.heir_with_newer_map(cx).is_some(),
                 ..obstacle(Impasse::Map, (cx.map_version(), 0))
             }),
+            self.is_out_of_reach(cx).then(|| obstacle(Impasse::Relays, (0, 0))),
         ]
     }
 

@@ -19,6 +19,7 @@ mod checkpoint;
 mod consensus;
 mod copy;
 mod cuts;
+mod detours;
 mod founding;
 mod given_up;
 mod handover;
@@ -125,6 +126,8 @@ pub(crate) struct Replica {
     complaints: Complaints,
     patience: Patience,
     retreat: Retreat,
+    /// The last term in which a client asked it to pass something on.
+    relayed_in_term: Option<u64>,
     /// If the term is still this when the replica is able to, it stands without waiting for a timeout.
     stand_in_term: Option<u64>,
     /// What it tells others in place of a new life that is not yet synced. See [`lives`].
@@ -219,6 +222,7 @@ impl Replica {
             complaints: Complaints::default(),
             patience: Patience::default(),
             retreat: Retreat::default(),
+            relayed_in_term: None,
             stand_in_term: None,
             former_life: None,
             last_leader: None,
@@ -275,6 +279,7 @@ impl Replica {
             leader.tick(cx);
         }
         self.watch_leader(cx);
+        self.try_lane_to_leader(cx);
         self.tick_raft(cx);
         self.tick_halted(cx);
         self.call_for_majority(cx);
@@ -390,7 +395,8 @@ impl Replica {
         let map =
             self.state.map.as_ref().filter(|_| matches!(result, Ok(Answer::Map(_) | Answer::Table { .. })));
         let map_claim = map.map(|map| cx.sign(self.shard, map.claim()).into());
-        cx.respond_with_claim(to, self.leader_hint(cx), map_claim, result);
+        let leader = self.leader_hint(cx).filter(|_| !self.cannot_relay(cx));
+        cx.respond_with_claim(to, leader, map_claim, result);
     }
 
     pub(crate) fn id(&self) -> ReplicaId {

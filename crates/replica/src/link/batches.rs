@@ -13,6 +13,8 @@ pub(super) const OVERDUE_TICKS: u64 = 2;
 const MAX_PROBE_TICKS: u64 = 64;
 /// A lane is trusted with small notes again once nothing has been overdue for this many ticks.
 pub(super) const CLEAR_TICKS: u64 = 40;
+/// A lane is blocked once it has had batches under way for this many ticks, and none has been confirmed.
+const BLOCKED_TICKS: u64 = 80;
 /// Beyond this many, the newest unconfirmed batches count as one.
 const MAX_UNCONFIRMED: usize = 64;
 
@@ -25,18 +27,24 @@ pub(super) struct Batches {
     /// How long the next tail probe waits, on top of being overdue.
     backoff_ticks: u64,
     overdue_round: Option<u64>,
+    /// When a batch was last confirmed, or left with none before it.
+    moved_round: u64,
 }
 
 impl Batches {
     pub(super) fn send(&mut self, number: u64, rounds: &Rounds) {
         self.sent_round = rounds.newest();
+        if self.unconfirmed.is_empty() {
+            self.moved_round = self.sent_round;
+        }
         self.unconfirmed.truncate(MAX_UNCONFIRMED - 1);
         self.unconfirmed.push_back((number, self.sent_round));
     }
 
-    pub(super) fn confirm(&mut self, number: u64) {
+    pub(super) fn confirm(&mut self, number: u64, round: u64) {
         if let Some(at) = self.unconfirmed.iter().position(|(batch, _)| *batch == number) {
             self.unconfirmed.drain(..=at);
+            self.moved_round = round;
         }
         if self.unconfirmed.is_empty() {
             self.backoff_ticks = 0;
@@ -46,6 +54,15 @@ impl Batches {
     /// The round in which the oldest unconfirmed batch left.
     pub(super) fn oldest_round(&self) -> Option<u64> {
         self.unconfirmed.front().map(|(_, round)| *round)
+    }
+
+    pub(super) fn is_blocked(&self, rounds: &Rounds) -> bool {
+        !self.unconfirmed.is_empty() && rounds.ticks_since(self.moved_round) >= BLOCKED_TICKS
+    }
+
+    /// Whether nothing has lately shown how the lane is, and nothing is about to.
+    pub(super) fn is_untried(&self, rounds: &Rounds) -> bool {
+        self.unconfirmed.is_empty() && rounds.ticks_since(self.moved_round) >= CLEAR_TICKS
     }
 
     /// Whether the lane has lately been as quick as any. Call it in each turn that sends something.

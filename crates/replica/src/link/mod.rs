@@ -81,6 +81,8 @@ struct Link {
     /// Whether this node is in a hurry for the peer's statuses, and the peer for this node's.
     hurries: bool,
     is_hurried: bool,
+    /// Whether the next turn sends a batch even if that is empty.
+    is_on_trial: bool,
     status_round: Option<u64>,
     used_round: u64,
 }
@@ -117,7 +119,7 @@ impl Links {
     pub(crate) fn hear(&mut self, from: &Address, header: &LinkHeader) -> Option<u64> {
         let echo = header.echo.filter(|round| self.rounds.has_begun(*round));
         self.has_news |= header.hurry;
-        let link = self.link(from);
+        let (round, link) = (self.rounds.newest(), self.link(from));
         let is_news = |number: u64, last: Option<u64>| {
             last.is_none_or(|last| last.wrapping_sub(number) > MAX_REORDERING)
         };
@@ -127,7 +129,7 @@ impl Links {
         link.heard_batch =
             header.batch.filter(|batch| is_news(*batch, link.heard_batch)).or(link.heard_batch);
         link.echoed = echo.filter(|round| is_news(*round, link.echoed)).or(link.echoed);
-        header.heard_batch.into_iter().for_each(|batch| link.batches.confirm(batch));
+        header.heard_batch.into_iter().for_each(|batch| link.batches.confirm(batch, round));
         link.is_hurried |= header.hurry;
         let link = &self.links[from];
         if link.batches.is_probe_due(&self.rounds, link.echoed) {
@@ -236,7 +238,7 @@ impl Links {
                 pack(&mut self.ready, (to, Lane::Control), header, small);
                 header.hurry = false;
             }
-            header.batch = if bulk.is_empty() {
+            header.batch = if !take(&mut link.is_on_trial) && bulk.is_empty() {
                 link.batches.probe(&self.rounds, link.echoed)
             } else {
                 self.last_batch = self.last_batch.wrapping_add(1);
@@ -257,6 +259,18 @@ impl Links {
         self.links.get(to).is_some_and(|link| {
             link.echoed.is_some_and(is_later) && link.batches.oldest_round().is_none_or(is_later)
         })
+    }
+
+    /// Whether the lane for entries and relayed pushes has got nothing through for seconds.
+    pub(crate) fn is_blocked(&self, to: &Address) -> bool {
+        self.links.get(to).is_some_and(|link| link.batches.is_blocked(&self.rounds))
+    }
+
+    /// Finds that out for a lane that has nothing to carry.
+    pub(crate) fn try_lane(&mut self, to: &Address) {
+        if let Some(link) = self.links.get_mut(to) {
+            link.is_on_trial |= link.batches.is_untried(&self.rounds);
+        }
     }
 
     /// Whether an answer to what was posted in `round` should have come by now.

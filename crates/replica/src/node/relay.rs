@@ -31,12 +31,12 @@ impl Node {
     }
 
     /// The leader to which the asker's request should be passed on, if any. It is passed on at most once.
-    pub(super) fn next_stop(&self, asker: Asker, shard: ShardId) -> Option<Address> {
+    pub(super) fn next_stop(&mut self, asker: Asker, shard: ShardId) -> Option<Address> {
         if asker.route != Route::EntryNode || self.cx.stopping {
             return None;
         }
-        let replica = self.replicas.get(&shard).filter(|it| it.fate().is_none() && !it.is_leader())?;
-        Some(replica.leader_hint(&self.cx)?.node)
+        let replica = self.replicas.get_mut(&shard).filter(|it| it.fate().is_none() && !it.is_leader())?;
+        replica.begin_relay(&self.cx)
     }
 
     pub(super) fn relay(&mut self, asker: Asker, leader: &Address, op: Op) {

@@ -337,9 +337,7 @@ fn two_replicas_serve_though_one_has_rebooted_since_the_leaders_disk_hung() {
     });
 }
 
-/// Open bug: A leader that workers reach neither directly nor through its followers stays.
 #[test]
-#[should_panic = "gives the workers no service"]
 fn a_leader_that_no_push_reaches_gives_way() {
     tell(
         |plan| (plan.settings.shards, plan.timeouts) = (1, true),
@@ -348,6 +346,40 @@ fn a_leader_that_no_push_reaches_gives_way() {
             world.cut(&[0, 1].map(Host::Worker), &[Host::Node(leader)], true, None);
             followers.into_iter().for_each(|node| world.cut_lane(node, leader, Lane::Log));
             world.await_service(&[SHARD]);
+        },
+    );
+}
+
+#[test]
+fn a_worker_goes_round_the_followers_that_cannot_pass_its_pushes_on() {
+    tell(
+        |plan| (plan.nodes, plan.settings.replicas, plan.settings.shards, plan.timeouts) = (5, 5, 1, true),
+        |world| {
+            let leader = world.leader(SHARD).unwrap();
+            world.cut(&[0, 1].map(Host::Worker), &[Host::Node(leader)], true, None);
+            (0..5)
+                .filter(|node| *node != leader)
+                .skip(2)
+                .for_each(|node| world.cut_lane(node, leader, Lane::Log));
+            world.run_for(ms(15_000));
+            let before = terms_led_by(world, leader);
+            assert_eq!(seconds_without_pushes(world, 30), 0);
+            assert_still_leads(world, leader, &before);
+        },
+    );
+}
+
+#[test]
+fn one_follower_that_can_pass_nothing_on_deposes_no_leader() {
+    tell(
+        |plan| (plan.settings.shards, plan.timeouts) = (1, true),
+        |world| {
+            let [leader, follower, _] = cast(world);
+            let before = terms_led_by(world, leader);
+            (0..3).for_each(|node| world.cut_lane(follower, node, Lane::Log));
+            world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
+            world.run_for(ms(40_000));
+            assert_still_leads(world, leader, &before);
         },
     );
 }

@@ -161,3 +161,20 @@ fn a_push_lost_on_a_detour_is_sent_again_soon() {
     });
     assert!(took[1] <= 5000, "{took:?}");
 }
+
+#[test]
+fn a_leader_of_a_lower_term_is_believed_once_the_known_one_is_gone_or_silent() {
+    for (heir, is_cut) in [("b", true), ("b", false), ("a", true)] {
+        let mut net = Net::new();
+        net.story.leader.term = 9;
+        net.run(1000);
+        net.story.leader = LeaderHint { term: 2, node: heir.into() };
+        if is_cut {
+            net.cut()
+        } else {
+            net.is_paused = true
+        }
+        let took_ms = net.next_push_ms();
+        assert!(took_ms <= 5000, "{heir}, {is_cut}: {took_ms} ms");
+    }
+}

@@ -1,0 +1,75 @@
+"""No deadline ends a transfer that is making progress."""
+
+import contextlib
+import secrets
+from collections.abc import Sequence
+
+import numpy as np
+import pytest
+
+import embedps
+from cluster import StartCluster, eventually
+from intruder import token
+from network import shell
+from wires import BOUND_S, Proxies, worker
+from wires import proxies as proxies
+
+
+def wide(megabytes: float) -> tuple[np.ndarray, np.ndarray]:
+    """A push of about this size, for a table of 64 columns."""
+    rows = int(megabytes * 2**20) // (8 + 4 * 64)
+    return np.arange(rows), np.full((rows, 64), -1, np.float32)
+
+
+def assert_all_are_saved(clients: Sequence[embedps.Client], megabytes: float) -> None:
+    """Each client makes one push, and then there is no further load."""
+    ids, gradients = wide(megabytes)
+    tables = [client.table("wide", dim=64) for client in clients]
+    pushes = [table.push(ids, gradients) for table in tables]
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: all(push.done() for push in pushes), "the pushes", BOUND_S)
+    saved = sum(push.done() and push.exception() is None for push in pushes)
+    resends = sum(client.stats()["push_resends"] for client in clients)
+    assert saved == len(pushes), f"{saved} of {len(pushes)} saved after {BOUND_S} s and {resends} resends"
+
+
+def test_large_pushes_that_outlast_their_grants_are_saved(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    """Six workers make one push each, which takes a second to send. The node has nothing else to do, and must
+    not turn each away, for ever, because it has just granted that push's room to the next."""
+    cluster = start_cluster(shards=1, serve_arguments=["--memory-limit", "256MiB"], prepare=proxies.attach)
+    proxies.bytes_per_s = 10e6
+    for workers in (1, 6):
+        with contextlib.ExitStack() as closing:
+            assert_all_are_saved([closing.enter_context(worker(cluster)) for _ in range(workers)], 10)
+
+
+@pytest.mark.isolated
+def test_workers_with_train_tokens_get_their_pushes_through_a_full_link(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Forty workers push 4 MiB each over a link of 100 Mbit/s, which takes 14 s with the cluster's secret.
+    A node must not hang up on a request that is still arriving, or all begin again for ever."""
+    cluster = start_cluster(1, shards=1, replicas=1, token=secrets.token_hex(32))
+    monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
+    shell(
+        "ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb;"
+        "tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 60000;"
+        "tc qdisc add dev lo parent 1:1 tbf rate 100mbit burst 64k latency 100ms;"
+        "tc filter add dev lo parent 1: protocol ip u32"
+        f" match ip dport {cluster.address.partition(':')[2]} 0xffff flowid 1:1"
+    )
+    with contextlib.ExitStack() as closing:
+        assert_all_are_saved([closing.enter_context(worker(cluster)) for _ in range(40)], megabytes=4)
+
+
+def test_a_push_that_drains_slowly_through_a_proxy_is_acknowledged(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    """The push takes 17 s, most of them in the buffers of the kernel and the proxy. Its bytes move all that
+    time, so the client must not take the connection for dead after 10 s, each time anew."""
+    cluster = start_cluster(1, shards=1, replicas=1, prepare=proxies.attach)
+    with worker(cluster) as client:
+        proxies.bytes_per_s = 150e3
+        assert_all_are_saved([client], megabytes=2.4)

@@ -306,3 +306,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
 - [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
 - [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)
+- [621: With one node down, the others filled their disks with log for it](621-log-for-an-absent-node.md)
+- [622: A small disk filled for good with the default log](622-a-small-disk-filled-for-good.md)
+- [623: A node exited if it had more replicas than descriptors](623-more-replicas-than-descriptors.md)
+- [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
+- [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)

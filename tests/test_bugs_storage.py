@@ -20,7 +20,6 @@ from numpy.typing import NDArray
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from intruder import AS_READER, AS_TRAINER, prove, token
-from web import needs
 
 MIB = 1 << 20
 SECRET = secrets.token_hex(32)
@@ -258,68 +257,3 @@ def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
     node.data.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", node.data], check=True)
     mounts.append(node.data)
-
-
-@pytest.mark.open_bug("With one node down, the others can fill their disks with log for it", but=["control"])
-@pytest.mark.isolated
-@pytest.mark.parametrize("is_away", [False, True], ids=["control", "one away"])
-def test_the_log_that_is_kept_for_an_absent_node_does_not_fill_the_other_disks_for_good(
-    start_cluster: StartCluster, mounts: list[Path], is_away: bool
-) -> None:
-    """For an absent node the others keep ten times their rows in log, though checkpoints cover half of it.
-    They keep it even when their disks are full, so pushes stop, and stay stopped after that node is back."""
-    cluster = start_cluster(prepare=lambda node: mount(node, 4096, mounts))
-    for node in cluster.nodes:
-        # As if other files took the rest. That leaves 8.4 times the rows, and docs/operations.md asks for 7.
-        subprocess.run(["mount", "-o", "remount,size=1024m", node.data], check=True)
-    client, rows = cluster.connect(), 416_000
-    table = client.table("videos", dim=64)
-    table.load(np.ones((rows, 64), np.float32))
-    gradients = np.random.default_rng(0).standard_normal((16_000, 64), dtype=np.float32)
-    try:
-        if is_away:
-            cluster.nodes[0].kill()
-        stopped_at = None
-        for step in range(400):
-            try:
-                table.push((np.arange(16_000) + step * 16_000) % rows, gradients).result(10)
-            except TimeoutError:
-                stopped_at = step
-                break
-        if is_away:
-            cluster.nodes[0].start()
-        client.flush(30)
-        assert stopped_at is None
-    finally:
-        close_quietly(client)
-
-
-@pytest.mark.open_bug("A small disk fills for good with the default log", but=["control"], always=False)
-@pytest.mark.isolated
-@pytest.mark.parametrize("arguments", [["--log-limit", "64MiB"], []], ids=["control", "default"])
-def test_a_small_disk_with_room_for_twice_the_rows_and_the_default_log_never_fills_for_good(
-    start_cluster: StartCluster, mounts: list[Path], arguments: list[str]
-) -> None:
-    """The default log limit is half of this disk, but its files stay at 64 MiB unless `--log-limit` is given.
-    They take the room for the checkpoints that would free them, and all nodes then wait for room for ever."""
-    client = start_cluster(serve_arguments=arguments, prepare=lambda it: mount(it, 128, mounts)).connect()
-    table = client.table("videos", dim=64)
-    gradients = np.random.default_rng(0).standard_normal((4000, 64), dtype=np.float32)
-    try:
-        # The rows take 23 MiB.
-        for step in range(400):
-            table.push(np.arange(4000) + step % 21 * 4000, gradients).result(30)
-    finally:
-        close_quietly(client)
-
-
-@pytest.mark.open_bug("A node exits if it has more replicas than descriptors")
-def test_a_node_with_more_replicas_than_descriptors_does_not_exit(start_cluster: StartCluster) -> None:
-    """Every replica that is founded or copied holds its first checkpoint's file open, all at the same time.
-    Beyond the limit on descriptors the store takes EMFILE for a failed disk, and the node exits."""
-    cluster = start_cluster(
-        init_arguments=None,
-        prepare=lambda node: setattr(node, "wrapper", [needs("prlimit"), "--nofile=1024"]),
-    )
-    cluster.run("init", "--nodes", "3", "--shards", "1024", "--timeout", "30", check=False)
-    cluster.assert_none_has_exited()

@@ -3,8 +3,6 @@
 Cases named "control" lack the trigger, and pass. The others fail today.
 """
 
-# ruff: noqa: E501
-
 import contextlib
 import re
 import secrets
@@ -20,13 +18,10 @@ import numpy as np
 import pytest
 
 import embedps
-from bucket import S3
 from cluster import PATIENCE_S, Node, StartCluster
 from intruder import AS_TRAINER, prove, token
 from network import shell
 from test_follow import follow as follow
-from test_snapshots import remote as remote
-from test_snapshots import s3 as s3
 
 IDS = np.arange(3000)
 MIB = 1 << 20
@@ -59,14 +54,6 @@ def peak_mib(process: subprocess.Popen[bytes] | None) -> int:
     return (int(fields["VmHWM"]) - int(fields["RssFile"])) >> 10
 
 
-def disk_mib(folder: Path, pattern: str = "**/*") -> float:
-    total = 0
-    for file in folder.glob(pattern):
-        with contextlib.suppress(FileNotFoundError):
-            total += file.stat().st_size
-    return total / MIB
-
-
 def give_up(client: embedps.Client) -> None:
     with contextlib.suppress(embedps.Error):
         client.close(0)
@@ -84,48 +71,6 @@ def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
 def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:
     shell(f"mkdir {node.data}; mount -t tmpfs -o size={size_mib}m tmpfs {node.data}")
     mounts.append(node.data)
-
-
-@pytest.mark.open_bug(
-    "The log passes `--log-limit` if the map is larger than one of its files", but=["control"]
-)
-@pytest.mark.parametrize("tables", [100, 3000], ids=["control", "a map larger than a file"])
-def test_the_log_stays_within_its_limit_whatever_the_size_of_the_map(
-    start_cluster: StartCluster, tables: int
-) -> None:
-    """The map is larger than an eighth of --log-limit, which is the size of a file. A worker makes small pushes.
-    The log must stay within the limit, with some room for spare files."""
-    cluster = start_cluster(1, shards=1, replicas=1, serve_arguments=["--log-limit", "2MiB"])
-    with cluster.connect() as client:
-        table, most_mib = make_tables(client, tables, "x" * 80)[0], 0.0
-        for _ in range(30):
-            for _ in range(20):
-                count(table, IDS[:1]).result(PATIENCE_S)
-            most_mib = max(most_mib, disk_mib(cluster.nodes[0].data, "log/*"))
-    assert 0 < most_mib < 8
-
-
-@pytest.mark.open_bug("A snapshot to S3 fails on a link of 100 Mbit/s", but=["control"])
-@pytest.mark.isolated
-@pytest.mark.parametrize("way", ["control", "the default"])
-def test_a_snapshot_gets_over_a_narrow_link_to_s3(
-    s3: S3, remote: str, start_cluster: StartCluster, way: str
-) -> None:
-    """Eight files of 64 MiB share a link of 100 Mbit/s, on which they take 45 s. Their bytes move all the time.
-    So the snapshot must succeed, as it does in the control, which lifts the timeout of the library for S3."""
-    cluster = start_cluster(1, shards=4, replicas=1, init_arguments=["--durability", "memory"])
-    with cluster.connect() as client:
-        fill(client.table("t", 256), 8 * 62)
-    if way == "control":
-        cluster.environment["AWS_TIMEOUT"] = "600s"
-    port = s3.hanging_endpoint.rpartition(":")[2]
-    shell(
-        "ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb;"
-        "tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 60000;"
-        "tc qdisc add dev lo parent 1:1 tbf rate 100mbit burst 64k latency 100ms;"
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"
-    )
-    cluster.run("snapshot", remote)
 
 
 @pytest.mark.open_bug("A train token can stop a shard's expiry", but=["control"])

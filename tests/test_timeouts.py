@@ -13,9 +13,11 @@ import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
 
 
-def make_tables(client: embedps.Client, tables: int) -> list[embedps.Table]:
+def make_tables(client: embedps.Client, tables: int, name: str = "t") -> list[embedps.Table]:
     with ThreadPoolExecutor(16) as threads:
-        return list(threads.map(lambda nth: client.table(f"t{nth}", 1, timeout=PATIENCE_S), range(tables)))
+        return list(
+            threads.map(lambda nth: client.table(f"{name}{nth}", 1, timeout=PATIENCE_S), range(tables))
+        )
 
 
 def seconds_of(call: Callable[[], object]) -> float:

@@ -4,17 +4,30 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{ErrorKind, Seek, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
+use futures_util::future::select;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{Error, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{
+    ClientConfigKey, Error, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode,
+};
+
+/// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
+const MAX_QUICK_BYTES: usize = 256 << 10;
+/// ...namely this long, which is enough for the files of a snapshot at 1 Mbit/s...
+const UPLOAD_TIMEOUT: &str = "2h";
+/// ...as long as S3 answers another request this often.
+const UPLOAD_CHECK_PERIOD: Duration = Duration::from_secs(15);
 
 pub(crate) struct Folder {
     store: Box<dyn ObjectStore>,
+    /// The same with more patience, for large files on their way to S3.
+    uploads: Option<AmazonS3>,
     path: Path,
     /// The same, if it is on this machine.
     local: Option<PathBuf>,
@@ -25,15 +38,19 @@ pub(crate) struct Folder {
 impl Folder {
     /// S3 is set up by the usual `AWS_*` variables.
     pub(crate) fn open(location: &str) -> Result<Self> {
-        let mut local = None;
+        let (mut local, mut uploads) = (None, None);
         let (store, path): (Box<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
             // It fails only if another part of the program has chosen already.
             #[allow(deprecated, reason = "the other provider takes minutes to compile")]
             let _ = rustls::crypto::ring::default_provider().install_default();
             let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
             // An endpoint is plain HTTP only if the user has named one that is.
-            let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true).build()?;
-            (Box::new(store), Path::parse(prefix)?)
+            let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+            if std::env::var_os("AWS_TIMEOUT").is_none() {
+                let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+                uploads = Some(builder.clone().with_config(timeout, UPLOAD_TIMEOUT).build()?);
+            }
+            (Box::new(builder.build()?), Path::parse(prefix)?)
         } else {
             anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
             (
@@ -41,7 +58,7 @@ impl Folder {
                 Path::from_absolute_path(local.insert(resolve(location)?))?,
             )
         };
-        Ok(Self { store, path, local, location: location.into() })
+        Ok(Self { store, uploads, path, local, location: location.into() })
     }
 
     /// The folder and the name, if the location is in fact a file.
@@ -81,9 +98,29 @@ impl Folder {
 
     /// Writes a file, unless there is one of that name. Of two that try at once, one has its way.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<()> {
-        match self.store.put_opts(&self.child(name)?, bytes.into(), PutMode::Create.into()).await {
+        let (path, mode) = (self.child(name)?, PutMode::Create.into());
+        let written = match self.uploads.as_ref().filter(|_| bytes.len() > MAX_QUICK_BYTES) {
+            Some(uploads) => {
+                select(uploads.put_opts(&path, bytes.into(), mode), Box::pin(self.silence(&path)))
+                    .await
+                    .factor_first()
+                    .0
+            }
+            None => self.store.put_opts(&path, bytes.into(), mode).await,
+        };
+        match written {
             Ok(_) | Err(Error::AlreadyExists { .. }) => Ok(()),
             Err(error) => Err(error).with_context(|| format!("cannot write {name} in {}", self.location)),
+        }
+    }
+
+    /// Ends once the storage no longer answers.
+    async fn silence<T>(&self, path: &Path) -> Result<T, Error> {
+        loop {
+            tokio::time::sleep(UPLOAD_CHECK_PERIOD).await;
+            if let Err(error @ Error::Generic { .. }) = self.store.head(path).await {
+                return Err(error);
+            }
         }
     }
 

@@ -191,6 +191,7 @@ impl Driver {
         self.watch.polling(now, due);
         if now >= due {
             self.node.note_cpu_times(machine::cpu_times());
+            self.node.note_disk_room(self.store.room());
         }
         for output in self.node.poll(now) {
             self.watch.output(now, &output);

@@ -32,7 +32,7 @@ mod view;
 mod watch;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use embedps_net::Credentials;
@@ -165,9 +165,10 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
 
     let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads);
     let mut store_options = embedps_store::Options::default();
-    if let Some(bytes) = options.log_limit_bytes {
-        store_options.log_file_bytes = limits::log_file_bytes(bytes, store_options.log_file_bytes);
-    }
+    // The folder may not be there yet.
+    let disk = options.data.ancestors().chain([Path::new(".")]).find_map(|it| machine::disk(it).ok());
+    store_options.log_file_bytes =
+        limits::log_file_bytes(options.log_limit_bytes, disk, store_options.log_file_bytes);
     let (store, found) = loop {
         let disk_events = inbox.clone();
         let post = move |event| disk_events.post(Urgent::Store(event));

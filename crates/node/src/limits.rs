@@ -101,7 +101,9 @@ impl Budget {
 }
 
 /// The log is freed file by file, and keeps a few spare ones. So a small log needs small files.
-pub(crate) fn log_file_bytes(log_bytes: u64, at_most: u64) -> u64 {
+pub(crate) fn log_file_bytes(limit_bytes: Option<u64>, disk: Option<Disk>, at_most: u64) -> u64 {
+    let on_disk_bytes = disk.filter(|it| it.total_bytes > 0).map(|it| it.total_bytes / 4);
+    let log_bytes = limit_bytes.into_iter().chain(on_disk_bytes).min().unwrap_or(u64::MAX);
     (log_bytes / 8).next_multiple_of(64 << 10).min(at_most)
 }
 

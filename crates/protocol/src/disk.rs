@@ -186,6 +186,21 @@ pub enum DiskEvent {
     Piece { shard: ShardId, ticket: Ticket, piece: Result<Piece, Damaged> },
 }
 
+/// What a store has lately measured of its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskRoom {
+    /// What is free, or lies in the log's spare files.
+    pub free_bytes: u64,
+    /// What the log's files take besides the node's records: each begins with the map and all replicas' states.
+    pub summary_bytes: u64,
+}
+
+impl Default for DiskRoom {
+    fn default() -> Self {
+        Self { free_bytes: u64::MAX, summary_bytes: 0 }
+    }
+}
+
 /// What a node finds on its disk when it starts. A damaged log is set aside and counts as an empty one.
 #[derive(Clone, Debug, Default)]
 pub struct Found {

@@ -9,7 +9,7 @@
 //! its own place in its own checkpoint, and a draft can overwrite a [spare] file. It gets its final name
 //! after its sync.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -30,6 +30,8 @@ use crate::spare::{self, Spare};
 const HEADER_BYTES: u64 = 24;
 /// The most of a draft that is not synced. One flush of gigabytes would hold up the log's syncs.
 const UNSYNCED_BYTES: u64 = 64 << 20;
+/// A node may have more replicas than descriptors, and all of them may begin a checkpoint at once.
+const MAX_OPEN_DRAFTS: usize = 16;
 
 /// The start of a frame.
 #[derive(Clone, Copy)]
@@ -52,21 +54,26 @@ impl Place {
 }
 
 struct Draft {
-    file: File,
     end: Place,
     synced_bytes: u64,
 }
 
 impl Draft {
-    fn add(&mut self, buffer: &mut Buffer, fields: &impl Serialize, rows: &[u8]) -> Result<()> {
+    fn add(
+        &mut self,
+        file: &mut File,
+        buffer: &mut Buffer,
+        fields: &impl Serialize,
+        rows: &[u8],
+    ) -> Result<()> {
         let (fields, body_checksum) = encode_body(self.end.seed, fields, rows);
         let body_bytes = (fields.len() + rows.len()) as u64;
         let header = encode_words(self.end.seed, &[body_bytes, body_checksum]);
         let next = self.end.next(body_bytes, body_checksum);
-        self.file.write(buffer, self.end.offset, next.offset, [&header, &fields, rows])?;
+        file.write(buffer, self.end.offset, next.offset, [&header, &fields, rows])?;
         self.end = next;
         if next.offset - self.synced_bytes >= UNSYNCED_BYTES {
-            self.file.sync()?;
+            file.sync()?;
             self.synced_bytes = next.offset;
         }
         Ok(())
@@ -78,6 +85,8 @@ pub(crate) struct Checkpoints {
     folder: PathBuf,
     buffer: Buffer,
     drafts: BTreeMap<ShardId, Draft>,
+    /// Those of the drafts that were written last, the newest at the back. The others are synced.
+    open_files: VecDeque<(ShardId, File)>,
     spare: Spare,
     /// Where the last read of each finished checkpoint ended, which is where the next one usually starts.
     bookmarks: BTreeMap<ShardId, Place>,
@@ -91,9 +100,10 @@ impl Checkpoints {
         let folder = data.join("checkpoints");
         disk.create_folder(&folder)?;
         let names = disk.list(&folder)?;
-        let ((buffer, drafts, bookmarks, unreadable), spare) =
+        let ((buffer, drafts, open_files, bookmarks, unreadable), spare) =
             (Default::default(), Spare::new(disk, &folder));
-        let mut this = Self { disk: disk.clone(), folder, buffer, drafts, spare, bookmarks, unreadable };
+        let mut this =
+            Self { disk: disk.clone(), folder, buffer, drafts, open_files, spare, bookmarks, unreadable };
         let mut heads = BTreeMap::new();
         for name in names {
             let path = this.folder.join(&name);
@@ -113,6 +123,7 @@ impl Checkpoints {
 
     pub(crate) fn serve(mut self, ops: &Receiver<(ShardId, CheckpointOp)>, outbox: &Outbox) -> Result<()> {
         loop {
+            self.close_files(outbox)?;
             self.spare.expire(Instant::now())?;
             let (shard, op) = match ops.recv_timeout(spare::PATIENCE) {
                 _ if outbox.has_failed() => return Ok(()),
@@ -127,10 +138,7 @@ impl Checkpoints {
                     self.settle(shard, begun, outbox)?;
                 }
                 CheckpointOp::Add { ticket, piece } => {
-                    let added = match self.drafts.get_mut(&shard) {
-                        Some(draft) => draft.add(&mut self.buffer, &piece, &piece.rows).map(|()| true),
-                        None => Ok(false),
-                    };
+                    let added = self.add(shard, &piece, &piece.rows);
                     let ok = self.settle(shard, added, outbox)?;
                     outbox.send(DiskEvent::Written { shard, ticket, ok });
                 }
@@ -178,18 +186,42 @@ impl Checkpoints {
     fn begin(&mut self, shard: ShardId, head: &CheckpointHead) -> Result<bool> {
         let path = self.path(shard, "draft");
         self.spare.hand_over(&path, &self.path(shard, "checkpoint"))?;
-        let file = self.disk.edit(&path)?;
-        let mut draft = Draft { file, end: Place::first(shard), synced_bytes: 0 };
+        self.drafts.insert(shard, Draft { end: Place::first(shard), synced_bytes: 0 });
         let cluster = head.cluster.map(|id| id.0.to_le_bytes());
-        draft.add(&mut self.buffer, head, cluster.as_slice().as_flattened())?;
+        self.add(shard, head, cluster.as_slice().as_flattened())
+    }
+
+    /// If this fails the draft is gone.
+    fn add(&mut self, shard: ShardId, fields: &impl Serialize, rows: &[u8]) -> Result<bool> {
+        let Some(mut draft) = self.drafts.remove(&shard) else { return Ok(false) };
+        let mut file = self.take_file(shard)?;
+        draft.add(&mut file, &mut self.buffer, fields, rows)?;
         self.drafts.insert(shard, draft);
+        self.open_files.push_back((shard, file));
         Ok(true)
     }
 
+    fn take_file(&mut self, shard: ShardId) -> Result<File> {
+        let at = self.open_files.iter().position(|(of, _)| *of == shard);
+        at.and_then(|at| self.open_files.remove(at))
+            .map_or_else(|| self.disk.edit(&self.path(shard, "draft")), |(_, file)| Ok(file))
+    }
+
+    /// A file is synced first, since a write that fails after it was closed may never be reported.
+    fn close_files(&mut self, outbox: &Outbox) -> Result<()> {
+        while self.open_files.len() > MAX_OPEN_DRAFTS
+            && let Some((shard, file)) = self.open_files.pop_front()
+        {
+            self.settle(shard, file.sync().map(|()| true), outbox)?;
+        }
+        Ok(())
+    }
+
     fn finish(&mut self, shard: ShardId) -> Result<bool> {
-        let Some(mut draft) = self.drafts.remove(&shard) else { return Ok(false) };
-        draft.file.truncate(draft.end.offset)?;
-        draft.file.sync()?;
+        let Some(draft) = self.drafts.remove(&shard) else { return Ok(false) };
+        let mut file = self.take_file(shard)?;
+        file.truncate(draft.end.offset)?;
+        file.sync()?;
         self.disk.exchange(&self.path(shard, "draft"), &self.path(shard, "checkpoint"))?;
         self.bookmarks.remove(&shard);
         Ok(true)
@@ -197,6 +229,7 @@ impl Checkpoints {
 
     fn discard(&mut self, shard: ShardId) -> Result<()> {
         self.drafts.remove(&shard);
+        self.open_files.retain(|(of, _)| *of != shard);
         self.disk.remove(&self.path(shard, "draft")).map(drop)
     }
 

@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rustix::fs::{Advice, CWD, OFlags, RenameFlags};
 use rustix::io::Errno;
@@ -28,6 +29,7 @@ const WRITE_BYTES: usize = 4 << 20;
 /// The files hold rows and the keys of sessions, so they are for the node's user alone.
 const FILE_MODE: u32 = 0o600;
 const FOLDER_MODE: u32 = 0o700;
+const DESCRIPTOR_RETRY_PERIOD: Duration = Duration::from_millis(50);
 
 pub(crate) type Result<T> = std::result::Result<T, FileError>;
 
@@ -71,10 +73,23 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    fn step<T>(&self, action: Action, path: &Path, step: impl FnOnce() -> io::Result<T>) -> Result<T> {
+    /// Waits while there is no descriptor to be had. Nothing has happened to the file then.
+    fn step<T>(&self, action: Action, path: &Path, mut step: impl FnMut() -> io::Result<T>) -> Result<T> {
         #[cfg(test)]
-        let step = || self.fault.as_ref().map_or(Ok(()), |fault| fault(action, path)).and_then(|()| step());
-        step().map_err(|cause| FileError::new(action, path, cause))
+        let mut step =
+            || self.fault.as_ref().map_or(Ok(()), |fault| fault(action, path)).and_then(|()| step());
+        let mut has_waited = false;
+        loop {
+            match step() {
+                Err(cause) if matches!(Errno::from_io_error(&cause), Some(Errno::MFILE | Errno::NFILE)) => {
+                    if !std::mem::replace(&mut has_waited, true) {
+                        tracing::warn!("waiting to open {}: {cause}; raise `ulimit -n`", path.display());
+                    }
+                    std::thread::sleep(DESCRIPTOR_RETRY_PERIOD);
+                }
+                result => return result.map_err(|cause| FileError::new(action, path, cause)),
+            }
+        }
     }
 
     /// Opens a file for reading.

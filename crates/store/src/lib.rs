@@ -27,10 +27,10 @@ mod tests;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 
-use embedps_protocol::disk::{CheckpointOp, DiskEvent, Found, LogOp, MarkedLife};
+use embedps_protocol::disk::{CheckpointOp, DiskEvent, DiskRoom, Found, LogOp, MarkedLife};
 use embedps_protocol::{Address, ShardId};
 
 use crate::checkpoint::Checkpoints;
@@ -79,6 +79,7 @@ pub struct Store {
     checkpoints: mpsc::Sender<(ShardId, CheckpointOp)>,
     written_bytes: Arc<AtomicU64>,
     mark: Mark,
+    room: Arc<Mutex<DiskRoom>>,
     _threads: Threads,
     _lock: Lock,
 }
@@ -135,7 +136,15 @@ impl Store {
         threads.start("log-reader", &outbox, move |outbox| log::serve_reads(&disk, &reads, outbox))?;
         threads.start("checkpoints", &outbox, move |outbox| checkpoints.serve(&checkpoint_ops, outbox))?;
         Ok((
-            Self { log, checkpoints: checkpoint_queue, written_bytes, mark, _threads: threads, _lock: lock },
+            Self {
+                log,
+                checkpoints: checkpoint_queue,
+                written_bytes,
+                mark,
+                room: Arc::clone(&outbox.room),
+                _threads: threads,
+                _lock: lock,
+            },
             found,
         ))
     }
@@ -143,6 +152,11 @@ impl Store {
     /// What has really been written to the log and to checkpoints, since the folder was opened.
     pub fn written_bytes(&self) -> u64 {
         self.written_bytes.load(Ordering::Relaxed)
+    }
+
+    /// As of a moment ago. It does not wait for the disk.
+    pub fn room(&self) -> DiskRoom {
+        *self.room.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Queues a request to the log, and returns at once.

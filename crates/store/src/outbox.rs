@@ -3,8 +3,9 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
-use embedps_protocol::disk::DiskEvent;
+use embedps_protocol::disk::{DiskEvent, DiskRoom};
 
 use crate::{FileError, StoreEvent, mark};
 
@@ -14,11 +15,14 @@ pub(crate) struct Outbox {
     failed: AtomicBool,
     /// A checkpoint has found the disk full, so the log should give up its spare files.
     pub(crate) room_wanted: AtomicBool,
+    /// The log's thread measures it, since a disk that hangs must not hold up the node's.
+    pub(crate) room: Arc<Mutex<DiskRoom>>,
 }
 
 impl Outbox {
     pub(crate) fn new(events: Box<dyn Fn(StoreEvent) + Send + Sync>, mark_path: PathBuf) -> Self {
-        Self { events, mark_path, failed: AtomicBool::new(false), room_wanted: AtomicBool::new(false) }
+        let (failed, room_wanted, room) = Default::default();
+        Self { events, mark_path, failed, room_wanted, room }
     }
 
     pub(crate) fn send(&self, event: DiskEvent) {

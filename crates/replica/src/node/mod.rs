@@ -31,7 +31,7 @@ use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
-use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, Found, Record, Ticket};
+use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
 use crate::group::{Fate, Read, Replica, Sender, map_in, tables_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
@@ -51,6 +51,7 @@ pub struct Node {
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
+    disk_room: DiskRoom,
     small_entries: Option<upkeep::SmallEntries>,
     /// Of the last request since the last tick.
     request_wait: Duration,
@@ -109,6 +110,7 @@ impl Node {
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
+            disk_room: DiskRoom::default(),
             small_entries: None,
             request_wait: Duration::ZERO,
             cpu_times: CpuTimes::default(),

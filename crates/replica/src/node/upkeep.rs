@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use embedps_protocol::ShardId;
+use embedps_protocol::disk::DiskRoom;
 
 use super::Node;
 use crate::grants::Need;
@@ -10,6 +11,10 @@ use crate::group::{Replica, clear_useless_records, repeat_failed_reads};
 use crate::memory::Allotment;
 use crate::transfer::deadlines::{Debt, pace};
 
+/// What the log leaves free on its disk besides the checkpoints' room, for writes that are under way.
+const DISK_SLACK_BYTES: u64 = 256 << 20;
+/// A log this small is not what fills a disk. It goes on until a write finds no room, and that is then reported.
+const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 /// The log may grow to this many times the rows. Checkpoints then add about a quarter to what the disk
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
@@ -98,9 +103,25 @@ impl Node {
         self.replicas.values().any(|it| it.has_failed_checkpoint() && (self.cx.log_full || it.is_retiring()))
     }
 
+    /// Says what the disk has room for. Until it is called, only the limits bound the log.
+    pub fn note_disk_room(&mut self, room: DiskRoom) {
+        self.disk_room = room;
+    }
+
+    /// The limit, or less if the log would take the room of the checkpoints that free it. Those may need all rows
+    /// anew and one shard twice, but that is a guess on the safe side, so it costs the log at most half of its room.
+    fn log_bound_bytes(&self) -> u64 {
+        let (limit_bytes, room) = (self.cx.limits.log_bytes, self.disk_room);
+        let largest_bytes = self.replicas.values().map(Replica::row_bytes).max().unwrap_or(0);
+        let room_bytes = room.free_bytes.saturating_add(self.log_bytes());
+        let wanted_bytes = self.row_bytes() + largest_bytes + DISK_SLACK_BYTES;
+        let on_disk_bytes = (room_bytes - wanted_bytes.min(room_bytes / 2)).max(MIN_LOG_BOUND_BYTES);
+        on_disk_bytes.min(limit_bytes - room.summary_bytes.min(limit_bytes / 2))
+    }
+
     /// What the log should stay within: its bound, or less while its entries are so small that their number matters.
     /// They are on the disk until every replica has let go of that part of the log, though their own has long done so.
-    fn log_room_bytes(&mut self) -> u64 {
+    fn log_room_bytes(&mut self, bound_bytes: u64) -> u64 {
         let (cx, replicas) = (&self.cx, self.replicas.values());
         let entries = replicas.clone().map(Replica::entries_on_disk).sum::<u64>();
         if entries > cx.limits.log_entries / 8
@@ -111,7 +132,7 @@ impl Node {
         }
         let start_offset = cx.log_offset.saturating_sub(self.log_bytes());
         self.small_entries.take_if(|small| small.log_offset <= start_offset);
-        self.small_entries.as_ref().map_or(u64::MAX, |small| small.room_bytes).min(cx.limits.log_bytes)
+        self.small_entries.as_ref().map_or(u64::MAX, |small| small.room_bytes).min(bound_bytes)
     }
 
     fn cache_bytes(&self) -> usize {
@@ -122,7 +143,8 @@ impl Node {
         self.cx.replicas = self.replicas.len();
         clear_useless_records(&mut self.cx, &self.replicas);
         repeat_failed_reads(&mut self.cx);
-        let room_bytes = self.log_room_bytes();
+        let bound_bytes = self.log_bound_bytes();
+        let room_bytes = self.log_room_bytes(bound_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
         let out_of_memory = memory_bytes >= limits.row_bytes
@@ -155,12 +177,11 @@ impl Node {
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();
-        let free_bytes =
-            self.cx.limits.log_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
+        let free_bytes = bound_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
         self.cx.log_full = free_bytes == 0;
         // Without the slack, a small log would drop appends that the next tick's trimming has room for.
         self.cx.log_overrun_at =
-            self.cx.log_offset.saturating_add(free_bytes).saturating_add(self.cx.limits.log_bytes / 4);
+            self.cx.log_offset.saturating_add(free_bytes).saturating_add(bound_bytes / 4);
         if self.cx.log_full {
             self.cx.cover("log at its bound");
         }

@@ -4,6 +4,7 @@
 //! thing that makes room, and a peer may need those entries to do without this node. Discards do so too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::PoisonError;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
@@ -23,6 +24,8 @@ const BATCH_BYTES: usize = MAX_PACKED_BYTES;
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
 /// How often a write is tried on a full disk.
 const RETRY_PERIOD: Duration = Duration::from_millis(100);
+/// How often a busy log measures the disk's room.
+const MEASURING_PERIOD: Duration = Duration::from_millis(20);
 
 /// Serves requests until their channel is closed or the disk fails.
 pub(crate) fn serve(
@@ -31,10 +34,12 @@ pub(crate) fn serve(
     reader: &Sender<Read>,
     outbox: &Outbox,
 ) -> Result<()> {
-    let mut queue = Queue { writer, ops, reader, outbox, waiting: VecDeque::new(), closed: false };
+    let mut queue =
+        Queue { writer, ops, reader, outbox, waiting: VecDeque::new(), closed: false, measured_at: None };
     let bodies = &mut Buffer::default();
     let mut patience = IDLE_PERIOD;
     loop {
+        queue.measure();
         queue.receive(patience);
         if outbox.has_failed() || (queue.closed && queue.waiting.is_empty()) {
             return Ok(());
@@ -64,9 +69,18 @@ struct Queue<'a> {
     outbox: &'a Outbox,
     waiting: VecDeque<LogOp>,
     closed: bool,
+    measured_at: Option<Instant>,
 }
 
 impl Queue<'_> {
+    fn measure(&mut self) {
+        if self.measured_at.is_none_or(|at| at.elapsed() >= MEASURING_PERIOD) {
+            self.measured_at = Some(Instant::now());
+            let room = self.writer.shelf.room(self.writer.summary_bytes);
+            *self.outbox.room.lock().unwrap_or_else(PoisonError::into_inner) = room;
+        }
+    }
+
     /// Waits this long for a request, and then takes all there are.
     fn receive(&mut self, patience: Duration) {
         match self.ops.recv_timeout(patience) {
@@ -132,6 +146,7 @@ impl Queue<'_> {
                 Err(_) => std::thread::sleep(RETRY_PERIOD),
             }
             self.writer.shelf.delete_spares()?;
+            self.measure();
             self.receive(Duration::ZERO);
             self.overtake();
             self.writer.clear_for_room(&self.discards())?;

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use embedps_protocol::disk::DiskRoom;
+
 use crate::files::{Disk, File, Result};
 
 /// Spares that are kept however long they lie unused.
@@ -79,6 +81,15 @@ impl Shelf {
     /// The number after that of the last live file.
     fn next(&self) -> u64 {
         self.first + self.live.len() as u64
+    }
+
+    /// If each live file begins with so many bytes.
+    pub(super) fn room(&self, summary_bytes: u64) -> DiskRoom {
+        let free_bytes = crate::available_bytes(&self.folder).unwrap_or(u64::MAX);
+        DiskRoom {
+            free_bytes: free_bytes.saturating_add(self.spares.saturating_mul(self.file_bytes)),
+            summary_bytes: summary_bytes * self.live.len() as u64,
+        }
     }
 
     /// Keeps a live file from being recycled for as long as the result is held.

@@ -18,6 +18,8 @@ use crate::mark::Mark;
 const RESERVE_BYTES: u64 = 8 * BLOCK_BYTES;
 /// A small batch that has to grow its file grows it by this much, to spare the next ones the filesystem's journal.
 const GROWTH_BYTES: u64 = 256 << 10;
+/// A file takes at least so many times its summary, or a large map would begin a new file at every sync.
+const MIN_FILE_SUMMARIES: u64 = 3;
 
 pub(crate) struct Writer {
     pub(super) index: Index,
@@ -30,6 +32,8 @@ pub(crate) struct Writer {
     nonce: u64,
     /// Where the last batch says that the log starts.
     first_file: u64,
+    /// Of the last file that this process has begun.
+    pub(super) summary_bytes: u64,
 }
 
 impl Writer {
@@ -44,7 +48,8 @@ impl Writer {
     ) -> Result<Self> {
         let (file, first_file) = (shelf.edit_last()?, shelf.first);
         let (buffer, nonce) = (Buffer::default(), random());
-        let mut writer = Self { index, shelf, mark, buffer, file, end, last, nonce, first_file };
+        let mut writer =
+            Self { index, shelf, mark, buffer, file, end, last, nonce, first_file, summary_bytes: 0 };
         let bodies = &mut Buffer::default();
         let contents = Contents::new(records, bodies);
         match writer.append_here(&contents, false) {
@@ -59,7 +64,9 @@ impl Writer {
 
     /// Makes the records durable, and returns where each one is. It leaves the index to the caller.
     pub(super) fn append(&mut self, contents: &Contents) -> Result<Vec<Location>> {
-        if self.end.offset + contents.header().batch_bytes() + RESERVE_BYTES <= self.shelf.file_bytes {
+        let (batch_bytes, least_bytes) =
+            (contents.header().batch_bytes(), MIN_FILE_SUMMARIES * self.summary_bytes);
+        if self.end.offset + batch_bytes + RESERVE_BYTES <= self.shelf.file_bytes.max(least_bytes) {
             return self.append_here(contents, true);
         }
         let summary = self.index.summary();
@@ -70,6 +77,7 @@ impl Writer {
         let end = self.padded_bytes(&file, 0, &header);
         write(&mut file, &mut self.buffer, place, end, &header, &contents)?;
         self.shelf.advance();
+        self.summary_bytes = header.batch_bytes().saturating_sub(batch_bytes);
         let full = std::mem::replace(&mut self.file, file);
         self.put_signpost(full, header.sequence + 1)?;
         Ok(self.commit(place, &header, &contents)?.split_off(summary.len()))

@@ -163,3 +163,18 @@ fn a_disk_that_fails_at_any_step_loses_nothing_that_was_confirmed() {
         }
     }
 }
+
+#[test]
+fn a_lack_of_descriptors_costs_only_time() {
+    let machine = Machine::new();
+    let (running, _) = machine.open();
+    running.write([meta(A, 1), entry(A, 1, 1, 100)]);
+    let steps = AtomicUsize::new(0);
+    machine.break_disk(move |action, _| {
+        let opens = matches!(action, Action::Create | Action::Read);
+        let fails = opens && steps.fetch_add(1, Ordering::Relaxed).is_multiple_of(2);
+        if fails { Err(rustix::io::Errno::MFILE.into()) } else { Ok(()) }
+    });
+    running.write([entry(A, 1, 2, 90_000)]);
+    assert_eq!(running.read(A, 1, 2).unwrap().len(), 2);
+}

@@ -240,7 +240,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
 - [370: The checks of the first fixes, and what the fixes cost](370-checks-and-costs.md)
 - [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
-- [372: Open: a regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
+- [372: A regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
 - [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
 - [440: New rows were counted a tick after they had been made](440-new-rows-were-counted-too-late.md)
 - [441: A node that returned empty to a full cluster was never filled](441-an-empty-node-was-never-filled.md)
@@ -311,3 +311,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [623: A node exited if it had more replicas than descriptors](623-more-replicas-than-descriptors.md)
 - [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
 - [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)
+- [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)

@@ -17,11 +17,3 @@ def test_a_mark_that_was_copied_with_its_disk_proves_nothing(tmp_path: Path) -> 
 )
 def test_a_nearly_full_cluster_repairs_itself(tmp_path: Path) -> None:
     assert_holds("nearly-full-repair", tmp_path)
-
-
-@pytest.mark.open_bug(
-    "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",
-    always=False,
-)
-def test_what_a_regrowing_shard_of_five_has_shown_outlasts_two_disks(tmp_path: Path) -> None:
-    assert_holds("second-fault-five", tmp_path)

@@ -10,6 +10,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from test_bugs_promises import assert_holds
 from test_recover_plans import recovering
 
 IDS = np.arange(1000)
@@ -239,3 +240,7 @@ def test_recover_keeps_the_other_replicas_rows_until_it_has_a_second(
 
     plan = start_all_and_recover(cluster)
     assert values(cluster) == {3}, plan
+
+
+def test_what_a_regrowing_shard_of_five_has_shown_outlasts_two_disks(tmp_path: Path) -> None:
+    assert_holds("second-fault-five", tmp_path)

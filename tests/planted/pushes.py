@@ -52,6 +52,12 @@ BUGS = [
         ),
     ),
     Bug(
+        "minority-shows",
+        "Two of three voters of five show a push that the third lacks.",
+        [Edit(f"{GROUP}/showing.rs", "self.voters_that_know(index) >= cx.majority()", "@ || true")],
+        story("showing", "two_of_three_voters_of_five_show_no_push_that_the_third_lacks", "a push shows"),
+    ),
+    Bug(
         "history-dated-from-invitation",
         "A replica that was invited before `recover` dates the new history from then, so clients push again.",
         [Edit(f"{GROUP}/members.rs", "self.in_history_since = cx.now;", "")],

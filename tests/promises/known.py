@@ -19,11 +19,6 @@ BUGS = [
         ["nearly-full-repair"],
     ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
-    (
-        "While five replicas regrow after `recover`, a pull can show a push that two lost disks then erase",
-        [2, 5, 8, 25],
-        ["second-fault-five"],
-    ),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

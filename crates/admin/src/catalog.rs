@@ -21,7 +21,7 @@ impl Admin {
     /// The catalog goes on with it if the caller stops waiting.
     pub async fn drain(&self, node: &Address, progress: impl FnMut(&str)) -> Result<(), Error> {
         let mut progress = without_repeats(progress);
-        let survey = self.survey_from(self.latest_map().await?).await;
+        let survey = self.survey_from(self.leaders_map().await?).await;
         let mut map = survey.map;
         check_known(&map, node)?;
         let others = map
@@ -73,7 +73,7 @@ impl Admin {
 
     /// Lets a draining or drained node take its share again.
     pub async fn undo_drain(&self, node: &Address) -> Result<(), Error> {
-        let map = self.latest_map().await?;
+        let map = self.leaders_map().await?;
         check_known(&map, node)?;
         self.set_node_state(map, node, NodeState::Active).await
     }
@@ -84,11 +84,11 @@ impl Admin {
         paused: Option<bool>,
         grace: Option<Duration>,
     ) -> Result<(bool, Duration), Error> {
-        let mut map = self.latest_map().await?;
+        let mut map = self.leaders_map().await?;
         if paused.is_some() || grace.is_some() {
             self.ask_catalog(map, Op::SetRepairs { paused, grace }, Instant::now() + CATALOG_PATIENCE)
                 .await?;
-            map = self.latest_map().await?;
+            map = self.leaders_map().await?;
         }
         Ok((map.repairs_paused, map.settings.grace))
     }
@@ -113,6 +113,12 @@ impl Admin {
         self.ask_catalog(map, op, Instant::now() + CATALOG_PATIENCE).await.map(drop)
     }
 
+    /// For orders that a regrowing catalog may need. It withholds its latest map while a minority holds a change of tables.
+    async fn leaders_map(&self) -> Result<Arc<ClusterMap>, Error> {
+        let op = Op::Map { have: 0, claims: Default::default() };
+        whole_map(self.ask_catalog(self.any_map().await?, op, Instant::now() + CATALOG_PATIENCE).await?)
+    }
+
     pub(crate) async fn latest_map(&self) -> Result<Arc<ClusterMap>, Error> {
         self.latest_map_within(self.any_map().await?, CATALOG_PATIENCE).await
     }
@@ -122,10 +128,7 @@ impl Admin {
         known: Arc<ClusterMap>,
         patience: Duration,
     ) -> Result<Arc<ClusterMap>, Error> {
-        match self.ask_catalog(known, Op::LatestMap { have: 0 }, Instant::now() + patience).await? {
-            Answer::Map(MapUpdate::Whole(map)) => Ok(map),
-            _ => Err(Error::Invalid("the catalog answered with something else than its map".into())),
-        }
+        whole_map(self.ask_catalog(known, Op::LatestMap { have: 0 }, Instant::now() + patience).await?)
     }
 
     /// Asks only a node that has just shown that it leads, so that no copy of a change lies in wait at a paused one.
@@ -174,6 +177,13 @@ impl Admin {
                 leader
             }
         }
+    }
+}
+
+fn whole_map(answer: Answer) -> Result<Arc<ClusterMap>, Error> {
+    match answer {
+        Answer::Map(MapUpdate::Whole(map)) => Ok(map),
+        _ => Err(Error::Invalid("the catalog answered with something else than its map".into())),
     }
 }
 

@@ -44,6 +44,9 @@ impl Replica {
         (key, index): (u64, u64),
         skip: u32,
     ) {
+        if !self.may_show(cx, self.last_visible.min(index)) {
+            return self.respond(cx, asker, Err(Decline::Behind));
+        }
         let why_not = |fate| if self.applied < index { Decline::Behind } else { Decline::NoCut(fate) };
         self.respond(
             cx,

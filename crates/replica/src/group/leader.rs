@@ -327,6 +327,7 @@ impl Replica {
                     let cost_bytes =
                         REQUEST_COST_BYTES + command.extra_bytes() + payload.len() + answer_bytes;
                     let adds_rows = matches!(command, Command::Push(_) | Command::Write(..));
+                    let shows = matches!(command, Command::Writers { .. });
                     let index = self.propose(cx, command, payload);
                     if let (true, Fit::Fits(bytes)) = (adds_rows, fit) {
                         logged = Some((index, bytes));
@@ -338,6 +339,7 @@ impl Replica {
                         index,
                         asker,
                         saves,
+                        shows,
                         cost_bytes,
                         admitted: cx.now,
                         _loan,
@@ -420,7 +422,7 @@ impl Replica {
             self.leader.as_ref().and_then(|leader| leader.unanswered.next_applied())
             && let is_known = self.majority_knows(cx, next)
             // One that was let in before a voter was missed would hold up the orders that let the group regrow.
-            && (is_known || (next.saves && self.has_too_few_replicas(cx)))
+            && (is_known || ((next.saves || next.shows) && self.has_too_few_replicas(cx)))
         {
             // A leader answers only for its own entries, and its log ends in them.
             let claim = self.claim_at(Position { index, ..self.log().last() });
@@ -444,12 +446,18 @@ impl Replica {
     }
 
     fn majority_knows(&self, cx: &Context, pending: &Pending) -> bool {
+        let count = self.voters_that_know(pending.index);
+        count >= self.state.members.majority()
+            && (count >= cx.majority() || !pending.saves)
+            && (!pending.shows || self.may_show(cx, self.last_visible.min(pending.index)))
+    }
+
+    /// How many have synced the entry at `index`, and know it to be committed.
+    pub(super) fn voters_that_know(&self, index: u64) -> usize {
         let knows = |id| {
             if id == self.meta.id { self.known_commit() } else { self.peers.get(id).map_or(0, |p| p.knows) }
         };
-        let members = &self.state.members;
-        let count = members.voters.iter().filter(|voter| knows(voter.id) >= pending.index).count();
-        count >= members.majority() && (count >= cx.majority() || !pending.saves)
+        self.state.members.voters.iter().filter(|voter| knows(voter.id) >= index).count()
     }
 
     /// Sends every client that still waits to the next leader.

@@ -39,6 +39,7 @@ mod retirement;
 mod rollbacks;
 mod room;
 mod row_work;
+mod showing;
 mod state;
 mod status;
 mod stop;
@@ -88,6 +89,8 @@ pub(crate) struct Replica {
     state: State,
     /// The last entry applied to `state` and handed to the rows.
     applied: u64,
+    /// No applied entry after this one has changed what clients see. See [`showing`].
+    last_visible: u64,
     /// What `applied` was at each tick of the last election timeout.
     applied_lately: VecDeque<u64>,
     lag: Lag,
@@ -194,6 +197,7 @@ impl Replica {
             engine: Engine::out(Log::default()),
             state: State::default(),
             applied: 0,
+            last_visible: 0,
             applied_lately: VecDeque::new(),
             lag: Lag::default(),
             dropped: Dropped::default(),
@@ -285,6 +289,7 @@ impl Replica {
         self.call_for_majority(cx);
         self.tell_other_learners(cx);
         self.renew_proof(cx);
+        self.release_withheld(cx);
         self.hurry_overdue_followers(cx);
         self.steer(cx);
         self.age(cx);
@@ -338,6 +343,7 @@ impl Replica {
             self.take_synced(cx);
             self.conclude_proofs();
         }
+        self.release_withheld(cx);
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
         self.serve_fetches(cx);

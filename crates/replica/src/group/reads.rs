@@ -1,6 +1,6 @@
 //! Pulls. Any voter answers one if it is [fresh](crate::read) and has applied the client's own last acknowledged push.
 
-use embedps_protocol::{Answer, Claims, Decline, MapUpdate, Position, SignedClaim, Time};
+use embedps_protocol::{Answer, Claims, Decline, MapUpdate, Position, ShardId, SignedClaim, Time};
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -19,6 +19,8 @@ impl Replica {
             decline
         } else if !self.is_fresh(pull.arrived) {
             self.why_not(cx, Decline::Behind)
+        } else if let Err(decline) = self.check_showing(cx) {
+            decline
         } else {
             self.learn_claims(cx, &pull.claims);
             return self.serve_or_hold(cx, pull);
@@ -122,9 +124,13 @@ impl Replica {
     }
 
     pub(super) fn handle_gathered(&mut self, cx: &mut Context, ticket: Ticket, answer: Answer) {
-        if let Some(asker) = self.pulls.finish_gathering(ticket) {
-            self.respond(cx, asker, Ok(answer));
+        let Some((asker, room)) = self.pulls.finish_gathering(ticket) else { return };
+        if self.may_show(cx, self.last_visible) {
+            return self.respond(cx, asker, Ok(answer));
         }
+        cx.cover("rows wait for the third voter of five");
+        self.pulls.withhold(cx.now, (asker, room), answer, self.last_visible);
+        self.hurry_members(cx);
     }
 
     /// At each tick.
@@ -135,7 +141,7 @@ impl Replica {
         }
     }
 
-    fn decline_pull(&self, cx: &mut Context, asker: Asker, decline: Decline) {
+    pub(super) fn decline_pull(&self, cx: &mut Context, asker: Asker, decline: Decline) {
         cx.counters.declined_pulls += 1;
         self.respond(cx, asker, Err(decline));
     }
@@ -163,9 +169,11 @@ impl Replica {
                 self.hurry_members(cx);
                 self.conclude_proofs();
             }
+            // A shard's answer is only a claim.
+            let may_show = self.shard != ShardId::CATALOG || self.may_show(cx, self.last_visible);
             let result = if self.leader.is_none() {
                 Err(Decline::NotLeader)
-            } else if self.proofs.has_proven(round) {
+            } else if self.proofs.has_proven(round) && may_show {
                 Ok(match &self.state.map {
                     Some(map) if map.version == have => Answer::Map(MapUpdate::Deltas(Vec::new())),
                     Some(map) => Answer::Map(MapUpdate::Whole(map.clone())),

@@ -91,6 +91,9 @@ impl Replica {
         {
             self.applied += 1;
             self.state.lineage.extend(entry.position, MAX_REIGNS);
+            if super::showing::is_visible(&entry.command) {
+                self.last_visible = self.applied;
+            }
             let outcome = self.apply(cx, &entry);
             if let Some(leader) = &mut self.leader {
                 leader.applied(self.applied, &entry.command, outcome);
@@ -297,6 +300,7 @@ impl Replica {
     pub(super) fn reset_rows(&mut self, cx: &mut Context, whole: bool) {
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
         (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
+        self.last_visible = self.applied;
         cx.rows(self.shard, RowJob::Reset { seed, whole });
         cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
         cx.rows(self.shard, RowJob::Age(self.state.age_s));

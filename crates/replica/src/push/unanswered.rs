@@ -12,6 +12,8 @@ pub(crate) struct Pending {
     pub(crate) asker: Asker,
     /// See [`super::Proposal::saves`].
     pub(crate) saves: bool,
+    /// Whether its answer tells of writers' positions.
+    pub(crate) shows: bool,
     pub(crate) cost_bytes: usize,
     pub(crate) admitted: Time,
     pub(crate) _loan: Loan,

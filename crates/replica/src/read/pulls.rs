@@ -1,10 +1,11 @@
-//! The pulls that a replica holds, within a bound: those that wait for entries, and those whose rows are being read.
+//! The pulls that a replica holds, within a bound: those that wait for entries, those whose rows are being read, and those
+//! whose rows may not be shown yet.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_protocol::{Claims, Refusal, Time, codec};
+use embedps_protocol::{Answer, Claims, Refusal, Time, codec};
 use embedps_table::{ChangeQuery, Cursor, TableSet, batch};
 
 use super::changes;
@@ -56,9 +57,19 @@ impl Pull {
 pub(crate) struct Pulls {
     waiting: Vec<(Pull, Room)>,
     gathering: VecDeque<(Ticket, Asker, Room)>,
-    /// The keys of those that wait, and the keys and rows of those being gathered.
+    withheld: VecDeque<Withheld>,
+    /// The keys of those that wait, and the keys and rows of the others.
     pending_bytes: usize,
     last_arrival: Time,
+}
+
+struct Withheld {
+    asker: Asker,
+    answer: Answer,
+    /// Of the last entry that the answer may reflect.
+    index: u64,
+    since: Time,
+    room: Room,
 }
 
 /// Found for one pull. It counts from when it is handed back with that pull.
@@ -102,11 +113,28 @@ impl Pulls {
     }
 
     /// Who has asked for these rows, if they are still awaited. Short pulls may be done before earlier ones.
-    pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<Asker> {
+    pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<(Asker, Room)> {
         let place = self.gathering.iter().position(|(ours, ..)| *ours == ticket)?;
         let (_, asker, room) = self.gathering.remove(place)?;
         self.pending_bytes -= room.bytes;
-        Some(asker)
+        Some((asker, room))
+    }
+
+    pub(crate) fn withhold(&mut self, since: Time, (asker, room): (Asker, Room), answer: Answer, index: u64) {
+        self.pending_bytes += room.bytes;
+        self.withheld.push_back(Withheld { asker, answer, index, since, room });
+    }
+
+    /// The index that it waits for, and since when.
+    pub(crate) fn oldest_withheld(&self) -> Option<(u64, Time)> {
+        self.withheld.front().map(|it| (it.index, it.since))
+    }
+
+    /// The oldest that is withheld.
+    pub(crate) fn release(&mut self) -> Option<(Asker, Answer)> {
+        let Withheld { asker, answer, room, .. } = self.withheld.pop_front()?;
+        self.pending_bytes -= room.bytes;
+        Some((asker, answer))
     }
 }
 

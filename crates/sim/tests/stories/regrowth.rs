@@ -3,7 +3,7 @@
 use embedps_protocol::{Decline, Op, Phase, ShardId};
 use embedps_sim::{Cut, DiskHealth, Host, Moment, Plan, World, ms};
 
-use crate::{SHARD, assert_serves_only_pulls, cast, recover_on_the_leader, tell};
+use crate::{SHARD, assert_saves_nothing, assert_serves_only_pulls, cast, recover_on_the_leader, tell};
 
 /// A sole voter dies with its first promotion on the disk, and leaves that disk and its mark.
 #[test]
@@ -42,7 +42,7 @@ pub(crate) fn five_replicas(plan: &mut Plan) {
 }
 
 /// Starts the shard anew on node 0, and lets it grow as far as the first `nodes` allow.
-fn regrow_on(world: &mut World, nodes: usize) {
+pub(crate) fn regrow_on(world: &mut World, nodes: usize) {
     (1..5).for_each(|node| world.wipe(node));
     world.expect_refusal();
     (1..nodes).for_each(|node| world.start(node));
@@ -451,7 +451,7 @@ fn two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table() {
         let third = (0..3).find(|node| !leaders.contains(node)).unwrap();
         world.crash(third);
         world.run_for(ms(1000));
-        assert_serves_only_pulls(world);
+        assert_saves_nothing(world);
         let id = embedps_table::TableId(u64::MAX);
         let answer = world.ask(leaders[1], Op::DropTable { id });
         assert!(

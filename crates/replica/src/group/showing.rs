@@ -1,0 +1,59 @@
+//! Nothing is shown to a client that the loss of a minority of the replicas could take back.
+//!
+//! Whatever is committed is on a majority of the voters, and that is enough, but for three voters of five after `recover`.
+//! Two of those commit and apply an entry, and they must, or the changes of members behind it would never let the group regrow.
+//! So there an answer waits until all three have the last change that it may reflect. The promotion of a fourth voter takes
+//! three as well, and so settles all before it. Fewer than three voters let no change in.
+
+use embedps_protocol::{Change, Command, Decline, WriterOp};
+
+use super::Replica;
+use crate::context::Context;
+use crate::trust::is_bare_majority;
+
+/// Whether a client could see what this does to rows, writers or tables.
+pub(super) fn is_visible(command: &Command) -> bool {
+    let is_of_tables = |change: &Change| {
+        matches!(
+            change,
+            Change::CreateTable(..) | Change::DropTable(_) | Change::SetRate { .. } | Change::Restore(_)
+        )
+    };
+    match command {
+        Command::Push(_) | Command::Write(..) | Command::Sweep(_) | Command::AddTables(_) => true,
+        Command::Writers { op, .. } => !matches!(**op, WriterOp::Look { .. } | WriterOp::List { .. }),
+        Command::Catalog(changes) => changes.iter().any(is_of_tables),
+        _ => false,
+    }
+}
+
+impl Replica {
+    /// Whether the effects of the applied entry at `index` may be shown.
+    pub(super) fn may_show(&self, cx: &Context, index: u64) -> bool {
+        !is_bare_majority(cx.settings(), self.state.members.voters.len())
+            || self.voters_that_know(index) >= cx.majority()
+    }
+
+    /// Declines if the last change may not be shown, and a voter is missed that would have to take it.
+    pub(super) fn check_showing(&self, cx: &Context) -> Result<(), Decline> {
+        if !self.may_show(cx, self.last_visible) && self.has_too_few_replicas(cx) {
+            return Err(Decline::TooFewReplicas(self.history_age(cx)));
+        }
+        Ok(())
+    }
+
+    /// Answers the pulls whose rows have waited for the third voter, or declines them.
+    pub(super) fn release_withheld(&mut self, cx: &mut Context) {
+        while let Some((index, since)) = self.pulls.oldest_withheld()
+            && let may_show = self.may_show(cx, index)
+            && (may_show || cx.now - since >= cx.election_timeout())
+        {
+            let (asker, answer) = self.pulls.release().expect("just seen");
+            if may_show {
+                self.respond(cx, asker, Ok(answer));
+            } else {
+                self.decline_pull(cx, asker, Decline::Behind);
+            }
+        }
+    }
+}

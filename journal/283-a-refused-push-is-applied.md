@@ -9,3 +9,6 @@ end of the log would lose saved pushes in the common case, to spare a refused on
 be applied beyond the memory limit. Either gives up a promise for a single crash, to keep one for the loss of a majority. The plan now names the risk, which is no fix.
 
 **Test.** `test_recover_applies_no_push_that_a_later_leader_has_refused`, expected to fail.
+
+**Attacked.** A second reader tried to make the two disks differ: the leader could sync its commit index before it acknowledges. That is not enough. Let the leader crash after it has sent the push on, and its heir acknowledge
+the retry. The first disk is then the same as if the heir had refused it, and holds the only copy of a saved push. Only the client knows which it was, and it may be gone. The argument holds.

@@ -10,3 +10,5 @@ If the source is lost then, and the disk reads again, its pushes are gone. The f
 
 Keeping it on a full disk would bring 292 back. Of five, the copy could wait as in [310](310-the-first-copy-of-five.md), but there the checkpoint is known to be better. Here it may never be read again,
 and a copy that waits for it leaves the only readable rows on one disk. A file of their own would mend both. No fix was tried.
+
+Both were mended later, in [381](381-an-unreadable-log-is-parked.md) and [382](382-an-unread-log-outlives-a-minority.md).

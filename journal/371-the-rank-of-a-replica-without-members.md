@@ -9,3 +9,6 @@
 **Test.** That story, unchanged.
 
 **Cost.** None.
+
+**Attacked.** A second reader went through the crate's other subtractions from a count of members, by reading. The one in `end_at_promotion` follows a check that the list is not empty, a majority of no voters is 1, and
+a replica without members cannot enter its group, so its rank is never used. Nothing was found. The story shows the bug only in a build with overflow checks, and only while its timing lasts.

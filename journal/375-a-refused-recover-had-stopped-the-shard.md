@@ -11,3 +11,6 @@
 **Cost.** Such a refusal can come 2 s later.
 
 **What it does not cover.** Another node's objection in the second round still refuses the order at once, as that node may have newer pushes. If a majority has retired by then, the shard needs another `recover`.
+
+**Attacked.** A second reader had three of five come back between the rounds and save pushes, and their leader object as the rest retired. Nothing was lost, but the refusal advised `--force` ([385](385-a-late-objection.md)).
+By reading, a chosen node that leads over slow links can outlast the 2 s without a majority, and refuse in the same words. Both refusals now ask for another `recover`.

@@ -312,3 +312,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
 - [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)
 - [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)
+- [381: The log of an unreadable replica filled the disk](381-an-unreadable-log-is-parked.md)
+- [382: After `recover`, an unread log went before a majority held the shard](382-an-unread-log-outlives-a-minority.md)
+- [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
+- [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
+- [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)

@@ -17,7 +17,6 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
-from small_disks import leave_no_room, mount
 from web import needs
 
 IDS = np.arange(1000)
@@ -168,41 +167,6 @@ def test_the_log_of_a_damaged_replica_does_not_fill_the_disk(start_cluster: Star
     (node.data / "checkpoints" / "0.checkpoint").write_bytes(bytes(8192))
     node.start()
     assert overrun_the_log(cluster, 1) < 20 << 20
-
-
-@pytest.mark.isolated
-@pytest.mark.parametrize("replicas", [1, 3])
-def test_recover_has_room_on_a_disk_that_an_unreadable_replica_has_filled(
-    start_cluster: StartCluster, mounts: list[Path], replicas: int
-) -> None:
-    """The error lasts, and the kept log has taken all the room.
-    With three replicas, the source is on another node."""
-    arguments = ["--log-limit", "4MiB"]
-    cluster = start_cluster(
-        replicas,
-        shards=2,
-        replicas=replicas,
-        serve_arguments=arguments,
-        prepare=lambda it: mount(it, 96, mounts),
-    )
-    node = cluster.nodes[0]
-    add(cluster, 3)
-    for dead in cluster.nodes[2:]:
-        dead.kill()
-    node.kill()
-    node.wrapper = failing_reads(node, "1+")
-    node.start()
-    overrun_the_log(cluster, 1)
-    leave_no_room(node.data)
-    with cluster.connect() as client:
-        bulk = client.table("bulk")
-        ids = IDS[bulk.shard_of(IDS) == 1]
-        for _ in range(4):
-            waiting = bulk.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S)
-        eventually(lambda: node.status()["disk_trouble"], "the disk to fill")
-        cluster.run("recover", "--yes", "--timeout", "30")
-        waiting.result(30)
-        counts(client).push(IDS, np.ones((len(IDS), 1), np.float32)).result(30)
 
 
 def recover_until(cluster: Cluster, node: Node, news: str) -> None:

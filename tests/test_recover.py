@@ -6,9 +6,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, Cluster, Node, StartCluster
+from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 from network import Network
+from test_recover_plans import counts, roll_the_catalog_back, values
 
 IDS = np.arange(1000)
 
@@ -38,6 +39,30 @@ def test_a_shard_that_the_operator_cannot_reach_refuses_recover(start_cluster: S
     assert done.returncode == 1 and f"cannot recover {shard['id']}: it still serves" in done.stderr, done
     network.heal()
     assert_rows_are_kept(cluster)
+
+
+@pytest.mark.isolated
+def test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know(start_cluster: StartCluster) -> None:
+    """The catalog has gone back to before the table, and on another way. Its shard serves out of sight."""
+    network = Network()
+    cluster = start_cluster(6, shards=1, prepare=network.attach)
+    others, _ = roll_the_catalog_back(cluster, changes=0)
+    assert {*others} == {*cluster.replicas(0)}
+    with cluster.connect() as client:
+        for nth in range(20):
+            counts(client, f"new {nth}")
+    for node in others:
+        node.start()
+    eventually(lambda: cluster.status()["catalog"]["halted"], "the catalog to halt")
+    eventually(lambda: cluster.status()["shards"][0]["healthy"], "the shard")
+
+    network.hide(others)
+    done = cluster.run("recover", "--yes", "--force", "catalog", check=False)
+    assert done.returncode == 1 and "cannot recover 0: it still serves" in done.stderr, done
+    network.heal()
+    plan = cluster.run("recover", "--yes").stdout
+    assert "counts" in [table["name"] for table in cluster.status()["tables"]], f"a table is lost. {plan}"
+    assert values(cluster) == {3}
 
 
 def test_a_withdrawn_secret_is_named_and_erases_nothing(

@@ -4,6 +4,7 @@ from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, story
 
 MAPS = f"{REPLICA}/node/maps.rs"
 TESTS = "tests/test_deleting.py"
+UNREADABLE = "tests/test_unreadable.py"
 
 BUGS = [
     Bug(
@@ -24,6 +25,48 @@ BUGS = [
             TESTS,
             "test_an_unreadable_log_is_kept_until_the_copy_that_replaces_it_is_whole",
             "pushes are lost",
+        ),
+    ),
+    Bug(
+        "log-erased-before-the-checkpoint",
+        "After `recover`, a copy erases an unreadable log while its own rows are only in memory.",
+        [Edit(f"{GROUP}/copy.rs", "self.meta.members.voters.len() < cx.majority()", "@ && false")],
+        story(
+            "unreadable", "a_copy_erases_an_unreadable_log_only_after_its_own_checkpoint", "one disk holds"
+        ),
+    ),
+    Bug(
+        "first-copy-of-five-erases-unread",
+        "Of five replicas, the first copy after `recover` erases what could not be read.",
+        [Edit(f"{GROUP}/retirement.rs", "it == self.shard", "@ && false")],
+        PythonTest(UNREADABLE, "test_of_five_an_unreadable_log_outlives_the_first_copy", "pushes are lost"),
+    ),
+    Bug(
+        "parked-entries-unchecked",
+        "A restart does not notice that a file with parked entries is missing.",
+        [Edit("crates/store/src/log/restart.rs", "fingerprint(&locations) != parked.checksum", "@ && false")],
+        RustTest(
+            "crates/store/src/tests/parking.rs", "the_loss_of_any_parked_file_is_damage", "goes unnoticed"
+        ),
+    ),
+    Bug(
+        "joins-without-reading",
+        "A node that has lost its log joins a cluster, though it cannot read whose checkpoints it has.",
+        [Edit(MAPS, "is_first && self.may_belong_elsewhere()", "@ && false")],
+        PythonTest(
+            UNREADABLE,
+            "test_a_node_that_cannot_read_whose_checkpoints_it_has_joins_no_cluster",
+            "another cluster",
+        ),
+    ),
+    Bug(
+        "catalog-before-unseen-shards",
+        "`recover` starts the catalog anew before a shard that serves out of sight has refused.",
+        [Edit("crates/admin/src/recover.rs", "has_catalog && is_unseen", "@ && false")],
+        PythonTest(
+            "tests/test_recover.py",
+            "test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know",
+            "table is lost",
         ),
     ),
     Bug(

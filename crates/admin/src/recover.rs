@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_net::Callee;
-use embedps_protocol::{Address, Answer, ClusterMap, Decline, HistoryId, NodeState, Op, ShardId};
+use embedps_protocol::{Address, Answer, ClusterMap, Decline, HistoryId, NodeState, Op, ShardId, Source};
 use futures_util::stream::{self, StreamExt};
 use tokio::time::{Instant, sleep};
 
@@ -29,6 +29,26 @@ const MAX_SILENCE: Duration = Duration::from_secs(20);
 const MAX_STANDSTILL: Duration = Duration::from_secs(5);
 
 const AGAIN: &str = "run `embedps recover` again";
+
+/// The orders of one wave are given together, and only if none before was refused.
+#[derive(Clone, Copy, PartialEq)]
+enum Wave {
+    /// Shards that may be serving out of sight, with tables that nobody in sight knows. A new catalog would drop those.
+    Unseen,
+    Catalog,
+    Rest,
+}
+
+impl Wave {
+    fn of(restart: &Restart, has_catalog: bool) -> Self {
+        let is_unseen = !matches!(restart.source, Source::Replica(_)) && !restart.given_up.is_empty();
+        match restart.shard {
+            ShardId::CATALOG => Self::Catalog,
+            _ if has_catalog && is_unseen && !restart.forced => Self::Unseen,
+            _ => Self::Rest,
+        }
+    }
+}
 
 impl Admin {
     /// Watches the cluster for a few seconds, unless every group serves. It changes nothing.
@@ -117,11 +137,11 @@ impl Admin {
             restarts.iter().map(|it| (it.shard, HistoryId(embedps_net::random().max(1)))).collect();
         let ids: Vec<_> = restarts.iter().map(|restart| restart.shard).collect();
         progress(&format!("starting {} anew", group_names(&ids)));
-        let (catalog, shards) = restarts.iter().partition(|restart| restart.shard == ShardId::CATALOG);
-        for restarts in [catalog, shards] {
-            let restarts: Vec<&Restart> = restarts;
+        let has_catalog = ids.contains(&ShardId::CATALOG);
+        for wave in [Wave::Unseen, Wave::Catalog, Wave::Rest] {
+            let restarts = restarts.iter().filter(|restart| Wave::of(restart, has_catalog) == wave);
             let starting: Vec<_> =
-                restarts.into_iter().map(|it| self.restart(it, begun[&it.shard], &map, deadline)).collect();
+                restarts.map(|it| self.restart(it, begun[&it.shard], &map, deadline)).collect();
             // One group's refusal must not cut off the orders of others halfway.
             let outcomes: Vec<_> = stream::iter(starting).buffer_unordered(PARALLEL_RESTARTS).collect().await;
             outcomes.into_iter().collect::<Result<(), _>>()?;

@@ -43,7 +43,7 @@ impl Disk {
                 self.entries.get_mut(&shard)?.retain(|entry| entry.position.index > through);
                 None
             }
-            LogOp::Discard { .. } => None,
+            LogOp::Park { .. } => None,
             LogOp::Read { shard, ticket, from, to, .. } => {
                 let all = self.entries.get(&shard).into_iter().flatten();
                 let wanted = all.skip_while(|entry| entry.position.index != from).zip(from..=to);
@@ -62,6 +62,7 @@ impl Disk {
                 entries.truncate(entries.partition_point(|old| old.position.index < entry.position.index));
                 entries.push(entry);
             }
+            Record::Parked(_) => {}
             Record::Clear(shard) => drop((self.metas.remove(&shard), self.entries.remove(&shard))),
         }
     }

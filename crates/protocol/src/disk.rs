@@ -2,7 +2,7 @@
 //!
 //! A node has one log, shared by its replicas, and at most one finished checkpoint for each shard.
 //! [`LogOp`]s take effect in the order given, and so do [`CheckpointOp`]s; the two streams are independent.
-//! Only a write that waits for room may be overtaken, by a trim, a discard or a read that does not depend on it.
+//! Only a write that waits for room may be overtaken, by a trim, a parking or a read that does not depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -110,6 +110,19 @@ pub enum Record {
     Entry(ShardId, Entry),
     /// Forgets the shard's entries and its [`Meta`].
     Clear(ShardId),
+    /// Replaces the list of what [`LogOp::Park`] has set apart. Only the store writes it.
+    Parked(BTreeMap<ShardId, Parked>),
+}
+
+/// A shard's entries in files that the log may have left behind.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parked {
+    /// Their numbers, in order.
+    pub files: Vec<u64>,
+    /// Earlier entries there had been trimmed.
+    pub first_index: u64,
+    /// Of the places of the others.
+    pub checksum: u64,
 }
 
 /// A request to the log.
@@ -122,8 +135,8 @@ pub enum LogOp {
     Write { ticket: Ticket, records: Vec<Record> },
     /// The shard's entries up to this index are no longer needed. They may still be there after a restart.
     Trim { shard: ShardId, through: u64 },
-    /// A [`Record::Clear`] of the shard follows. If earlier writes wait for room, it may be carried out ahead of them.
-    Discard { shard: ShardId },
+    /// The shard's entries will not be trimmed for a long time. They stay, but must not keep what others write after them.
+    Park { shard: ShardId },
     /// Reads synced entries in `from..=to`: the first, and more while under `max_bytes`. Then
     /// [`DiskEvent::Entries`]. It need not hold up later writes.
     Read { shard: ShardId, ticket: Ticket, from: u64, to: u64, max_bytes: usize },

@@ -280,7 +280,9 @@ impl Context {
     pub(crate) fn write(&mut self, record: Record) -> Ticket {
         let bytes = match &record {
             Record::Entry(_, entry) => entry.cost_bytes(),
-            Record::Map(_) | Record::Meta(..) | Record::Clear(_) => encoded_bytes(&record),
+            Record::Map(_) | Record::Meta(..) | Record::Clear(_) | Record::Parked(_) => {
+                encoded_bytes(&record)
+            }
         };
         self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;

@@ -60,11 +60,12 @@ pub(crate) fn output(output: &Output) {
             Record::Entry(shard, entry) => {
                 trace!(%shard, "write {ticket:?} {} {:?}", span(std::slice::from_ref(entry)), entry.command);
             }
+            Record::Parked(_) => {}
             Record::Clear(shard) => trace!(%shard, "write {ticket:?} Clear"),
         }),
-        Output::Log(
-            op @ (LogOp::Trim { shard, .. } | LogOp::Discard { shard } | LogOp::Read { shard, .. }),
-        ) => trace!(%shard, "{op:?}"),
+        Output::Log(op @ (LogOp::Trim { shard, .. } | LogOp::Park { shard } | LogOp::Read { shard, .. })) => {
+            trace!(%shard, "{op:?}")
+        }
         Output::Checkpoint(shard, op) => match op {
             CheckpointOp::Begin(head) => trace!(%shard, "checkpoint Begin {:?}", head.position),
             CheckpointOp::Add { ticket, piece } => trace!(%shard, "checkpoint {ticket:?} {}", range(piece)),

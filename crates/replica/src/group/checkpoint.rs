@@ -80,9 +80,10 @@ impl Replica {
         voters.count() < map.settings.replicas as usize
     }
 
-    /// Whether its copy is whole, and cannot end because its checkpoint has failed.
+    /// Whether its copy has all rows, and cannot end because its checkpoint has failed.
     pub(crate) fn lacks_room_for_copy(&self) -> bool {
-        matches!(&self.stage, Stage::Copying(copy) if copy.is_whole()) && self.checkpoints.has_failed()
+        matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.applied))
+            && self.checkpoints.has_failed()
     }
 
     /// Works towards a checkpoint of all that is applied, as fast as the disk allows.

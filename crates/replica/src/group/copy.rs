@@ -42,18 +42,38 @@ impl Replica {
     }
 
     pub(super) fn continue_copy(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
-        let may_end = !on_disk.is_some_and(|head| self.spares(cx, head));
+        let may_end = !self.spares(cx, on_disk) && self.secure_before_erasing(cx);
         let Stage::Copying(copy) = &mut self.stage else { return };
         if may_end && copy.becomes_whole(self.applied) {
+            if self.checkpoints.covered() < self.applied {
+                self.disown_checkpoints(cx);
+            }
             self.restart_journal(cx, Origin::Draft(self.applied_position()));
         }
-        if matches!(&self.stage, Stage::Copying(copy) if copy.is_whole()) && self.secure(cx) {
+        let is_whole = self.is_whole();
+        if is_whole && self.secure(cx) {
             tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
             cx.counters.copies += 1;
             self.stage = Stage::Whole;
-        } else {
+        } else if is_whole || !self.is_checkpointing() {
             self.fetch(cx);
         }
+    }
+
+    /// Whether the copy may erase its forerunner's record. While the voters are a minority, its checkpoint comes first.
+    ///
+    /// No log goes with that checkpoint yet, so nothing is fetched while it is written. Such a group saves nothing anyway.
+    fn secure_before_erasing(&mut self, cx: &mut Context) -> bool {
+        let is_needed = self.durable
+            && cx.given_up.has_record(self.shard)
+            && self.meta.members.voters.len() < cx.majority()
+            && matches!(&self.stage, Stage::Copying(copy) if copy.is_exact(self.applied))
+            && self.checkpoints.covered() < self.applied;
+        if is_needed {
+            cx.cover("copy writes its checkpoint before it erases a log");
+            self.hurry_checkpoint(cx);
+        }
+        !is_needed
     }
 
     fn fetch(&mut self, cx: &mut Context) {

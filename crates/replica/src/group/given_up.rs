@@ -4,11 +4,13 @@
 //! its group that is a node that was away. Its record goes only when
 //!
 //! - another replica takes its place on this node, by a committed change of members or by the operator's order, and has all
-//!   its rows. Until then the newcomer writes nothing to the log, since its source may be one disk, or
-//! - there is such a newcomer, and the disk is full. The record may be what has filled it, or
+//!   its rows. Until then the newcomer writes nothing to the log, since its source may be one disk. After `recover` it also
+//!   [waits](super::retirement) until it makes a majority, and has written its checkpoint, or
 //! - the map shows a majority that goes on without it, or
 //! - the disk has given wrong bytes and never an error, and the record has held the node's log up to its bound. The
-//!   entries cannot be replayed then, and would fill the disk for all other shards.
+//!   entries cannot be replayed then.
+//!
+//! Meanwhile its entries are parked, so that they do not keep all that the node's other shards write after them.
 //!
 //! Before `recover` replaces its history, the record is marked, so that the replica can come back only to [retire](super::retirement).
 
@@ -43,6 +45,11 @@ impl GivenUp {
         self.unreadable.iter().copied().filter(move |it| self.records.contains_key(it) || is_member(*it))
     }
 
+    /// The shards of which the disk has failed a read, and has not given those bytes since.
+    pub(crate) fn failed_reads(&self) -> impl Iterator<Item = ShardId> {
+        self.unreadable.iter().copied()
+    }
+
     /// The disk reads again. Returns what the record says, if the replica `can_reopen`.
     pub(super) fn take_back(&mut self, shard: ShardId, can_reopen: bool) -> Option<Meta> {
         self.unreadable.remove(&shard);
@@ -67,10 +74,10 @@ impl GivenUp {
         (has_rows && meta.halted.is_none()).then_some(meta)
     }
 
-    /// The shard's record is being cleared. Returns whether that is one of these.
-    fn forget(&mut self, shard: ShardId) -> bool {
+    /// The shard's record is being cleared.
+    fn forget(&mut self, shard: ShardId) {
         self.unreadable.remove(&shard);
-        self.records.remove(&shard).is_some()
+        self.records.remove(&shard);
     }
 }
 
@@ -87,10 +94,9 @@ pub(crate) fn retire_record(cx: &mut Context, shard: ShardId, ending: &[HistoryI
 }
 
 /// At each tick.
-pub(crate) fn clear_useless_records(cx: &mut Context, replicas: &BTreeMap<ShardId, Replica>) {
+pub(crate) fn clear_useless_records(cx: &mut Context) {
     let is_useless = |shard: &ShardId, (meta, offset): &(Meta, u64)| {
         cx.placement(*shard).is_some_and(|placement| go_on_without(cx, &placement.members, meta))
-            || replicas.get(shard).is_some_and(|newcomer| newcomer.needs_room_of(cx, meta))
             || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
     };
     let records = cx.given_up.records.iter();
@@ -104,9 +110,7 @@ pub(crate) fn clear_useless_records(cx: &mut Context, replicas: &BTreeMap<ShardI
 /// Erases the shard's entries from the node's log, and the term and the vote with them.
 pub(super) fn clear_record(cx: &mut Context, shard: ShardId) -> Ticket {
     cx.rereads.forget(shard);
-    if cx.given_up.forget(shard) {
-        cx.log(LogOp::Discard { shard });
-    }
+    cx.given_up.forget(shard);
     cx.write(Record::Clear(shard))
 }
 
@@ -118,12 +122,6 @@ fn go_on_without(cx: &Context, members: &Membership, meta: &Meta) -> bool {
 }
 
 impl Replica {
-    fn needs_room_of(&self, cx: &Context, former: &Meta) -> bool {
-        let members = &self.meta.members;
-        let has_replaced = members.is_newer_than(&former.members) && !members.contains(former.id);
-        has_replaced && (cx.disk_trouble() || self.has_failed_checkpoint())
-    }
-
     /// Ends a replica that cannot be trusted. The leader will find it absent, and invite a new one.
     pub(super) fn give_up(&mut self, cx: &mut Context, why: &str) {
         tracing::error!(
@@ -135,6 +133,7 @@ impl Replica {
             let offset = if self.journal.is_open() { cx.log_offset - self.pinned_log_bytes(cx) } else { 0 };
             // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
             cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
+            cx.log(LogOp::Park { shard: self.shard });
             if self.is_retiring() && !self.is_meta_synced(cx) {
                 cx.given_up.retirements.insert(self.shard, self.journal.last_meta_write());
             }

@@ -6,7 +6,7 @@
 //! copy has taken its place on the disk, or the map shows that majority. Until then another `recover` can start from it.
 //!
 //! Of five replicas, the first copy makes only two. It is a gain all the same, unless the checkpoint has more pushes than
-//! the new history. Then the copy *spares* it, and stays in memory until another makes the majority.
+//! the new history, or may have since it cannot be read. Then the copy *spares* it, and stays in memory until another makes the majority.
 //!
 //! A replica that restarts meanwhile goes on retiring, or two could serve the old history again.
 
@@ -80,22 +80,22 @@ impl Replica {
     }
 
     /// Whether this copy must not yet end, as its checkpoint would take the place of a better one.
-    pub(super) fn spares(&self, cx: &Context, head: &CheckpointHead) -> bool {
+    pub(super) fn spares(&self, cx: &Context, on_disk: Option<&CheckpointHead>) -> bool {
         let members = &self.meta.members;
         let has_rows = |learner: &&Member| {
             let peer = self.peers.get(learner.id).filter(|it| it.heard_within(cx.election_timeout(), cx.now));
             learner.id == self.meta.id
                 || peer.is_some_and(|it| !it.absent && it.headway > Headway::Rows(Cursor::END))
         };
-        let is_better = || {
-            describe_checkpoint(self.shard, head, false).is_some_and(|relic| {
-                relic.history.id != members.history.id && relic.updates > self.state.updates
-            })
+        let is_better = |head: &CheckpointHead| {
+            cx.flaws.get(&self.shard).is_none_or(|(index, _)| *index != head.position.index)
+                && describe_checkpoint(self.shard, head, false).is_some_and(|relic| {
+                    relic.history.id != members.history.id && relic.updates > self.state.updates
+                })
         };
         members.voters.len() + members.learners.iter().filter(has_rows).count() < cx.majority()
             && self.has_all_rows()
-            && cx.flaws.get(&self.shard).is_none_or(|(index, _)| *index != head.position.index)
-            && is_better()
+            && (cx.given_up.failed_reads().any(|it| it == self.shard) || on_disk.is_some_and(is_better))
     }
 
     /// At each tick. Two copies that spare their checkpoints may be a majority together.

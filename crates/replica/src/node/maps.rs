@@ -14,7 +14,7 @@ use embedps_protocol::{
 use embedps_table::TableSet;
 
 use super::Node;
-use crate::disk::{Record, Ticket};
+use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
 
 /// Whoever is more versions behind than this gets the whole map.
@@ -154,6 +154,13 @@ impl Node {
                 map.cluster
             );
         }
+        if is_first && self.may_belong_elsewhere() {
+            return tracing::error!(
+                "the log is lost, and the disk gives errors for the checkpoints that name this node's cluster, so it \
+                 does not join cluster {}; mend the disk, or empty the folder",
+                map.cluster
+            );
+        }
         self.cx.map = Some(map.clone());
         (self.maps.deltas, self.maps.delta_bytes) = Default::default();
         self.map_changed();
@@ -162,6 +169,14 @@ impl Node {
             self.discovery.joined();
             self.create_first_replicas(&map);
         }
+    }
+
+    /// Whether only checkpoints that cannot be read could tell its cluster. Those of release 0.2.0 name none, but for the map.
+    fn may_belong_elsewhere(&self) -> bool {
+        let tells =
+            |(shard, head): (&ShardId, &CheckpointHead)| head.cluster.is_some() || *shard == ShardId::CATALOG;
+        !self.checkpoints.iter().any(tells)
+            && self.cx.given_up.failed_reads().any(|shard| !self.checkpoints.contains_key(&shard))
     }
 
     /// Those of its checkpoints, if they come after its map.
@@ -221,7 +236,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::disk::{CheckpointHead, Found};
+    use crate::disk::Found;
     use crate::{Config, Limits};
 
     #[test]

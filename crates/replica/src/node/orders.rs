@@ -16,6 +16,8 @@ use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, retire_record};
 
 const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run `embedps recover` again";
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
+const OVERTAKEN: &str = "That node has just come back, and may have pushes that the plan lacks. Others may have \
+    stopped by now, so run `embedps recover` again, which loses none of those";
 const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps recover` again";
 
 impl Node {
@@ -61,6 +63,10 @@ impl Node {
             Verdict::Refuse(why) => {
                 self.cx.cover("recover refused by the group");
                 return refuse(&format!("{why}. {UNSEEN}"));
+            }
+            Verdict::Overtaken(why) => {
+                self.cx.cover("recover refused when others may have retired");
+                return refuse(&format!("{why}. {OVERTAKEN}"));
             }
             Verdict::Unstopped(nodes) => {
                 self.cx.cover("recover refused by the group");
@@ -121,10 +127,12 @@ impl Node {
         }
         if !order.force && self.holding(shard) == Holding::Serving {
             // The others may have retired since they vouched for it. Once the call has lapsed, it serves only if they have not.
-            if self.roll_calls.get(&shard).is_some_and(|it| it.is_ending() && it.is_recent(&self.cx)) {
-                return Verdict::Pending;
-            }
-            return Verdict::Refuse(format!("it still serves, on {}", self.cx.address));
+            let why = format!("it still serves, on {}", self.cx.address);
+            return match self.roll_calls.get(&shard).filter(|it| it.is_ending()) {
+                Some(call) if call.is_recent(&self.cx) => Verdict::Pending,
+                Some(call) if call.is_for(order.replica) => Verdict::Overtaken(why),
+                _ => Verdict::Refuse(why),
+            };
         }
         // Another order waits its turn. If each began afresh, no roll call would ever end.
         let earlier = self.roll_calls.get(&shard).filter(|call| call.is_recent(&self.cx));

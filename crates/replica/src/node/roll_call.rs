@@ -47,6 +47,8 @@ pub(super) struct RollCall {
 pub(super) enum Verdict {
     Pending,
     Refuse(String),
+    /// An objection has come when others may have retired.
+    Overtaken(String),
     /// Names the nodes that have not retired.
     Unstopped(String),
     GoAhead,
@@ -117,7 +119,11 @@ impl RollCall {
 
     pub(super) fn poll(&mut self, cx: &mut Context) -> Verdict {
         if let Some(why) = &self.objection {
-            return Verdict::Refuse(why.clone());
+            return if self.is_ending {
+                Verdict::Overtaken(why.clone())
+            } else {
+                Verdict::Refuse(why.clone())
+            };
         }
         let is_due = self.last_call.is_none_or(|at| cx.now - at >= cx.limits.tick * CALL_TICKS);
         let could_go_on = self.is_ending && self.unheard.len() >= cx.majority();

@@ -141,7 +141,7 @@ impl Node {
 
     pub(super) fn keep_within_bounds(&mut self) {
         self.cx.replicas = self.replicas.len();
-        clear_useless_records(&mut self.cx, &self.replicas);
+        clear_useless_records(&mut self.cx);
         repeat_failed_reads(&mut self.cx);
         let bound_bytes = self.log_bound_bytes();
         let room_bytes = self.log_room_bytes(bound_bytes);

@@ -75,10 +75,14 @@ impl Copy {
         self.whole
     }
 
-    /// True once: when all pieces are there, and the log is applied up to their stamps.
+    /// Whether all pieces are there, and the log is applied up to their stamps.
+    pub(crate) fn is_exact(&self, applied: u64) -> bool {
+        self.intake().is_some_and(|it| it.is_complete() && applied >= it.newest_stamp())
+    }
+
+    /// True once, when it is exact.
     pub(crate) fn becomes_whole(&mut self, applied: u64) -> bool {
-        let is_exact = self.intake().is_some_and(|it| it.is_complete() && applied >= it.newest_stamp());
-        is_exact && !std::mem::replace(&mut self.whole, true)
+        self.is_exact(applied) && !std::mem::replace(&mut self.whole, true)
     }
 
     pub(crate) fn has_request(&self) -> bool {

@@ -108,6 +108,7 @@ impl Image {
                 self.written_bytes += entry.cost_bytes() as u64;
                 self.logs.entry(shard).or_default().append(shard, Stored { entry, offset });
             }
+            Record::Parked(_) => {}
             Record::Clear(shard) => drop(self.logs.remove(&shard)),
         }
     }

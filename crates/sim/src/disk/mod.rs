@@ -158,7 +158,7 @@ impl Disk {
                 self.image.logs.get_mut(&shard)?.trim(through);
                 None
             }
-            LogOp::Discard { .. } => None,
+            LogOp::Park { .. } => None,
             LogOp::Read { shard, ticket, from, to, max_bytes } => {
                 assert!(from <= to, "a read of the log asks for nothing: shard {shard}, {from}..={to}");
                 let log = self.image.logs.get(&shard);

@@ -257,3 +257,30 @@ fn an_order_that_races_a_return_is_carried_out_or_leaves_the_shard_serving() {
         });
     }
 }
+
+/// The copier crashes at moments after its copy has become whole, and must then have the pushes without its source.
+#[test]
+fn a_copy_erases_an_unreadable_log_only_after_its_own_checkpoint() {
+    for delay in [0, 60, 120, 200].map(ms) {
+        tell(slow_copies, |world| {
+            let ([a, b, c], order) = lose_sight_of_the_followers(world);
+            world.crash(c);
+            give_until(world, a, &order, |world| has_begun(world, a));
+            world.slow_disk(b, ms(50));
+            assert!(world.run_until(ms(20_000), |world| world.replica(b, SHARD).is_some_and(|it| it.whole)));
+            world.run_for(delay);
+            world.crash(b);
+            world.set_unreadable(b, None);
+            world.start(b);
+            world.isolate(&[b]);
+            world.run_for(ms(3000));
+            let is_whole = world.replica(b, SHARD).is_some_and(|it| it.whole);
+            let report = world.report(b).unwrap();
+            let updates = world.replica(a, SHARD).unwrap().updates;
+            let is_left =
+                is_whole || report.relics.iter().any(|it| it.shard == SHARD && it.updates >= updates);
+            assert!(is_left, "one disk holds the pushes");
+            world.set_unreadable(c, None);
+        });
+    }
+}

@@ -65,6 +65,8 @@ pub(super) struct Search<'a> {
 
 impl Search<'_> {
     /// The batches of the log in the files with these numbers, all synced. Empty only if there are no files.
+    ///
+    /// They are preceded by whatever is found in the files before the log's start, which may be parked.
     pub(super) fn chain(&self, files: &[u64]) -> Result<Vec<Batch>> {
         if files.is_empty() {
             return Ok(Vec::new());
@@ -80,11 +82,11 @@ impl Search<'_> {
         self.check_nothing_follows(last, files, buffer)?;
 
         let first_file = last.header.first_file;
-        batches.retain(|batch| batch.place.file >= first_file);
-        if batches.first().is_none_or(|first| first.place.file != first_file) {
+        let chain = &batches[batches.partition_point(|batch| batch.place.file < first_file)..];
+        if chain.first().is_none_or(|first| first.place.file != first_file) {
             return damaged(format!("it starts in file {first_file}, which is missing or unreadable"));
         }
-        match batches.windows(2).find(|pair| pair[1].header.previous != pair[0].id().checksum) {
+        match chain.windows(2).find(|pair| pair[1].header.previous != pair[0].id().checksum) {
             Some(pair) => damaged(format!("there is a gap at {}", describe(pair[0].end()))),
             None => Ok(batches),
         }

@@ -1,16 +1,17 @@
 //! What the records so far add up to. Writing and restarting use the same rules, so they cannot disagree.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use embedps_protocol::disk::{Meta, Record};
 use embedps_protocol::{ClusterMap, ShardId};
 
 use super::format::Location;
+use super::parking::Parking;
 
 /// One item for each of a shard's entries, which have no gaps.
 pub(super) struct Run<T> {
-    first: u64,
+    pub(super) first: u64,
     pub(super) items: VecDeque<T>,
 }
 
@@ -31,7 +32,7 @@ impl<T> Run<T> {
         self.items.push_back(item);
     }
 
-    fn trim(&mut self, through: u64) {
+    pub(super) fn trim(&mut self, through: u64) {
         let Some(last) = through.checked_sub(self.first) else { return };
         let count = last.saturating_add(1).min(self.items.len() as u64);
         self.items.drain(..count as usize);
@@ -44,7 +45,8 @@ impl<T> Run<T> {
 pub(super) struct Index {
     pub(super) map: Option<Arc<ClusterMap>>,
     pub(super) metas: BTreeMap<ShardId, Meta>,
-    entries: BTreeMap<ShardId, Run<Location>>,
+    pub(super) entries: BTreeMap<ShardId, Run<Location>>,
+    pub(super) parking: Parking,
 }
 
 impl Index {
@@ -54,11 +56,14 @@ impl Index {
             Record::Meta(shard, meta) => drop(self.metas.insert(*shard, meta.clone())),
             Record::Entry(shard, entry) => {
                 self.entries.entry(*shard).or_default().put(entry.position.index, location);
+                self.parking.note_change(*shard, location.file);
             }
             Record::Clear(shard) => {
                 self.metas.remove(shard);
                 self.entries.remove(shard);
+                self.parking.note_change(*shard, location.file);
             }
+            Record::Parked(parked) => self.parking.replace(parked.clone()),
         }
     }
 
@@ -77,15 +82,16 @@ impl Index {
         entries.into_iter().flatten().zip(from..=to).map(|(location, _)| *location)
     }
 
-    /// The oldest file that holds a live entry, of any shard but these.
-    pub(super) fn first_file(&self, without: &BTreeSet<ShardId>) -> Option<u64> {
-        let runs = self.entries.iter().filter(|(shard, _)| !without.contains(shard));
-        runs.filter_map(|(_, run)| Some(run.items.front()?.file)).min()
+    /// The oldest file that holds a live entry, but for those that are parked.
+    pub(super) fn first_file(&self) -> Option<u64> {
+        let shards = self.entries.keys().chain(self.parking.parked.keys());
+        shards.filter_map(|shard| self.parking.first_file(*shard, self.entries.get(shard))).min()
     }
 
     /// All but the entries. Each file starts with this, so that only entries keep old files alive.
     pub(super) fn summary(&self) -> Vec<Record> {
         let metas = self.metas.iter().map(|(shard, meta)| Record::Meta(*shard, meta.clone()));
-        self.map.clone().map(Record::Map).into_iter().chain(metas).collect()
+        let parked = Some(self.parking.parked.clone()).filter(|it| !it.is_empty()).map(Record::Parked);
+        self.map.clone().map(Record::Map).into_iter().chain(metas).chain(parked).collect()
     }
 }

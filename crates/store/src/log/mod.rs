@@ -7,6 +7,7 @@
 //! - [`chain`]: finds the batches after a restart, and tells a torn tail from damage.
 //! - [`restart`]: rebuilds the state from them, and settles how far it can be trusted.
 //! - [`index`]: which entries are live, and where.
+//! - [`parking`]: keeps a shard's old entries without the files after them.
 //! - [`writer`] and [`shelf`]: append batches; recycle files.
 //! - [`queue`] and [`reader`]: the two threads.
 
@@ -14,6 +15,7 @@ mod chain;
 mod format;
 mod index;
 mod packing;
+mod parking;
 mod queue;
 mod reader;
 mod restart;

@@ -1,15 +1,15 @@
 //! The thread that owns the log. It takes requests in order, and gives all the writes that are waiting one sync.
 //!
 //! While the disk is full, trims and reads overtake the writes that they do not depend on. A trim may be the very
-//! thing that makes room, and a peer may need those entries to do without this node. Discards do so too.
+//! thing that makes room, and a peer may need those entries to do without this node.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::PoisonError;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
-use embedps_protocol::disk::{DiskEvent, LogOp, Origin, Record};
+use embedps_protocol::disk::{DiskEvent, LogOp, Record};
 use embedps_protocol::{Entry, ShardId};
 
 use super::format::{Contents, Location, MAX_PACKED_BYTES};
@@ -149,13 +149,12 @@ impl Queue<'_> {
             self.measure();
             self.receive(Duration::ZERO);
             self.overtake();
-            self.writer.clear_for_room(&self.discards())?;
             self.writer.release_files()?;
             self.writer.shelf.delete_spares()?;
         }
     }
 
-    /// Carries out the trims and reads that mean the same whether or not the writes before them have happened.
+    /// Carries out the trims, reads and parkings that mean the same whether or not the writes before them have happened.
     fn overtake(&mut self) {
         let mut changes_from = BTreeMap::<ShardId, u64>::new();
         for op in std::mem::take(&mut self.waiting) {
@@ -165,7 +164,7 @@ impl Queue<'_> {
                         let (shard, index) = match record {
                             Record::Entry(shard, entry) => (shard, entry.position.index),
                             Record::Clear(shard) => (shard, 0),
-                            Record::Map(_) | Record::Meta(..) => continue,
+                            Record::Map(_) | Record::Meta(..) | Record::Parked(_) => continue,
                         };
                         let from = changes_from.entry(*shard).or_insert(index);
                         *from = index.min(*from);
@@ -177,31 +176,15 @@ impl Queue<'_> {
                         continue;
                     }
                 }
-                LogOp::Discard { .. } => {}
+                LogOp::Park { shard } => {
+                    if !changes_from.contains_key(&shard) {
+                        self.finish(op, &mut [].into_iter());
+                        continue;
+                    }
+                }
             }
             self.waiting.push_back(op);
         }
-    }
-
-    /// The shards that wait to be discarded, and for no earlier write. That would bring a part of them back.
-    ///
-    /// A record that only says that the replica retires does no harm: whatever it brings back neither votes nor serves.
-    fn discards(&self) -> BTreeSet<ShardId> {
-        let (mut written, mut discards) = (BTreeSet::<&ShardId>::new(), BTreeSet::new());
-        for op in &self.waiting {
-            match op {
-                LogOp::Write { records, .. } => {
-                    written.extend(records.iter().filter_map(|record| match record {
-                        Record::Meta(_, meta) if matches!(meta.origin, Origin::Retiring(_)) => None,
-                        Record::Meta(shard, _) | Record::Entry(shard, _) => Some(shard),
-                        Record::Map(_) | Record::Clear(_) => None,
-                    }))
-                }
-                LogOp::Discard { shard } if !written.contains(shard) => drop(discards.insert(*shard)),
-                _ => {}
-            }
-        }
-        discards
     }
 
     /// Gives a request its effect. If it is a write, `locations` says where its records have been synced.
@@ -213,7 +196,7 @@ impl Queue<'_> {
                 self.outbox.send(DiskEvent::Synced(ticket));
             }
             LogOp::Trim { shard, through } => index.trim(shard, through),
-            LogOp::Discard { .. } => {}
+            LogOp::Park { shard } => index.parking.want(shard),
             LogOp::Read { shard, ticket, from, to, max_bytes } => {
                 let mut read = Read { shard, ticket, entries: Vec::new() };
                 let mut bytes = 0;

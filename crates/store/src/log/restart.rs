@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use embedps_protocol::disk::{Found, Record, Trust};
+use embedps_protocol::disk::{Found, Parked, Record, Trust};
 use embedps_protocol::{Entry, ShardId};
 
 use super::chain::{Batch, Broken, Search};
-use super::format::{BatchId, Place, decode_directory};
+use super::format::{BatchId, Location, Place, decode_directory};
 use super::index::{Index, Run};
+use super::parking::fingerprint;
 use super::shelf::{self, Shelf};
 use super::writer::Writer;
 use crate::files::{Disk, Result};
@@ -57,7 +58,8 @@ pub(crate) fn open(
         }
     };
     let (first_file, end) = extent.unwrap_or((1, Place { disk_id, file: 1, offset: 0 }));
-    let shelf = Shelf::open(disk, folder, first_file..=end.file, file_bytes)?;
+    let shelf =
+        Shelf::open(disk, folder, first_file..=end.file, |file| index.parking.keeps(file), file_bytes)?;
     disk.sync(data)?;
 
     let (trust, lives) = (mark.judge(&history), mark.lives().unwrap_or_default());
@@ -83,18 +85,38 @@ pub(crate) fn open(
 
 fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
     let mut state = Replayed::default();
-    for batch in batches {
-        let Some(records) = decode_directory(&batch.directory) else {
-            return Err(Broken::Damaged(format!("batch {} does not parse", batch.header.sequence)));
-        };
-        for (record, location) in batch.header.locate(batch.place, records) {
-            state.index.apply(&record, location);
+    let Some(last) = batches.last() else { return Ok(state) };
+    let from = |file| &batches[batches.partition_point(|batch| batch.place.file < file)..];
+    // Each file starts with the list of what is parked, unless that is empty.
+    for batch in from(last.place.file) {
+        for (record, _) in records(batch)? {
+            if let Record::Parked(parked) = record {
+                state.index.parking.replace(parked);
+            }
+        }
+    }
+    for (shard, parked) in state.index.parking.parked.clone() {
+        let (locations, entries) = replay_parked(&batches, shard, &parked)?;
+        state.index.entries.insert(shard, locations);
+        state.entries.insert(shard, entries);
+    }
+    for batch in from(last.header.first_file) {
+        for (record, location) in records(batch)? {
+            match record {
+                Record::Parked(_) => continue,
+                Record::Entry(shard, _) | Record::Clear(shard)
+                    if state.index.parking.covers(shard, location.file) =>
+                {
+                    continue;
+                }
+                _ => state.index.apply(&record, location),
+            }
             match record {
                 Record::Entry(shard, entry) => {
                     state.entries.entry(shard).or_default().put(entry.position.index, entry);
                 }
                 Record::Clear(shard) => drop(state.entries.remove(&shard)),
-                Record::Map(_) | Record::Meta(..) => {}
+                Record::Map(_) | Record::Meta(..) | Record::Parked(_) => {}
             }
         }
         state.history.push(batch.id());
@@ -102,4 +124,37 @@ fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
         state.log_bytes += batch.header.batch_bytes();
     }
     Ok(state)
+}
+
+fn replay_parked(
+    batches: &[Batch],
+    shard: ShardId,
+    parked: &Parked,
+) -> std::result::Result<(Run<Location>, Run<Entry>), Broken> {
+    let (mut locations, mut entries) = (Run::default(), Run::default());
+    for batch in batches.iter().filter(|batch| parked.files.binary_search(&batch.place.file).is_ok()) {
+        for (record, location) in records(batch)? {
+            match record {
+                Record::Entry(of, entry) if of == shard => {
+                    locations.put(entry.position.index, location);
+                    entries.put(entry.position.index, entry);
+                }
+                Record::Clear(of) if of == shard => (locations, entries) = Default::default(),
+                _ => {}
+            }
+        }
+    }
+    if let Some(trimmed) = parked.first_index.checked_sub(1) {
+        locations.trim(trimmed);
+        entries.trim(trimmed);
+    }
+    if fingerprint(&locations) != parked.checksum {
+        return Err(Broken::Damaged(format!("files {:?} lack entries of shard {shard}", parked.files)));
+    }
+    Ok((locations, entries))
+}
+
+fn records(batch: &Batch) -> std::result::Result<impl Iterator<Item = (Record, Location)>, Broken> {
+    let unparsed = || Broken::Damaged(format!("batch {} does not parse", batch.header.sequence));
+    Ok(batch.header.locate(batch.place, decode_directory(&batch.directory).ok_or_else(unparsed)?))
 }

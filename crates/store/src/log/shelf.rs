@@ -4,7 +4,7 @@
 //! is why a file that is no longer needed becomes a spare. Nothing is allocated in advance, and spares that
 //! lie unused are given back.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -43,6 +43,8 @@ pub(super) struct Shelf {
     pub(super) first: u64,
     /// A file stays as it is while a reader shares its path.
     live: VecDeque<Arc<Path>>,
+    /// Files before those, which hold [parked](super::parking) entries.
+    parked: BTreeMap<u64, Arc<Path>>,
     spares: u64,
     /// The fewest spares there have been since `counted_since`: that many were not needed.
     unused_spares: u64,
@@ -52,17 +54,23 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    /// Deletes all files but the live ones. A spare may hold a torn batch, whose number will be used again.
+    /// Deletes all files but the live and the parked ones. A spare may hold a torn batch, whose number will be used again.
     ///
     /// The last sound batch says that the files before are not needed, and the chain has found no later batch in those after.
     pub(super) fn open(
         disk: &Disk,
         folder: PathBuf,
         live: RangeInclusive<u64>,
+        is_parked: impl Fn(u64) -> bool,
         file_bytes: u64,
     ) -> Result<Self> {
+        let mut parked = BTreeMap::new();
         for number in list(disk, &folder)?.into_iter().filter(|number| !live.contains(number)) {
-            disk.remove(&file_path(&folder, number))?;
+            if is_parked(number) {
+                parked.insert(number, file_path(&folder, number).into());
+            } else {
+                disk.remove(&file_path(&folder, number))?;
+            }
         }
         disk.sync(&folder)?;
         Ok(Self {
@@ -70,6 +78,7 @@ impl Shelf {
             file_bytes,
             first: *live.start(),
             live: live.map(|number| file_path(&folder, number).into()).collect(),
+            parked,
             folder,
             spares: 0,
             unused_spares: 0,
@@ -94,7 +103,7 @@ impl Shelf {
 
     /// Keeps a live file from being recycled for as long as the result is held.
     pub(super) fn pin(&self, number: u64) -> Arc<Path> {
-        Arc::clone(&self.live[(number - self.first) as usize])
+        Arc::clone(self.parked.get(&number).unwrap_or_else(|| &self.live[(number - self.first) as usize]))
     }
 
     /// Opens the last live file for writing. In a new log that creates it.
@@ -126,15 +135,21 @@ impl Shelf {
         self.surplus = self.surplus.min(self.spares);
     }
 
-    /// Makes spares of the files before this one, as far as nobody is reading them.
-    pub(super) fn recycle_before(&mut self, number: u64) -> Result<()> {
+    /// Makes spares of the files before this one, as far as they are not parked, and nobody is reading them.
+    pub(super) fn recycle_before(&mut self, number: u64, is_parked: impl Fn(u64) -> bool) -> Result<()> {
+        let is_unused =
+            |number: &u64, path: &mut Arc<Path>| !is_parked(*number) && Arc::strong_count(path) == 1;
+        for (_, path) in self.parked.extract_if(.., is_unused) {
+            self.disk.remove(&path)?;
+        }
         let first = self.first;
         while self.first < number && Arc::strong_count(&self.live[0]) == 1 {
             let path = &self.live[0];
             // One huge entry should not leave a huge spare behind.
             let huge = path.metadata().is_ok_and(|file| file.len() > 2 * self.file_bytes);
             let spare = file_path(&self.folder, self.next() + self.spares);
-            match (!huge).then(|| self.disk.rename(path, &spare)) {
+            match (!huge && !is_parked(self.first)).then(|| self.disk.rename(path, &spare)) {
+                None if is_parked(self.first) => drop(self.parked.insert(self.first, Arc::clone(path))),
                 Some(Ok(())) => self.spares += 1,
                 Some(Err(error)) if !error.wants_room() && !error.is_missing() => return Err(error),
                 _ => drop(self.disk.remove(path)?),
@@ -182,12 +197,12 @@ mod tests {
     fn spares_that_lie_unused_are_given_back() {
         let (disk, folder) = (Disk::default(), tempfile::tempdir().unwrap());
         (1..=9).for_each(|number| std::fs::write(file_path(folder.path(), number), "").unwrap());
-        let mut shelf = Shelf::open(&disk, folder.path().into(), 1..=9, 1 << 20).unwrap();
+        let mut shelf = Shelf::open(&disk, folder.path().into(), 1..=9, |_| false, 1 << 20).unwrap();
         let reading = shelf.pin(4);
-        shelf.recycle_before(9).unwrap();
+        shelf.recycle_before(9, |_| false).unwrap();
         assert_eq!(list(&disk, folder.path()).unwrap(), Vec::from_iter(4..=12));
         drop(reading);
-        shelf.recycle_before(9).unwrap();
+        shelf.recycle_before(9, |_| false).unwrap();
 
         let start = Instant::now();
         while shelf.shrink(start + SPARE_PATIENCE).unwrap() {}

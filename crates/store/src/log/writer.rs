@@ -2,9 +2,6 @@
 //!
 //! An append that finds the disk full leaves the log as it was, and may be tried again.
 
-use std::collections::BTreeSet;
-
-use embedps_protocol::ShardId;
 use embedps_protocol::disk::Record;
 
 use super::format::{BatchId, Contents, Header, Location, Place};
@@ -85,32 +82,27 @@ impl Writer {
 
     /// Lets go of the files that hold no live entry. The log says so first, or they would be missed.
     pub(super) fn release_files(&mut self) -> Result<()> {
-        if self.needed_file() > self.first_file {
-            match self.append_here(&Contents::new(&[], &mut Buffer::default()), false) {
-                Err(error) if !error.wants_room() => return Err(error),
-                _ => {}
-            }
+        if let Some(parked) = self.index.parking.revise(&self.index.entries, self.end.file) {
+            self.write_in_reserve(&[Record::Parked(parked)])?;
         }
-        self.shelf.recycle_before(self.first_file)
+        if self.needed_file() > self.first_file {
+            self.write_in_reserve(&[])?;
+        }
+        self.shelf.recycle_before(self.first_file, |file| self.index.parking.keeps(file))
     }
 
-    /// Clears these shards if that frees a file. The reserve is too small to spend on anything else.
-    pub(super) fn clear_for_room(&mut self, shards: &BTreeSet<ShardId>) -> Result<()> {
-        if self.index.first_file(shards).unwrap_or(self.end.file) > self.needed_file() {
-            let records: Vec<_> = shards.iter().copied().map(Record::Clear).collect();
-            match self.append_here(&Contents::new(&records, &mut Buffer::default()), false) {
-                Ok(locations) => {
-                    records.iter().zip(locations).for_each(|(record, at)| self.index.apply(record, at))
-                }
-                Err(error) if error.wants_room() => {}
-                Err(error) => return Err(error),
-            }
+    /// Does nothing if there is no room even so.
+    fn write_in_reserve(&mut self, records: &[Record]) -> Result<()> {
+        match self.append_here(&Contents::new(records, &mut Buffer::default()), false) {
+            Ok(locations) => records.iter().zip(locations).for_each(|(it, at)| self.index.apply(it, at)),
+            Err(error) if error.wants_room() => {}
+            Err(error) => return Err(error),
         }
         Ok(())
     }
 
     fn needed_file(&self) -> u64 {
-        self.index.first_file(&BTreeSet::new()).unwrap_or(self.end.file)
+        self.index.first_file().unwrap_or(self.end.file)
     }
 
     fn header(&self, contents: &Contents) -> Header {

@@ -4,6 +4,7 @@ mod checkpoints;
 mod damage;
 mod faults;
 mod model;
+mod parking;
 mod trust;
 
 use std::collections::BTreeMap;
@@ -184,6 +185,7 @@ impl State {
                     self.entries.retain(|key, _| key.0 != shard || key.1 < entry.position.index);
                     self.entries.insert((shard, entry.position.index), entry);
                 }
+                Record::Parked(_) => unreachable!("only the store writes it"),
                 Record::Clear(shard) => {
                     self.metas.remove(&shard);
                     self.entries.retain(|key, _| key.0 != shard);

@@ -20,6 +20,7 @@ enum Step {
     Trim(ShardId, u64),
     /// Starts this far from the end.
     Read(ShardId, u64, u64),
+    Park(ShardId),
     Restart,
 }
 
@@ -36,6 +37,7 @@ fn step() -> impl Strategy<Value = Step> {
         8 => prop::collection::vec(change, 0..5).prop_map(Step::Write),
         5 => (shard(), 0..3_u64).prop_map(|(shard, kept)| Step::Trim(shard, kept)),
         3 => (shard(), 0..6_u64, 0..6_u64).prop_map(|(shard, back, count)| Step::Read(shard, back, count)),
+        2 => shard().prop_map(Step::Park),
         1 => Just(Step::Restart),
     ]
 }
@@ -102,6 +104,7 @@ fn play(running: &Running, model: &mut Model, steps: &[Step]) {
                 reads.push((ticket, Vec::from_iter(entries.cloned())));
                 LogOp::Read { shard, ticket, from, to: from + count, max_bytes: usize::MAX }
             }
+            Step::Park(shard) => LogOp::Park { shard },
             Step::Restart => unreachable!(),
         });
     }

@@ -1,9 +1,12 @@
-"""Open bugs around the log that is kept for a replica whose checkpoint the disk does not read."""
+"""The log that is kept for a replica whose checkpoint the disk does not read, and its checkpoint."""
 
+import re
 import shutil
 import subprocess
+import time
 from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -12,10 +15,13 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
-from small_disks import mount
+from small_disks import leave_no_room, mount
 from test_deleting import (
     IDS,
+    IN_MEMORY,
     add,
+    counts,
+    end_failing_reads,
     failing_reads,
     lose_the_source_of_a_copy,
     recover_until,
@@ -52,9 +58,28 @@ def fills_the_disk(cluster: Cluster, node: Node) -> bool:
             client.close(timeout=0)
 
 
-@pytest.mark.open_bug(
-    "The log of an unreadable replica fills the disk, and stops the node's other shards", but=["control"]
-)
+@contextmanager
+def full_disk(cluster: Cluster, node: Node) -> Iterator[None]:
+    """Takes away whatever room the node has or makes, until pushes to shard 1 wait for its disk."""
+    client = cluster.connect()
+    bulk = client.table("bulk", timeout=PATIENCE_S)
+    ids = IDS[bulk.shard_of(IDS) == 1]
+
+    def is_full() -> bool:
+        leave_no_room(node.data)
+        with suppress(TimeoutError):
+            bulk.push(ids, np.random.rand(len(ids), 256).astype(np.float32), PATIENCE_S).result(2)
+            return False
+        return bool(node.status()["disk_trouble"])
+
+    try:
+        eventually(is_full, "the disk to fill")
+        yield
+    finally:
+        with suppress(embedps.Error):
+            client.close(timeout=0)
+
+
 @pytest.mark.isolated
 @pytest.mark.parametrize("is_unreadable", [False, True], ids=["control", "unreadable"])
 def test_other_shards_go_on_for_good_beside_an_unreadable_replica(
@@ -71,10 +96,32 @@ def test_other_shards_go_on_for_good_beside_an_unreadable_replica(
     assert not fills_the_disk(cluster, node), "the disk is full"
 
 
-@pytest.mark.open_bug(
-    "After `recover`, a log that could not be read can be erased before a majority holds the shard",
-    always=False,
-)
+@pytest.mark.isolated
+@pytest.mark.parametrize("replicas", [1, 3])
+def test_recover_has_room_on_a_disk_that_an_unreadable_replica_would_have_filled(
+    start_cluster: StartCluster, mounts: list[Path], replicas: int
+) -> None:
+    """The error lasts. With three replicas, the source is on another node."""
+    cluster = start_cluster(
+        replicas,
+        shards=2,
+        replicas=replicas,
+        serve_arguments=SMALL_LOG,
+        prepare=lambda it: mount(it, DISK_MIB, mounts),
+    )
+    node = cluster.nodes[0]
+    add(cluster, 3)
+    for dead in cluster.nodes[2:]:
+        dead.kill()
+    node.kill()
+    node.wrapper = failing_reads(node, "1+")
+    node.start()
+    assert not fills_the_disk(cluster, node), "the disk is full"
+    cluster.run("recover", "--yes", "--timeout", "30")
+    with cluster.connect() as client:
+        counts(client).push(IDS, np.ones((len(IDS), 1), np.float32)).result(30)
+
+
 @pytest.mark.isolated
 def test_a_full_disk_keeps_an_unreadable_log_while_one_disk_holds_the_shard(
     start_cluster: StartCluster, mounts: list[Path]
@@ -100,8 +147,9 @@ def test_a_full_disk_keeps_an_unreadable_log_while_one_disk_holds_the_shard(
     unreadable.kill()
     unreadable.wrapper = failing_reads(unreadable, "1+")
     unreadable.start()
-    assert fills_the_disk(cluster, unreadable)
-    lose_the_source_of_a_copy(cluster, source, unreadable)
+    fills_the_disk(cluster, unreadable)
+    with full_disk(cluster, unreadable):
+        lose_the_source_of_a_copy(cluster, source, unreadable)
     unreadable.kill()
     unreadable.wrapper = []
     subprocess.run(["mount", "-o", "remount,size=256m", unreadable.data], check=True)
@@ -110,9 +158,6 @@ def test_a_full_disk_keeps_an_unreadable_log_while_one_disk_holds_the_shard(
     assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
 
-@pytest.mark.open_bug(
-    "After `recover`, a log that could not be read can be erased before a majority holds the shard"
-)
 def test_of_five_an_unreadable_log_outlives_the_first_copy(start_cluster: StartCluster) -> None:
     """`recover` starts from a replica that lags. Its disk dies after one copy, with nothing saved."""
     cluster = start_cluster(5, shards=1, replicas=5)
@@ -130,10 +175,39 @@ def test_of_five_an_unreadable_log_outlives_the_first_copy(start_cluster: StartC
     unreadable.wrapper = failing_reads(unreadable, "1+")
     unreadable.start()
     source.start()
-    recover_until(cluster, unreadable, "the copy is complete")
+    recover_until(cluster, unreadable, "copying the shard")
+    # The copy takes a few milliseconds, and must not end.
+    time.sleep(2)
     source.wipe()
     unreadable.kill()
     unreadable.wrapper = []
 
     plan = start_all_and_recover(cluster)
     assert values(cluster) == {4}, f"pushes are lost. {plan}"
+
+
+def test_a_node_that_cannot_read_whose_checkpoints_it_has_joins_no_cluster(
+    start_cluster: StartCluster,
+) -> None:
+    """It has lost its log, and is started for another cluster, whose copy would overwrite its checkpoint."""
+    old = start_cluster(1, shards=1, replicas=1, init_arguments=IN_MEMORY)
+    add(old, 3)
+    assert old.nodes[0].stop() == 0
+    cluster = start_cluster(shards=1)
+    stranger = cluster.nodes[2]
+    stranger.wipe()
+    checkpoint = stranger.data / "checkpoints" / "0.checkpoint"
+    checkpoint.parent.mkdir(parents=True)
+    shutil.copy(old.nodes[0].data / "checkpoints" / "0.checkpoint", checkpoint)
+    saved = checkpoint.read_bytes()
+    stranger.log.write_text("")
+    stranger.wrapper = failing_reads(stranger, "1+")
+    stranger.start()
+    eventually(
+        lambda: re.search("(joined the|does not join) cluster", stranger.log.read_text()), "its verdict"
+    )
+    assert "joined the" not in stranger.log.read_text(), "it joins another cluster"
+
+    end_failing_reads(stranger)
+    eventually(lambda: "holds checkpoints of cluster" in stranger.log.read_text(), "the read to work")
+    assert checkpoint.read_bytes() == saved

@@ -317,3 +317,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
 - [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
 - [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
+- [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
+- [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
+- [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)
+- [483: Shards that waited for `recover` held up the repair of others](483-leaderless-shards-held-up-repairs.md)
+- [484: A dead node was never given up while the catalog's leader kept changing](484-silence-was-counted-anew.md)
+- [485: Two drains at once left too few nodes](485-two-drains-at-once.md)
+- [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
+- [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
+- [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)

@@ -1,6 +1,6 @@
 """Bugs in who belongs to a group, who leads it, and how a new member gets its copy."""
 
-from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, Seeds, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 MEMBERS = f"{GROUP}/members.rs"
 SOURCE = f"{GROUP}/copy.rs"
@@ -20,6 +20,22 @@ NO_GIVING_WAY = Edit(
 )
 
 BUGS = [
+    Bug(
+        "two-voters-short",
+        "Every voter that is given up is removed, until a minority of the replicas can save a push.",
+        [Edit(MEMBERS, "is_complete && self.is_given_up", "(is_complete || true) && self.is_given_up")],
+        story("given_up", "the_voters_fall_only_one_short_however_many_nodes_are_given_up", "not one short"),
+    ),
+    Bug(
+        "tail-replaces-confirmed",
+        "A recovering replica lets a witness's entries replace some that it has confirmed to a leader.",
+        [Edit(f"{REPLICA}/trust/recovery.rs", "first_index > self.confirmed", "(@ || true)")],
+        RustTest(
+            f"{REPLICA}/trust/recovery.rs",
+            "a_tail_replaces_nothing_that_was_confirmed_in_this_life",
+            "a confirmed entry is replaced",
+        ),
+    ),
     Bug(
         "replaced-replica-deleted",
         "A replica deletes itself on the word of the one disk that `recover` has started from.",

@@ -7,7 +7,7 @@ BUGS = [
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
         ["former-members-cut", "former-members-unlisted", "former-two-cut"],
     ),
-    ("One dead node and one reboot stop the shards until an operator comes", [12], ["dead-and-reboot"]),
+    ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
     (
         "One node that goes back with its mark is enough for wrong answers",
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],

@@ -28,6 +28,8 @@ pub(crate) struct Links {
     credentials: Credentials,
     idle: Mutex<Vec<(Address, Connection)>>,
     peers: Mutex<BTreeMap<Address, Arc<Peer>>>,
+    /// The least time that a connection has taken to be made. It tells how far away the cluster is.
+    connecting: Mutex<Option<Duration>>,
 }
 
 /// What the requests to one node share.
@@ -66,7 +68,7 @@ impl Pulse {
 
 impl Links {
     pub(crate) fn new(credentials: Credentials) -> Self {
-        Self { credentials, idle: Mutex::default(), peers: Mutex::default() }
+        Self { credentials, idle: Mutex::default(), peers: Mutex::default(), connecting: Mutex::default() }
     }
 
     /// Asks the node of exactly this name.
@@ -149,9 +151,19 @@ impl Links {
         lock(&self.peers).entry(node.clone()).or_insert_with(new).clone()
     }
 
+    /// [`QUICK`], and what the way there and back adds to a request that needs a connection.
+    pub(crate) fn quick(&self) -> Duration {
+        QUICK + 2 * lock(&self.connecting).unwrap_or_default()
+    }
+
+    fn note_connected(&self, took: Duration) {
+        let mut least = lock(&self.connecting);
+        *least = Some(least.map_or(took, |least| least.min(took)));
+    }
+
     /// Who is at each of these addresses, as far as that shows quickly.
     pub(crate) async fn meet(&self, seeds: &[Address]) -> Vec<(Address, Result<Identity, Error>)> {
-        embedps_net::meet(seeds.to_vec(), Purpose::Client, &self.credentials, QUICK).await
+        embedps_net::meet(seeds.to_vec(), Purpose::Client, &self.credentials, self.quick()).await
     }
 
     pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, limit: Duration) -> Reply {
@@ -170,7 +182,9 @@ impl Links {
         {
             return Ok(response.result);
         }
+        let began = Instant::now();
         let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
+        self.note_connected(began.elapsed());
         hear();
         Ok(self.exchange(node, connection, request, hear).await?.result)
     }

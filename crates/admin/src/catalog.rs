@@ -24,23 +24,8 @@ impl Admin {
         let survey = self.survey_from(self.leaders_map().await?).await;
         let mut map = survey.map;
         check_known(&map, node)?;
-        let others = map
-            .nodes
-            .iter()
-            .filter(|(other, info)| *other != node && info.state == NodeState::Active && !info.stalled);
-        let left = others.filter(|(other, _)| survey.reports.contains_key(other)).count();
-        // The catalog has three replicas even where shards have one, and never shrinks.
-        let (catalog, replicas) = (&map.catalog.target, map.settings.replicas as usize);
-        let (who, needed) = if catalog.len() > replicas && catalog.contains(node) {
-            ("the catalog", catalog.len())
-        } else {
-            ("each shard", replicas)
-        };
-        if left < needed {
-            return Err(Error::Invalid(format!(
-                "{who} needs {needed} nodes, and without {node} only {left} would be active and up; \
-                 add a node first"
-            )));
+        if let Some(why) = map.lacks_nodes_without(node, |other| survey.reports.contains_key(other)) {
+            return Err(Error::Invalid(why));
         }
         self.set_node_state(map.clone(), node, NodeState::Draining).await?;
 

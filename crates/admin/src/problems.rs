@@ -187,6 +187,10 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
     let is_stuck =
         |address: &&&Address| nodes.iter().any(|node| node.disk_trouble && node.address == ***address);
     let stuck: Vec<_> = behind.iter().chain(&learners).filter(is_stuck).collect();
+    let is_dead = |address: &&Address| {
+        nodes.iter().any(|node| node.state == NodeState::Dead && node.address == **address)
+    };
+    let given_up = sorted(group.target.iter().filter(is_dead));
     if !stuck.is_empty() {
         format!("the replica on {} gains nothing until the disk there works again", listed(&stuck))
     } else if group.voters_short() > 0 {
@@ -201,6 +205,10 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
     } else if !behind.is_empty() {
         format!("catching up on {}. {WAIT}. {IF_IT_LASTS}", listed(&behind))
+    } else if let Some((node, unheard)) = group.unheard() {
+        format!(
+            "{node} does not hear {unheard}. Check that they can reach each other, and take no node down meanwhile"
+        )
     } else if !learners.is_empty() {
         format!(
             "{voters} of {wanted} replicas; building another on {}. {WAIT}. {IF_IT_LASTS}",
@@ -208,6 +216,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         )
     } else if voters > wanted {
         format!("{voters} replicas instead of {wanted}, at the end of a move. {WAIT}")
+    } else if !given_up.is_empty() {
+        format!(
+            "{voters} of {wanted} replicas, since {} was given up. Bring it back or add a node, and take no other \
+             node down meanwhile",
+            listed(&given_up)
+        )
     } else {
         format!("{voters} of {wanted} replicas. If that lasts, add a node with free memory")
     }

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embedps_net::{Callee, TwoClusters};
 use embedps_protocol::{Address, Answer, ClusterId, ClusterMap, Decline, MapUpdate, NodeReport, Op};
 use futures_util::future::join;
 use futures_util::stream::{self, StreamExt};
 
-use crate::ask::{QUICK, excuse};
+use crate::ask::{SLOW, excuse};
 use crate::{Admin, Error, Reports, Status};
 
 /// Nodes that are asked at once. Even a dead zone of a thousand nodes then costs a few timeouts.
@@ -98,9 +99,10 @@ impl Admin {
         Ok(TwoClusters::check(ours, &self.links.meet(&self.seeds).await)?)
     }
 
-    /// The map of whichever given node answers first.
+    /// The map of whichever given node answers first. Until one has, nobody knows how far away they are.
     async fn first_map(&self) -> Result<Arc<ClusterMap>, Error> {
-        let asking = self.seeds.iter().map(|node| self.map_of(node, Callee::Seed)).collect::<Vec<_>>();
+        let asking =
+            self.seeds.iter().map(|node| self.map_within(node, Callee::Seed, SLOW)).collect::<Vec<_>>();
         let mut answers = stream::iter(asking).buffer_unordered(PARALLEL_NODES);
         let (mut telling, mut excuses) = (None, Vec::new());
         while let Some(answer) = answers.next().await {
@@ -115,7 +117,16 @@ impl Admin {
     }
 
     pub(crate) async fn map_of(&self, node: &Address, callee: Callee) -> Result<Arc<ClusterMap>, Error> {
-        match self.links.call(node, callee, Op::Map { have: 0, claims: Default::default() }, QUICK).await {
+        self.map_within(node, callee, self.links.quick()).await
+    }
+
+    async fn map_within(
+        &self,
+        node: &Address,
+        callee: Callee,
+        timeout: Duration,
+    ) -> Result<Arc<ClusterMap>, Error> {
+        match self.links.call(node, callee, Op::Map { have: 0, claims: Default::default() }, timeout).await {
             Ok(Ok(Answer::Map(MapUpdate::Whole(map)))) => Ok(map),
             Ok(Err(Decline::Uninitialized)) => Err(Error::Uninitialized(node.clone())),
             Err(source) if source.is_permanent() => Err(Error::Link { node: node.clone(), source }),
@@ -124,14 +135,15 @@ impl Admin {
     }
 
     async fn inspect(&self, node: Address, cluster: ClusterId) -> (Address, Result<NodeReport, Silence>) {
-        let (why, turned_away) = match self.links.ask(&node, Some(cluster), Op::Inspect, QUICK).await {
-            Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
-            Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
-            Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
-            Ok(Err(decline)) => (decline.to_string(), false),
-            Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
-            Err(error) => (error.to_string(), error.is_permanent()),
-        };
+        let (why, turned_away) =
+            match self.links.ask(&node, Some(cluster), Op::Inspect, self.links.quick()).await {
+                Ok(Ok(Answer::Report(report))) => return (node, Ok(*report)),
+                Ok(Ok(Answer::Refused(refusal))) => (refusal.to_string(), true),
+                Ok(Ok(_)) => ("its answer does not fit the question".into(), true),
+                Ok(Err(decline)) => (decline.to_string(), false),
+                Err(error @ embedps_net::Error::Stranger) => (error.to_string(), false),
+                Err(error) => (error.to_string(), error.is_permanent()),
+            };
         (node, Err(Silence { why, turned_away }))
     }
 }

@@ -294,7 +294,10 @@ impl<'a> Attack<'a> {
             for note in self.cluster.in_flight.iter_mut().flat_map(|(_, frame)| &mut frame.notes) {
                 let is_rare = match note {
                     Note::Replica { body, .. } => {
-                        matches!(body, Body::Parcel { .. } | Body::Tell { .. } | Body::Fetch { .. })
+                        matches!(
+                            body,
+                            Body::Parcel { .. } | Body::Tell { .. } | Body::Fetch { .. } | Body::Tail(_)
+                        )
                     }
                     Note::Announce(_) | Note::Welcome { .. } => false,
                     _ => true,

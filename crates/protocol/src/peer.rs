@@ -161,6 +161,8 @@ pub enum Note {
         /// Whether it has a replica that could still help to save a push, if only after a restart.
         may_save: bool,
     },
+    /// From the catalog's leader to its members: for how long these nodes have been silent.
+    Silences(Vec<(Address, Duration)>),
 }
 
 /// What the catalog needs to know of a node to place replicas.
@@ -182,6 +184,10 @@ pub struct Announcement {
     pub stalled: Vec<(ShardId, Address)>,
     /// For how long this process has heard from the catalog, and had no trouble with its disk.
     pub working_for: Duration,
+    /// The groups in which its replica leads, or follows a leader.
+    pub led: Vec<ShardId>,
+    /// What the last [`Note::Silences`] has told it.
+    pub silences: Vec<(Address, Duration)>,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.
@@ -311,6 +317,24 @@ pub enum Body {
         term: u64,
         doublings: u8,
     },
+    /// From a recovering replica that no leader takes to its floor: send the entries after this one.
+    WantTail {
+        after: Position,
+        floor: Position,
+    },
+    /// Answers `WantTail`.
+    Tail(Box<Tail>),
+}
+
+/// Entries of a witness's log. They are committed, or lead up to `floor`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Tail {
+    pub after: Position,
+    pub floor: Position,
+    /// How far the witness's log is committed.
+    pub commit: u64,
+    pub entries: Vec<Entry>,
 }
 
 /// The leader of this term is much slower than another voter would be.
@@ -511,7 +535,7 @@ impl Note {
             // The catalog's entries hold no rows, and every shard's progress is recorded through them.
             Self::Replica { shard: ShardId::CATALOG, body: Body::Raft(_), .. } => Lane::Control,
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
-            Self::Replica { body: Body::Parcel { .. }, .. } | Self::Map(_) => Lane::Copy,
+            Self::Replica { body: Body::Parcel { .. } | Body::Tail(_), .. } | Self::Map(_) => Lane::Copy,
             Self::Relayed { response, .. } if matches!(response.result, Ok(Answer::Map(_))) => Lane::Copy,
             Self::Relay(_) => Lane::Log,
             _ => Lane::Control,
@@ -529,6 +553,9 @@ impl Message for Note {
                 parcel.start.iter_mut().for_each(|start| visit(&mut start.state));
                 parcel.entries.iter_mut().for_each(|entry| entry.payloads(visit));
                 parcel.piece.iter_mut().for_each(|piece| piece.payloads(visit));
+            }
+            Self::Replica { body: Body::Tail(tail), .. } => {
+                tail.entries.iter_mut().for_each(|entry| entry.payloads(visit));
             }
             Self::Relay(RelayedRequest { op: Op::Push { batch, .. }, .. }) => visit(batch),
             _ => {}

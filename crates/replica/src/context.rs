@@ -89,6 +89,7 @@ pub(crate) struct Context {
     is_batch_urgent: bool,
     unsynced: VecDeque<(Ticket, Time)>,
     synced: Ticket,
+    synced_at: Time,
     /// Those that the mark keeps, each with the write that has it.
     marked_lives: Vec<(MarkedLife, Ticket)>,
     /// How long a write has lately taken to be synced.
@@ -141,6 +142,7 @@ impl Context {
             is_batch_urgent: false,
             unsynced: VecDeque::new(),
             synced: Ticket(0),
+            synced_at: now,
             marked_lives: Vec::new(),
             sync_time: Duration::ZERO,
             log_offset: found.log_bytes,
@@ -319,12 +321,24 @@ impl Context {
         }
     }
 
+    /// Has an idle disk sync a write without records. Otherwise one that hangs would show only with the next push.
+    pub(crate) fn probe_disk(&mut self) {
+        if !self.has_writes()
+            && self.unsynced.is_empty()
+            && self.now - self.synced_at >= self.limits.disk_patience
+        {
+            let ticket = self.ticket();
+            self.unsynced.push_back((ticket, self.now));
+            self.outputs.push(Output::Log(LogOp::Write { ticket, records: Vec::new() }));
+        }
+    }
+
     pub(crate) fn handle_synced(&mut self, ticket: Ticket) {
         if !self.marked_lives.is_empty() && self.marked_lives.iter().all(|(_, write)| *write <= ticket) {
             self.marked_lives.clear();
             self.outputs.push(Output::MarkLife(None));
         }
-        self.synced = self.synced.max(ticket);
+        (self.synced, self.synced_at) = (self.synced.max(ticket), self.now);
         self.links.handle_synced(self.now);
         while let Some((_, since)) = self.unsynced.pop_front_if(|(waiting, _)| *waiting <= ticket) {
             self.sync_time = (self.sync_time * 15 + (self.now - since)) / 16;

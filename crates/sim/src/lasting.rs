@@ -4,8 +4,12 @@
 //! Here fewer than half as many nodes as a group has voters get faults that last. The others suffer passing ones, which
 //! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
 //!
+//! The minority is one of the voters. If a sound node was away beyond the grace period, and has yet to become a voter again, the
+//! same faults may strike half of those that are left. Nothing is promised then until they end, so the watch ends.
+//!
 //! Two kinds of fault are left out, because the README's known issues list them as open bugs:
-//! - No node reboots or loses data beside the minority ("If one node is dead and another reboots", or "is stuck").
+//! - A node reboots beside the minority only if that can still tell it all it has, or is no voter any more ("If a node reboots
+//!   before a dead one is given up", "If one node can send nothing large").
 //! - The nodes' memory is unequal, but ample ("A follower with less room than its leader").
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
@@ -33,6 +37,8 @@ struct Lasting {
     world: World,
     dice: Dice,
     minority: Vec<usize>,
+    /// Those of them whose faults keep a rebooted node from their word, or from their entries.
+    mute: Vec<usize>,
 }
 
 /// Returns the world with the minority's faults still in place.
@@ -45,12 +51,13 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     // A short grace has the catalog replace a node, and so hides how the group does with it.
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
-    let mut lasting = Lasting { world: World::found(plan), dice, minority: Vec::new() };
+    let mut lasting = Lasting { world: World::found(plan), dice, minority: Vec::new(), mute: Vec::new() };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
         lasting.disturb();
         lasting.afflict();
     }
     lasting.disturb();
+    lasting.reboot_another();
     lasting.watch();
     lasting.world
 }
@@ -83,6 +90,7 @@ impl Lasting {
         }
         // It may first have to recover, or to be replaced.
         if self.dice.chance(0.15) {
+            self.mute.push(node);
             self.dice.pick(&[World::power_off, World::wipe])(&mut self.world, node);
             self.world.start(node);
             self.world.run_for(self.dice.span(ms(1)..=ms(1000)));
@@ -93,14 +101,16 @@ impl Lasting {
     }
 
     fn deal_lasting_fault(&mut self, node: usize) {
-        let Self { world, dice, .. } = self;
+        let Self { world, dice, mute, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
         let others: Vec<_> =
             (0..world.machines.len()).filter(|it| *it != node && dice.chance(share)).collect();
         let (outward, inward) = dice.pick(&[(true, false), (false, true), (true, true)]);
         let ways = |other| [outward.then_some((node, other)), inward.then_some((other, node))];
         let links = others.into_iter().flat_map(ways).flatten();
-        match dice.below(13) {
+        let fault = dice.below(13);
+        mute.extend(matches!(fault, 0..=2 | 8 | 9).then_some(node));
+        match fault {
             0 => world.crash(node),
             1 => world.power_off(node),
             2 => world.pause(node),
@@ -115,6 +125,7 @@ impl Lasting {
                 let lanes: [&[Lane]; 4] =
                     [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
                 let lanes = dice.pick(&lanes);
+                mute.extend((lanes != [Lane::Log]).then_some(node));
                 links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
             }
         }
@@ -123,8 +134,11 @@ impl Lasting {
     /// Deals a few faults that pass, and has mended them all when it returns.
     fn disturb(&mut self) {
         for _ in 0..self.dice.below(4) {
+            if self.is_short_of_sound_voters() {
+                return;
+            }
             let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
-            let Self { world, dice, minority } = self;
+            let Self { world, dice, minority, .. } = self;
             match dice.below(10) {
                 9 if world.workers.len() < MAX_WORKERS => _ = world.add_worker(),
                 8 if !world.machines.iter().any(|it| it.draining) => {
@@ -166,18 +180,55 @@ impl Lasting {
         }
     }
 
+    fn reboot_another(&mut self) {
+        let (node, groups) = (self.aim(), self.groups());
+        let Self { world, dice, minority, mute } = self;
+        if minority.contains(&node) || !world.is_on_disk(ShardId(0)) || dice.chance(0.3) {
+            return;
+        }
+        let has_witnesses = |world: &World| {
+            let replicas = groups.iter().filter_map(|group| world.replica(node, *group));
+            let members: Vec<_> = replicas.map(|replica| replica.members).collect();
+            members.iter().flat_map(|it| it.members()).all(|it| !mute.contains(&world.numbers[&it.node]))
+        };
+        let patience = world.plan.settings.grace.min(ms(10_000)) + ms(5000);
+        let deadline = world.now + patience;
+        while !has_witnesses(world) && world.now < deadline {
+            world.run_for(LOOK_PERIOD);
+        }
+        if has_witnesses(world) {
+            world.count("fault: reboot beside a lasting fault");
+            world.power_off(node);
+            world.run_for(dice.span(ms(1)..=ms(1000)));
+            world.start(node);
+        }
+    }
+
     fn watch(&mut self) {
         info!("ONLY THE FAULTS OF {:?} LAST", self.minority);
         self.world.weather = Weather::CALM;
         let end = self.world.now + self.dice.pick(&WATCHES);
         self.demand_service();
         let before = self.terms();
-        while self.world.now < end {
+        while self.world.now < end && !self.is_short_of_sound_voters() {
             self.demand_service();
+        }
+        if self.is_short_of_sound_voters() {
+            return self.world.count("lasting fault in a group that is a voter short");
         }
         let after = self.terms();
         let is_steady = before.iter().zip(&after).all(|(before, after)| *after <= before + MAX_TERMS);
         assert!(is_steady, "a minority keeps a group electing: from terms {before:?} to {after:?}");
+    }
+
+    fn is_short_of_sound_voters(&self) -> bool {
+        let is_short = |group| {
+            let voters = self.world.voters(group);
+            let faulty = voters.iter().filter(|voter| self.minority.contains(voter)).count();
+            faulty > 0 && 2 * faulty >= voters.len()
+        };
+        self.groups().into_iter().any(is_short)
+            && self.world.coverage().contains_key("given-up voter removed")
     }
 
     fn groups(&self) -> Vec<ShardId> {
@@ -193,9 +244,9 @@ impl Lasting {
 
     /// Every push that is open must be answered, and every shard must serve a new pull and save a new push.
     fn demand_service(&mut self) {
-        let Self { world, minority, .. } = self;
-        let since = world.now;
-        loop {
+        let since = self.world.now;
+        while !self.is_short_of_sound_voters() {
+            let Self { world, minority, .. } = self;
             world.run_for(LOOK_PERIOD);
             let is_out = |shard: &ShardId| {
                 let service = world.service(*shard, since);

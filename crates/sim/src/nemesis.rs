@@ -499,7 +499,8 @@ fn move_sole_copies(world: &mut World, node: usize) {
             world.replenish();
         }
         if let Err(refusal) = world.try_drain(node) {
-            assert!(refusal.contains("do not fit"), "a drain is refused: {refusal}");
+            let lacks_room = refusal.contains("do not fit") || refusal.contains("add a node first");
+            assert!(lacks_room, "a drain is refused: {refusal}");
             world.add_node();
             world.run_for(ms(2000));
         }

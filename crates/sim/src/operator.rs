@@ -21,6 +21,8 @@ use crate::{Cut, Host, Plan, World};
 const RESPONSE_PATIENCE: Duration = ms(1000);
 /// How long the operator repeats a request that must succeed.
 const PATIENCE: Duration = ms(60_000);
+/// How long the catalog may take to count a node that has just been added.
+const JOINING_TIME: Duration = ms(3000);
 const RETRY_PAUSE: Duration = ms(50);
 
 /// The last node may agree to `init` and then hear nothing, until the others have gone on without it.
@@ -174,9 +176,17 @@ impl World {
     pub fn try_drain(&mut self, node: usize) -> Result<(), String> {
         self.machines[node].draining = true;
         let op = Op::SetNodeState { node: self.machines[node].address.clone(), state: NodeState::Draining };
-        match self.repeat("a drain", |world| world.leader(ShardId::CATALOG), &op) {
-            Answer::Refused(refusal) => Err(refusal.to_string()),
-            _ => Ok(()),
+        let deadline = self.now + JOINING_TIME;
+        loop {
+            match self.repeat("a drain", |world| world.leader(ShardId::CATALOG), &op) {
+                Answer::Refused(why)
+                    if why.to_string().contains("add a node first") && self.now < deadline =>
+                {
+                    self.run_for(RETRY_PAUSE)
+                }
+                Answer::Refused(refusal) => return Err(refusal.to_string()),
+                _ => return Ok(()),
+            }
         }
     }
 

@@ -73,6 +73,23 @@ def dead_and_reboot(run):
     run.finish()
 
 
+@scenario("given-up-and-reboot", {})
+def given_up_and_reboot(run):
+    """One node dies and is given up, with no spare. Then the others reboot, one at a time and together."""
+    cluster = run.begin(grace="5s")
+    dead, *rest = cluster.nodes
+    dead.kill()
+    run.must_serve(f"{dead} died")
+    run.sleep(15)
+    for nodes in (rest[:1], rest[1:], rest):
+        for node in nodes:
+            node.reboot()
+        for node in nodes:
+            node.start()
+        run.must_serve(f"{nodes} rebooted after {dead} was given up")
+    run.finish()
+
+
 RECOVERS = {"safe": [25], "live": [25], "may_fail": ["in doubt"]}
 SUMS = {"tables": ["sum"]}  # a deletion leaves no receipt, so nobody could tell whether it was given up
 ORDERED = "starting the group anew"  # in a node's log

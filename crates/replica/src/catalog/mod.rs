@@ -2,7 +2,9 @@
 
 pub(crate) mod placement;
 mod records;
+mod silences;
 mod table_room;
 
 pub(crate) use self::records::Records;
+pub(crate) use silences::EarlierSilences;
 pub(crate) use table_room::{NewCounts, check_room};

@@ -3,6 +3,8 @@
 //! It goes by what a replica achieves, so the cause does not matter: a full disk, a crash at every start, or a node
 //! that cannot be called. Only getting further than before is a gain, or a replica that starts over for ever would pass
 //! for a slow one. Time counts only while the leader itself works, so a fault of all nodes blames none.
+//!
+//! A replica lags while it could not take an entry, even if there is none to take.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +14,8 @@ use embedps_protocol::peer::Headway;
 
 /// A sound replica may have to start over too: its node restarts, or it has loaded its disk and is too far behind.
 const FORGIVEN_SETBACKS: u32 = 2;
+/// A node that dies while it loads may first bring one of its replicas back for a moment.
+const LEVEL_TO_BE_FORGOTTEN: Duration = Duration::from_secs(2);
 
 /// What the leader sees of the replica that a node has, or should have.
 #[derive(Clone, Copy, Default)]
@@ -19,6 +23,8 @@ pub(crate) struct Sighting {
     /// Its log is the leader's up to here.
     pub(crate) matched: u64,
     pub(crate) headway: Headway,
+    /// Whether it has all that the leader has applied, and is ready for more.
+    pub(crate) is_level: bool,
 }
 
 /// By node and not by replica, since a node that loses its replica is given another.
@@ -31,32 +37,40 @@ struct Laggard {
     last: Headway,
     setbacks: u32,
     stalled_for: Duration,
+    level_for: Duration,
 }
 
 impl Stalls {
-    /// Counts `span` against the replicas that lag. Any that is not listed has caught up, or is not wanted.
+    /// Counts `span` against the replicas that lag. Any that is not listed is not wanted.
     pub(crate) fn observe<'a>(
         &mut self,
         span: Duration,
-        lagging: impl Iterator<Item = (&'a Address, Sighting)>,
+        wanted: impl Iterator<Item = (&'a Address, Sighting)>,
     ) {
         let mut before = std::mem::take(&mut self.0);
-        for (node, seen) in lagging {
-            let mut laggard = before.remove(node).unwrap_or_default();
+        for (node, seen) in wanted {
+            let known = before.remove(node).or_else(|| (!seen.is_level).then(Laggard::default));
+            let Some(mut laggard) = known else { continue };
             laggard.observe(span, seen);
-            self.0.insert(node.clone(), laggard);
+            if laggard.level_for < LEVEL_TO_BE_FORGOTTEN {
+                self.0.insert(node.clone(), laggard);
+            }
         }
     }
 
     pub(crate) fn longer_than(&self, span: Duration) -> impl Iterator<Item = &Address> {
-        self.0.iter().filter(move |(_, laggard)| laggard.stalled_for > span).map(|(node, _)| node)
+        let is_stalled = move |it: &Laggard| it.stalled_for > span && it.level_for.is_zero();
+        self.0.iter().filter(move |(_, laggard)| is_stalled(laggard)).map(|(node, _)| node)
     }
 }
 
 impl Laggard {
     fn observe(&mut self, span: Duration, seen: Sighting) {
+        self.level_for = if seen.is_level { self.level_for + span } else { Duration::ZERO };
         if seen.matched > self.best.matched {
             *self = Self { best: seen, ..Self::default() };
+        } else if seen.is_level {
+            return;
         } else if seen.headway > self.best.headway {
             (self.best.headway, self.stalled_for) = (seen.headway, Duration::ZERO);
         } else {
@@ -83,7 +97,7 @@ mod tests {
     }
 
     fn replayed(index: u64) -> Option<Sighting> {
-        Some(Sighting { matched: 5, headway: Headway::Log(index) })
+        Some(Sighting { matched: 5, headway: Headway::Log(index), is_level: false })
     }
 
     #[test]
@@ -96,6 +110,13 @@ mod tests {
     fn a_replica_that_stands_still_or_keeps_starting_over_is_stalled() {
         assert!(stalls(|_| replayed(7)));
         assert!(stalls(|second| replayed(second % 3)));
+    }
+
+    #[test]
+    fn a_moment_in_the_group_is_not_catching_up() {
+        let level_for =
+            |seconds| move |second| replayed(7).map(|it| Sighting { is_level: second % 9 < seconds, ..it });
+        assert!(stalls(level_for(1)) && !stalls(level_for(3)));
     }
 
     #[test]

@@ -149,6 +149,9 @@ impl Replica {
     /// See [`EarlyCommit`]. Three voters of five may all be old disks, which `trust/regrowth.rs` does not allow for here.
     fn note_append(&mut self, cx: &Context, append: Accepted) {
         let is_accepted = append.term == self.meta.term && self.log().holds(append.end);
+        if is_accepted && let Some(recovery) = &mut self.recovery {
+            recovery.note_confirmed(append.end.index);
+        }
         if is_accepted
             && self.recovery.is_none()
             && !is_bare_majority(cx.settings(), self.state.members.voters.len())

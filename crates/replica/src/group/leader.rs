@@ -69,6 +69,8 @@ pub(super) struct Leader {
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
     pub(super) stalls: Stalls,
+    /// The entry by which the voters show that they can do without one that is given up.
+    pub(super) trial_index: Option<u64>,
     pub(super) impasses: Impasses,
     /// When it last turned a push away because its client knew newer tables.
     pub(super) declined_for_tables: Option<Time>,
@@ -97,6 +99,7 @@ impl Leader {
             last_handover: now,
             aging: Aging::after_election(now),
             stalls: Stalls::default(),
+            trial_index: None,
             impasses: Impasses::default(),
             declined_for_tables: None,
             checked: None,

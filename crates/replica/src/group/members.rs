@@ -3,15 +3,21 @@
 //! Members change one at a time. A new one is invited, added as a learner, and promoted once its copy is
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
 //! its node is invited like any other. None of this needs the catalog to be up.
+//!
+//! A voter whose node the catalog has given up is removed too, without waiting for a successor. As long as it is a voter,
+//! no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry. If they could
+//! not, the voter might return, commit its own removal, and leave them to themselves.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::peer::{Body, Note, RaftMessage};
-use embedps_protocol::{Address, Command, Holder, Loss, Member, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{
+    Address, Command, Holder, Loss, Member, Membership, NodeState, Position, ReplicaId, ShardId,
+};
 
 use super::leader::Leader;
-use super::peers::Standing;
+use super::peers::{Peer, Standing};
 use super::{Replica, Stage};
 use crate::consensus::{Sighting, is_sound, is_valid_id};
 use crate::context::Context;
@@ -189,6 +195,9 @@ impl Replica {
         if let Some((members, why)) = self.next_members(cx) {
             return self.propose_members(cx, members, why);
         }
+        if let Some(members) = self.try_without_given_up(cx) {
+            return self.propose_members(cx, members, "given-up voter removed");
+        }
         if cx.ticks.is_multiple_of(INVITE_TICKS) {
             self.invite_lacking(cx);
         }
@@ -209,15 +218,17 @@ impl Replica {
         let sight = |member: &Member| Sighting {
             matched: self.engine.matched(member.id),
             headway: self.peers.get(member.id).map(|peer| peer.headway).unwrap_or_default(),
+            is_level: self.engine.matched(member.id) >= self.applied
+                && self.prospects_of(cx, member.id).can_write,
         };
         // One that is on its way out is watched too, or it could be given its place back.
         let target = self.target(cx);
         let leaving = members.voters.iter().map(|voter| &voter.node).filter(|node| !target.contains(node));
         let others = target.iter().chain(leaving).filter(|node| **node != cx.address);
         let seen = others.map(|node| (node, member_on(node).map(sight).unwrap_or_default()));
-        let lagging: Vec<_> = seen.filter(|(_, seen)| seen.matched < self.applied).collect();
+        let seen: Vec<_> = seen.collect();
         if let Some(leader) = &mut self.leader {
-            leader.stalls.observe(cx.limits.tick, lagging.into_iter());
+            leader.stalls.observe(cx.limits.tick, seen.into_iter());
         }
     }
 
@@ -266,6 +277,31 @@ impl Replica {
         Some((members, "learner promoted"))
     }
 
+    /// The members without a voter that is given up, once the rest have saved an entry by themselves.
+    fn try_without_given_up(&mut self, cx: &mut Context) -> Option<Membership> {
+        let mut rest = self.state.members.clone();
+        let is_complete = (1..=rest.voters.len()).contains(&self.target(cx).len());
+        let gone = rest.voters.iter().position(|voter| is_complete && self.is_given_up(cx, voter));
+        let trial = self.leader.as_mut()?.trial_index.take();
+        rest.voters.remove(gone?);
+        let trial = trial.unwrap_or_else(|| self.propose(cx, Command::Noop, Bytes::new()));
+        let works = |id| {
+            self.engine.matched(id) >= trial && (id == self.meta.id || self.prospects_of(cx, id).can_write)
+        };
+        let has_passed = rest.is_majority(works) && self.prospects(cx).can_write;
+        self.leader.as_mut()?.trial_index = Some(trial).filter(|_| !has_passed);
+        has_passed.then_some(rest)
+    }
+
+    /// The map may be old, and a node that only the catalog cannot hear still does its work here.
+    fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
+        let Some(map) = cx.map.as_ref().filter(|map| !map.repairs_paused) else { return false };
+        let is_heard = |peer: &Peer| peer.heard_within(cx.down_after(map.nodes.len()), cx.now);
+        map.nodes.get(&member.node).is_some_and(|info| info.state == NodeState::Dead)
+            && member.id != self.meta.id
+            && !self.peers.get(member.id).is_some_and(is_heard)
+    }
+
     fn propose_members(&mut self, cx: &mut Context, members: Membership, why: &'static str) {
         tracing::info!(shard = %self.shard, voters = ?nodes(&members.voters), learners = ?nodes(&members.learners), "{why}");
         cx.cover(why);
@@ -277,7 +313,7 @@ impl Replica {
     }
 
     pub(super) fn is_present(&self, cx: &Context, id: ReplicaId) -> bool {
-        let present = |peer: &super::peers::Peer| {
+        let present = |peer: &Peer| {
             peer.standing == Standing::InGroup && peer.heard_within(cx.election_timeout(), cx.now)
         };
         id == self.meta.id || self.peers.get(id).is_some_and(present)

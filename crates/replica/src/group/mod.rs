@@ -45,6 +45,7 @@ mod status;
 mod stop;
 mod stragglers;
 mod tables;
+mod tails;
 mod vetting;
 
 use std::collections::VecDeque;
@@ -285,6 +286,7 @@ impl Replica {
         self.watch_leader(cx);
         self.try_lane_to_leader(cx);
         self.tick_raft(cx);
+        self.fetch_tail(cx);
         self.tick_halted(cx);
         self.call_for_majority(cx);
         self.tell_other_learners(cx);

@@ -308,7 +308,11 @@ fn waits_for_turn(note: &Note) -> bool {
         }
         Note::Replica { body, .. } => matches!(body, Body::Status(_)),
         Note::Relay(_) | Note::Relayed { .. } => note.lane() != Lane::Copy,
-        Note::Announce { .. } | Note::Welcome { .. } | Note::Report { .. } | Note::Recorded { .. } => true,
+        Note::Announce { .. }
+        | Note::Welcome { .. }
+        | Note::Silences(_)
+        | Note::Report { .. }
+        | Note::Recorded { .. } => true,
         _ => false,
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Discovery {
     catalog_leader: Option<(Address, Time)>,
     /// See [`Announcement::working_for`].
     working_since: Option<Time>,
+    /// See [`Announcement::silences`].
+    pub(super) silences: Vec<(Address, Duration)>,
 }
 
 impl Discovery {
@@ -53,6 +55,7 @@ impl Discovery {
             announcements: 0,
             catalog_leader: None,
             working_since: None,
+            silences: Vec::new(),
         }
     }
 
@@ -178,6 +181,7 @@ impl Node {
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
+            silences: self.discovery.silences.clone(),
             ..Announcement::default()
         };
         for (shard, replica) in &self.replicas {
@@ -188,6 +192,7 @@ impl Node {
             } else {
                 it.used_bytes -= bytes;
             }
+            it.led.extend(replica.leader_hint(&self.cx).map(|_| *shard));
             it.stalled.extend(replica.stalled_for(grace).map(|node| (*shard, node.clone())));
         }
         it
@@ -202,10 +207,16 @@ impl Node {
     }
 
     pub(super) fn handle_announce(&mut self, node: &Address, announcement: Announcement) {
-        if self.cx.map.is_some() {
+        if let Some(map) = self.cx.map.clone() {
             self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {
-                steward.hear(self.cx.now, node, announcement);
+                let holds_silences = !announcement.silences.is_empty();
+                steward.hear(self.cx.now, &map, node, announcement);
+                let is_member = map.catalog.members.members().any(|member| member.node == *node);
+                let silences = if is_member { steward.silences(&self.cx, &map) } else { Vec::new() };
+                if holds_silences || !silences.is_empty() {
+                    self.cx.send(node, Note::Silences(silences));
+                }
             }
         }
     }

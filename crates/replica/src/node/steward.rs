@@ -4,6 +4,7 @@
 //! cost time, but no data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Note};
 use embedps_protocol::{
@@ -14,13 +15,16 @@ use embedps_table::TableSpec;
 
 use super::Node;
 use super::discovery::grace;
-use crate::catalog::NewCounts;
 use crate::catalog::placement::{self, Facts, Heat, Quarantine, Usage};
+use crate::catalog::{EarlierSilences, NewCounts};
 use crate::context::Context;
 
 pub(super) struct Steward {
     /// Silence counts only from here, when this node began to listen without a break.
     since: Time,
+    earlier: EarlierSilences,
+    /// When a node last said that the group has a leader.
+    led: BTreeMap<ShardId, Time>,
     last_decided: Time,
     /// When a restore last said that it goes on.
     restore_heard: Time,
@@ -48,10 +52,35 @@ struct Heard {
 }
 
 impl Steward {
-    pub(super) fn hear(&mut self, now: Time, node: &Address, mut said: Announcement) {
+    pub(super) fn hear(&mut self, now: Time, map: &ClusterMap, node: &Address, mut said: Announcement) {
+        for (other, silent) in std::mem::take(&mut said.silences) {
+            if map.nodes.contains_key(&other) && self.last_heard(&other).is_none() {
+                self.earlier.hear_of(other, silent, now - self.since);
+            }
+        }
+        self.earlier.forget(node);
+        let led = said.led.iter().filter(|shard| map.placement(**shard).is_some());
+        self.led.extend(led.map(|shard| (*shard, now)));
         self.groups.extend(std::mem::take(&mut said.groups));
         let returned = self.heard.get(node).and_then(|heard| heard.returned);
         self.heard.insert(node.clone(), Heard { at: now, said, returned });
+    }
+
+    fn last_heard(&self, node: &Address) -> Option<Time> {
+        self.heard.get(node).map(|heard| heard.at).filter(|at| *at >= self.since)
+    }
+
+    fn silence(&self, now: Time, node: &Address) -> Duration {
+        let unheard = || (now - self.since).saturating_add(self.earlier.of(node));
+        self.last_heard(node).map_or_else(unheard, |at| now - at)
+    }
+
+    /// Of the nodes that are down and not yet given up, for the next leader.
+    pub(super) fn silences(&self, cx: &Context, map: &ClusterMap) -> Vec<(Address, Duration)> {
+        let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
+        let silences = active.map(|(node, _)| (node, self.silence(cx.now, node)));
+        let down = silences.filter(|(_, silent)| *silent > cx.down_after(map.nodes.len()));
+        down.map(|(node, silent)| (node.clone(), silent)).collect()
     }
 
     pub(super) fn hear_restore(&mut self, now: Time) {
@@ -98,6 +127,10 @@ impl Steward {
             facts.up.insert(node.clone(), usage);
             facts.stalled.extend(said.stalled.iter().cloned());
         }
+        let is_recent = |at: &Time| cx.now - *at <= cx.down_after(map.nodes.len());
+        // An election is no reason to plan otherwise, and nor is a leader of the catalog that has heard too little.
+        let is_led = |shard: &ShardId| is_recent(self.led.get(shard).unwrap_or(&self.since).max(&self.since));
+        facts.leaderless = map.shard_ids().filter(|shard| !is_led(shard)).collect();
         facts
     }
 
@@ -188,9 +221,9 @@ impl Steward {
     fn judge_the_silent(&mut self, cx: &Context, map: &ClusterMap) -> Vec<Change> {
         let grace = grace(cx, map);
         self.heard.retain(|node, heard| cx.now - heard.at <= grace || map.nodes.contains_key(node));
-        let last_heard = |node| self.heard.get(node).map_or(self.since, |heard| heard.at.max(self.since));
+        let is_gone = |node| self.knows_who_is_up(cx, map) && self.silence(cx.now, node) > grace;
         let mut changes = Vec::new();
-        for (node, info) in map.nodes.iter().filter(|(node, _)| cx.now - last_heard(node) > grace) {
+        for (node, info) in map.nodes.iter().filter(|(node, _)| is_gone(node)) {
             if info.state == NodeState::Active && !map.repairs_paused {
                 tracing::warn!(%node, ?grace, "silent for the grace period; rebuilding its replicas elsewhere");
                 let info = NodeInfo { state: NodeState::Dead, ..info.clone() };
@@ -222,6 +255,9 @@ impl Node {
         if !steward.knows_who_is_up(&self.cx, map) && map.nodes.keys().any(|it| !facts.up.contains_key(it)) {
             return Some(Err(Decline::Busy));
         }
+        if let Some(why) = map.lacks_nodes_without(node, |other| facts.up.contains_key(other)) {
+            return Some(Ok(why));
+        }
         let mut next = map.clone();
         next.edit(&Change::Node(node.clone(), Some(NodeInfo { state: NodeState::Draining, ..info.clone() })));
         let after = placement::shortfall(&next, &facts)?;
@@ -243,6 +279,8 @@ impl Node {
         };
         let steward = self.steward.get_or_insert_with(|| Steward {
             since: cx.now,
+            earlier: EarlierSilences::default(),
+            led: BTreeMap::new(),
             last_decided: cx.now,
             restore_heard: cx.now,
             heard: BTreeMap::new(),

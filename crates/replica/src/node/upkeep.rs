@@ -143,6 +143,9 @@ impl Node {
         self.cx.replicas = self.replicas.len();
         clear_useless_records(&mut self.cx);
         repeat_failed_reads(&mut self.cx);
+        if !self.cx.stopping && self.replicas.values().any(Replica::is_durable) {
+            self.cx.probe_disk();
+        }
         let bound_bytes = self.log_bound_bytes();
         let room_bytes = self.log_room_bytes(bound_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);

@@ -11,6 +11,7 @@
 //! - The asker takes the highest term it hears, and casts no vote in it.
 //! - It takes the best log end it hears from then on as its *floor*, and enters the group. It votes for no shorter log,
 //!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
+//!   If no leader does that, it fetches the entries from a witness (`group/tails.rs`).
 //! - Until then it keeps asking. If a witness loses entries in turn, the floor sinks with it: only a
 //!   minority of the disks can be old ones, so whatever was committed is still on another.
 //!
@@ -20,6 +21,7 @@
 //!
 //! Just after `embedps recover` even all the voters may be too few to ask: see [`super::regrowth`].
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::peer::Testimony;
@@ -29,6 +31,10 @@ use super::regrowth;
 use crate::Limits;
 
 const ASK_TICKS: u32 = 4;
+/// A log that has stood still below its floor for so many election timeouts gets nothing from a leader.
+const TIMEOUTS_BEFORE_FETCH: u32 = 4;
+/// The wait for a tail doubles up to so many times, since a slow link may still be carrying the last.
+const MAX_FETCH_DOUBLINGS: u32 = 4;
 
 /// What the recovering replica knows by itself.
 pub(crate) struct Own<'a> {
@@ -61,6 +67,19 @@ pub(crate) struct Recovery {
     life: Option<u64>,
     /// Once every witness knows of that life.
     floor: Option<Position>,
+    /// The highest index that it has confirmed to a leader.
+    confirmed: u64,
+    fetching: Option<Fetching>,
+}
+
+struct Fetching {
+    /// The end of the replica's log, as it was last seen.
+    last: Position,
+    due: Time,
+    /// How many requests have brought nothing. They go to the witnesses in turn.
+    in_vain: u32,
+    /// The end of the last tail.
+    fetched: Option<Position>,
 }
 
 struct Witness {
@@ -93,6 +112,8 @@ impl Recovery {
             awaited: Vec::new(),
             life: None,
             floor: None,
+            confirmed: 0,
+            fetching: None,
         }
     }
 
@@ -138,6 +159,41 @@ impl Recovery {
         }
         self.next_ask_at = now + limits.tick * ASK_TICKS;
         self.asked.clone()
+    }
+
+    pub(crate) fn note_confirmed(&mut self, index: u64) {
+        self.confirmed = self.confirmed.max(index);
+    }
+
+    /// Whether a tail that was sent for `floor` may replace the log from this index on.
+    pub(crate) fn admits_tail(&self, floor: Position, first_index: u64) -> bool {
+        self.floor == Some(floor) && first_index > self.confirmed
+    }
+
+    /// Whom to ask for a tail now, while the log ends at `last`, below the floor. The best log comes first.
+    pub(crate) fn poll_source(&mut self, now: Time, limits: &Limits, last: Position) -> Option<ReplicaId> {
+        let patience = limits.election_timeout() * TIMEOUTS_BEFORE_FETCH;
+        self.fetching.take_if(|it| it.last != last);
+        let fetching =
+            self.fetching.get_or_insert(Fetching { last, due: now + patience, in_vain: 0, fetched: None });
+        if now < fetching.due {
+            return None;
+        }
+        let mut ahead: Vec<_> = self.witnesses.iter().filter(|(_, it)| it.least > last).collect();
+        ahead.sort_by_key(|(_, witness)| Reverse(witness.least));
+        let (source, _) = ahead.get(fetching.in_vain as usize % ahead.len().max(1))?;
+        fetching.due = now + patience * (1 << fetching.in_vain.min(MAX_FETCH_DOUBLINGS));
+        fetching.in_vain += 1;
+        Some(**source)
+    }
+
+    /// A tail up to `end` has come, and the log now ends at `last`. The next is asked for at once.
+    pub(crate) fn note_fetched(&mut self, now: Time, end: Position, last: Position) {
+        self.fetching = Some(Fetching { last, due: now, in_vain: 0, fetched: Some(end) });
+    }
+
+    pub(crate) fn fetched(&self) -> Option<Position> {
+        self.fetching.as_ref()?.fetched
     }
 
     fn find_floor(&mut self, now: Time, limits: &Limits, own: &Own) -> RecoveryStep {
@@ -246,6 +302,15 @@ mod tests {
             "a late answer from before the new life lowers the floor"
         );
         assert_eq!(least(&[(0, 5), (1, 6), (1, 4)]), 4);
+    }
+
+    #[test]
+    fn a_tail_replaces_nothing_that_was_confirmed_in_this_life() {
+        let floor = Position { term: 2, index: 9, ..Position::default() };
+        let mut recovery = Recovery { floor: Some(floor), ..Recovery::new(Time::default(), 0) };
+        recovery.note_confirmed(5);
+        assert!(recovery.admits_tail(floor, 6) && !recovery.admits_tail(Position { index: 8, ..floor }, 6));
+        assert!(!recovery.admits_tail(floor, 5), "a confirmed entry is replaced");
     }
 
     #[test]

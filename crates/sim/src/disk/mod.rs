@@ -151,7 +151,9 @@ impl Disk {
         match self.log_queue.pop_front()? {
             LogOp::Write { ticket, records } => {
                 records.iter().for_each(durable);
-                self.write(records);
+                if !records.is_empty() {
+                    self.write(records);
+                }
                 Some(DiskEvent::Synced(ticket))
             }
             LogOp::Trim { shard, through } => {

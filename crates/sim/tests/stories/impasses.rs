@@ -311,9 +311,7 @@ fn a_leader_that_waits_for_its_second_replica_after_recover_stays() {
     });
 }
 
-/// Open bug: If one node is stuck and another reboots, their shards refuse.
 #[test]
-#[should_panic = "gives the workers no service"]
 fn two_replicas_serve_though_one_has_rebooted_since_the_leaders_entries_got_stuck() {
     tell(one_shard, |world| {
         let [leader, rebooted, _] = cast(world);

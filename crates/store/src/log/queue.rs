@@ -113,6 +113,8 @@ impl Queue<'_> {
         if !writes.is_empty() {
             let Some(appended) = self.append(&Contents::new(&writes, bodies))? else { return Ok(false) };
             locations = appended.into_iter();
+        } else if write_count > 0 {
+            self.writer.probe()?;
         }
         while let Some(op) = self.waiting.pop_front() {
             if is_write(&op) {

@@ -80,6 +80,15 @@ impl Writer {
         Ok(self.commit(place, &header, &contents)?.split_off(summary.len()))
     }
 
+    /// Shows that the disk still writes, and leaves the log as it is: it puts zeros where the next batch will go.
+    pub(super) fn probe(&mut self) -> Result<()> {
+        let (start, end) = (self.end.offset, self.end.offset + BLOCK_BYTES);
+        match self.file.write(&mut self.buffer, start, end, [&[][..]]).and_then(|()| self.file.sync()) {
+            Err(error) if !error.wants_room() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Lets go of the files that hold no live entry. The log says so first, or they would be missed.
     pub(super) fn release_files(&mut self) -> Result<()> {
         if let Some(parked) = self.index.parking.revise(&self.index.entries, self.end.file) {

@@ -15,6 +15,8 @@ pub(crate) struct Facts {
     pub(crate) up: BTreeMap<Address, Usage>,
     /// The replicas that have lagged their leaders, and gained nothing, for the grace period.
     pub(crate) stalled: BTreeSet<(ShardId, Address)>,
+    /// The shards of which no node has lately known a leader.
+    pub(crate) leaderless: BTreeSet<ShardId>,
     pub(crate) weights: Weights,
 }
 
@@ -34,7 +36,8 @@ impl Facts {
             let limit_bytes = map.nodes.get(node).map_or(0, |info| info.limit_bytes);
             ours.used_bytes.abs_diff(theirs.used_bytes) <= limit_bytes / NOTICED_PARTS_OF_LIMIT
         };
-        (&self.stalled, &self.weights) == (&other.stalled, &other.weights)
+        (&self.stalled, &self.leaderless, &self.weights)
+            == (&other.stalled, &other.leaderless, &other.weights)
             && self.up.keys().eq(other.up.keys())
             && self.up.iter().zip(other.up.values()).all(is_like)
     }

@@ -49,7 +49,7 @@ impl Node<'_> {
 pub(super) struct Group {
     pub(super) voters: Vec<usize>,
     pub(super) learners: Vec<usize>,
-    /// Without a majority it cannot change its members, so there is no point in asking it to.
+    /// Without a majority that elects a leader it cannot change its members, so there is no point in asking it to.
     pub(super) has_majority: bool,
     /// The nodes on which its replica is stalled.
     pub(super) stalled: Vec<usize>,
@@ -95,7 +95,7 @@ impl<'a> Layout<'a> {
             map.nodes.keys().zip(sizes).map(|(address, size)| node(address, size)).collect();
         let mut numbers: BTreeMap<&Address, usize> = map.nodes.keys().zip(0..).collect();
         let (mut zones, mut groups, mut targets) = (Zones::new(&map.nodes), Vec::new(), Vec::new());
-        for (_, placement) in map.placements() {
+        for (shard, placement) in map.placements() {
             let mut number = |address: &'a Address| {
                 *numbers.entry(address).or_insert_with(|| {
                     // A group may still name a node that has left the map.
@@ -109,8 +109,9 @@ impl<'a> Layout<'a> {
                 |members: &'a [Member]| members.iter().map(|m| number(&m.node)).collect::<Vec<_>>();
             let (voters, learners) =
                 (numbers(&placement.members.voters), numbers(&placement.members.learners));
-            let has_majority =
-                voters.iter().filter(|voter| nodes[**voter].up).count() >= placement.members.majority();
+            let has_majority = voters.iter().filter(|voter| nodes[**voter].up).count()
+                >= placement.members.majority()
+                && !facts.leaderless.contains(&shard);
             groups.push(Group { voters, learners, has_majority, stalled: Vec::new(), bytes: 0 });
         }
         let catalog = map.shards.len();

@@ -92,7 +92,7 @@ impl Cluster {
                 }
             }
         }
-        Facts { up, stalled: BTreeSet::new(), weights: self.weights.clone() }
+        Facts { up, weights: self.weights.clone(), ..Facts::default() }
     }
 
     fn set_limit(&mut self, node: usize, limit_bytes: u64) {

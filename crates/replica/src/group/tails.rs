@@ -1,0 +1,81 @@
+//! How a recovering replica reaches its floor when no leader takes it there.
+//!
+//! The floor may be the log of a voter that cannot lead, or whose appends do not get through. Its last entries may have been
+//! committed with the asker's earlier life, so nobody may be elected without them. The asker therefore fetches that *tail*,
+//! on the lane for copies, and can then be elected itself.
+//!
+//! - It takes only entries that are committed, or lead up to its floor. So its log is always the start of some leader's.
+//! - The floor's log has all that was committed before the asker's new life. An entry of its own that differs from that
+//!   log can count only if it has confirmed it since, and those it never replaces.
+//! - It confirms the tail to nobody, so that commits nothing.
+
+use embedps_protocol::peer::{Body, Tail};
+use embedps_protocol::{Entry, Position, ReplicaId};
+
+use super::{Replica, Stage};
+use crate::context::Context;
+
+impl Replica {
+    /// At each tick.
+    pub(super) fn fetch_tail(&mut self, cx: &mut Context) {
+        let (last, may_take) = (self.log().last(), self.may_take_tail(cx));
+        let Some(recovery) = self.recovery.as_mut().filter(|_| may_take) else { return };
+        let Some(floor) = recovery.floor().filter(|floor| last < *floor) else { return };
+        let Some(witness) = recovery.poll_source(cx.now, &cx.limits, last) else { return };
+        let fetched = recovery.fetched();
+        let committed = self.committed_position();
+        let after = fetched.filter(|it| it.index > committed.index && self.log().holds(*it));
+        self.send(cx, witness, Body::WantTail { after: after.unwrap_or(committed), floor });
+    }
+
+    /// A learner's log must end at its promotion (`members.rs`).
+    fn may_take_tail(&self, cx: &Context) -> bool {
+        matches!(self.stage, Stage::Joined { .. })
+            && self.state.members.is_voter(self.meta.id)
+            && !self.is_backlogged(cx)
+    }
+
+    /// Entries that are only on the disk are read meanwhile, and a tail without any has the asker come again.
+    pub(super) fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, after: Position, floor: Position) {
+        let log = self.log();
+        if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || !log.holds(after) {
+            return;
+        }
+        let through = if log.holds(floor) { floor.index } else { self.meta.commit }.min(log.synced);
+        let entries: Vec<_> = log.run(after.index + 1, through, cx.replication_bytes()).cloned().collect();
+        if !entries.is_empty() || (after.index < through && !cx.disk_trouble()) {
+            self.send(cx, to, Body::Tail(Box::new(Tail { after, floor, commit: self.meta.commit, entries })));
+        }
+    }
+
+    pub(super) fn take_tail(&mut self, cx: &mut Context, tail: Tail) {
+        let Tail { after, floor, commit, mut entries } = tail;
+        let Some(recovery) = self.recovery.as_ref().filter(|_| self.log().last() < floor) else { return };
+        let end = entries.last().map_or(after, |entry| entry.position);
+        if end > floor || !self.may_take_tail(cx) || !self.log().holds(after) || !is_run(after, &entries) {
+            return;
+        }
+        entries.retain(|entry| !self.log().holds(entry.position));
+        if let Some(first) = entries.first().map(|entry| entry.position) {
+            let is_twin = self.log().position(first.index).is_some_and(|own| own.term == first.term);
+            if is_twin || first.index <= self.meta.commit || !recovery.admits_tail(floor, first.index) {
+                return;
+            }
+            cx.cover("recovery fetches a tail");
+            // Raft reads the log anew when the replica enters its group again.
+            self.step_out(cx);
+            self.meta.commit = self.meta.commit.max(commit.min(end.index));
+            entries.into_iter().for_each(|entry| self.append(cx, entry));
+        }
+        let last = self.log().last();
+        self.recovery.iter_mut().for_each(|recovery| recovery.note_fetched(cx.now, end, last));
+    }
+}
+
+/// Whether a log could hold these entries right after that one.
+fn is_run(after: Position, entries: &[Entry]) -> bool {
+    let positions = || entries.iter().map(|entry| entry.position);
+    [after].into_iter().chain(positions()).zip(positions()).all(|(before, next)| {
+        next.index == before.index + 1 && (next.term > before.term || next.covers(before))
+    })
+}

@@ -1,0 +1,196 @@
+//! One node is dead or stuck, and another reboots.
+
+use std::time::Duration;
+
+use embedps_protocol::ShardId;
+use embedps_protocol::peer::Lane;
+use embedps_sim::{DiskHealth, Host, Plan, World, ms};
+
+use crate::{SHARD, cast, tell};
+
+const GRACE: Duration = ms(3000);
+
+fn one_shard(plan: &mut Plan) {
+    (plan.settings.shards, plan.settings.grace) = (1, GRACE);
+}
+
+fn await_voters(world: &mut World, count: usize) {
+    let has_shrunk =
+        |world: &World| [SHARD, ShardId::CATALOG].iter().all(|it| world.voters(*it).len() == count);
+    assert!(world.run_until(GRACE * 3, has_shrunk), "a node that is given up stays a voter");
+    world.run_for(ms(500));
+}
+
+fn reboot(world: &mut World, nodes: &[usize]) {
+    nodes.iter().for_each(|node| world.power_off(*node));
+    nodes.iter().for_each(|node| world.start(*node));
+}
+
+#[test]
+fn the_survivors_of_a_node_that_is_given_up_get_over_reboots_and_an_old_disk() {
+    tell(one_shard, |world| {
+        let [dead, b, c] = cast(world);
+        let old_disk = world.snapshot(b);
+        world.power_off(dead);
+        await_voters(world, 2);
+        assert!(world.status().unwrap().problems.iter().any(|it| it.contains("was given up")));
+        for nodes in [&[b][..], &[c], &[b, c]] {
+            reboot(world, nodes);
+            world.await_service(&[SHARD]);
+        }
+        world.roll_back(b, old_disk);
+        world.start(b);
+        world.await_service(&[SHARD]);
+    });
+}
+
+#[test]
+fn the_voters_fall_only_one_short_however_many_nodes_are_given_up() {
+    let stage = |plan: &mut Plan| {
+        one_shard(plan);
+        (plan.nodes, plan.settings.replicas) = (5, 5);
+    };
+    tell(stage, |world| {
+        (0..2).for_each(|node| world.crash(node));
+        world.run_for(GRACE * 3);
+        assert_eq!(world.voters(SHARD).len(), 4, "the voters are not one short");
+    });
+}
+
+/// The catalog is elsewhere, and so can give the node up.
+#[test]
+fn a_voter_that_is_given_up_stays_while_the_rest_cannot_save_anything() {
+    for disk_hangs in [true, false] {
+        tell(
+            |plan| (plan.nodes, plan.settings.shards, plan.settings.grace) = (6, 2, GRACE),
+            |world| {
+                let catalog = world.voters(ShardId::CATALOG);
+                let is_apart = |shard: &_| world.voters(*shard).iter().all(|node| !catalog.contains(node));
+                let shard = world.shards().into_iter().find(is_apart).unwrap();
+                let leader = world.leader(shard).unwrap();
+                let followers: Vec<_> = world.voters(shard).into_iter().filter(|it| *it != leader).collect();
+                match disk_hangs {
+                    true => world.set_disk(followers[0], DiskHealth::Hung),
+                    false => (0..6).for_each(|node| world.cut_lane(node, followers[0], Lane::Log)),
+                }
+                world.crash(followers[1]);
+                world.run_for(GRACE * 3);
+                world.start(followers[1]);
+                world.run_for(ms(2000));
+                world.await_service(&[shard]);
+            },
+        );
+    }
+}
+
+/// Without a pause, a removed voter that returns needs a copy.
+#[test]
+fn a_pause_of_repairs_keeps_a_dead_voter() {
+    tell(one_shard, |world| {
+        let [_, dead, _] = cast(world);
+        world.set_repairs(Some(true), None);
+        world.crash(dead);
+        world.run_for(GRACE * 3);
+        assert_eq!(world.voters(SHARD).len(), 3);
+        world.set_repairs(Some(false), None);
+        await_voters(world, 2);
+    });
+}
+
+#[test]
+fn where_the_survivors_cannot_trust_their_disks_status_names_recover_and_that_loses_nothing() {
+    for has_power_failed in [false, true] {
+        tell(one_shard, |world| {
+            let [dead, b, c] = cast(world);
+            world.destroy(dead);
+            reboot(world, &[b, c][..1 + usize::from(has_power_failed)]);
+            world.run_for(GRACE * 3);
+            let problems = world.status().unwrap().problems;
+            assert!(problems[0].contains("run `embedps recover`, which loses nothing if"), "{problems:?}");
+            world.expect_refusal();
+            world.add_node();
+            world.recover_without_loss();
+        });
+    }
+}
+
+/// A and B have saved pushes without C. B forgets them, and A's appends do not get through.
+#[test]
+fn an_old_disk_fetches_the_pushes_that_only_a_stuck_replica_has() {
+    tell(
+        |plan| {
+            (plan.settings.shards, plan.settings.grace, plan.limits.replication_bytes) =
+                (1, ms(600_000), 2000)
+        },
+        |world| {
+            let [a, b, c] = cast(world);
+            let old_disk = world.snapshot(b);
+            world.crash(c);
+            world.run_for(ms(500));
+            world.roll_back(b, old_disk);
+            (0..3).for_each(|node| world.cut_lane(a, node, Lane::Log));
+            [b, c].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
+            assert!(world.coverage().contains_key("recovery fetches a tail"));
+        },
+    );
+}
+
+#[test]
+fn a_rebooted_replica_fetches_the_entries_that_a_leader_synced_before_its_disk_hung() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(600_000)),
+        |world| {
+            let [hung, rebooted, sound] = cast(world);
+            world.power_off(rebooted);
+            world.crash(sound);
+            world.run_for(ms(300));
+            world.set_disk(hung, DiskHealth::Hung);
+            world.run_for(ms(3000));
+            [rebooted, sound].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
+            assert!(world.coverage().contains_key("recovery fetches a tail"));
+        },
+    );
+}
+
+/// The old leader's last entries reached nobody, and nor do those of the next.
+#[test]
+fn a_rebooted_leader_takes_the_tail_of_its_stuck_successor_in_place_of_its_own() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(600_000)),
+        |world| {
+            let [rebooted, stuck, sound] = cast(world);
+            let cuts =
+                [stuck, sound].map(|it| world.cut(&[Host::Node(rebooted)], &[Host::Node(it)], false, None));
+            world.run_for(ms(200));
+            world.power_off(rebooted);
+            cuts.into_iter().for_each(|cut| world.mend(cut));
+            assert!(world.run_until(ms(5000), |world| world.leader(SHARD).is_some()));
+            let stuck = world.leader(SHARD).unwrap();
+            (0..3).for_each(|node| world.cut_lane(stuck, node, Lane::Log));
+            world.run_for(ms(200));
+            world.start(rebooted);
+            world.await_service(&[SHARD]);
+        },
+    );
+}
+
+/// Open bug: If one node can send nothing large and another reboots, their shards refuse.
+#[test]
+#[should_panic = "gives the workers no service"]
+fn two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_leader() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let [leader, rebooted, _] = cast(world);
+            world.power_off(rebooted);
+            for lane in [Lane::Log, Lane::Copy] {
+                (0..3).for_each(|node| world.cut_lane(leader, node, lane));
+            }
+            world.run_for(ms(100));
+            world.start(rebooted);
+            world.await_service(&[SHARD]);
+        },
+    );
+}

@@ -1,0 +1,14 @@
+# 480: One node was dead, a second rebooted, and their shards refused
+
+**How it showed.** One of three nodes died. Several grace periods later a second rebooted, and nothing served until `recover`.
+
+**Cause.** A replica without a mark asks every other voter, and a dead voter stayed one until a successor had been built. Three nodes have none.
+
+**Fix.** The leader removes a voter whose node the catalog has given up, and that it does not hear itself. It never lets the voters fall more than one short, so their majority stays one of the full count: two of two, or three of four.
+No rule of recovery has changed. A pause of repairs keeps the voter. The rest must first save an entry by themselves: in a first version a leader proposed the removal though its other follower's disk hung, and the voter that returned could only commit its own removal.
+
+**Cost.** A node that returns after the grace period is always copied anew, and counts for nothing until then. If a second fails in that time, the shard waits for the second, or for `recover` if that is gone for good. Before, the returned one made a majority at once, unless it had rebooted.
+`--lasting` met that in seeds 186 and 243. Its minority is now one of the voters: the watch ends, and is counted, when such a removal has left a group with no sound majority. The run must still heal and lose nothing.
+
+**Test.** `test_two_of_three_nodes_with_intact_disks_serve`, the stories in `given_up.rs`, the scenario `given-up-and-reboot`, and the planted bug `two-voters-short`. `--lasting` now reboots a node beside a minority that is given up.
+What stays open is in [481](481-a-reboot-before-the-dead-node-is-given-up.md).

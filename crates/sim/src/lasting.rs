@@ -17,8 +17,8 @@
 
 use std::time::Duration;
 
-use embedps_protocol::ShardId;
 use embedps_protocol::peer::Lane;
+use embedps_protocol::{NodeState, ShardId};
 use tracing::info;
 
 use crate::dice::{Dice, ms};
@@ -89,7 +89,7 @@ impl Lasting {
             }
         }
         // It may first have to recover, or to be replaced.
-        if self.dice.chance(0.15) {
+        if self.dice.chance(0.15) && !self.may_have_two_voters() {
             self.mute.push(node);
             self.dice.pick(&[World::power_off, World::wipe])(&mut self.world, node);
             self.world.start(node);
@@ -219,6 +219,14 @@ impl Lasting {
         let after = self.terms();
         let is_steady = before.iter().zip(&after).all(|(before, after)| *after <= before + MAX_TERMS);
         assert!(is_steady, "a minority keeps a group electing: from terms {before:?} to {after:?}");
+    }
+
+    /// The loss of one of them would need `recover`.
+    fn may_have_two_voters(&self) -> bool {
+        let map = self.world.map().expect("a node runs");
+        let is_one_given_up = map.nodes.values().any(|info| info.state == NodeState::Dead);
+        let fewest = self.groups().into_iter().map(|group| self.world.voters(group).len()).min();
+        fewest <= Some(2 + usize::from(is_one_given_up))
     }
 
     fn is_short_of_sound_voters(&self) -> bool {

@@ -73,7 +73,7 @@ def dead_and_reboot(run):
     run.finish()
 
 
-@scenario("given-up-and-reboot", {})
+@scenario()
 def given_up_and_reboot(run):
     """One node dies and is given up, with no spare. Then the others reboot, one at a time and together."""
     cluster = run.begin(grace="5s")

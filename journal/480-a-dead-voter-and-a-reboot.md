@@ -9,6 +9,7 @@ No rule of recovery has changed. A pause of repairs keeps the voter. The rest mu
 
 **Cost.** A node that returns after the grace period is always copied anew, and counts for nothing until then. If a second fails in that time, the shard waits for the second, or for `recover` if that is gone for good. Before, the returned one made a majority at once, unless it had rebooted.
 `--lasting` met that in seeds 186 and 243. Its minority is now one of the voters: the watch ends, and is counted, when such a removal has left a group with no sound majority. The run must still heal and lose nothing. And it wipes no disk while a group may have two voters, which in seed 986 needed `recover`.
+The nemesis of the other runs never harms half of the voters. It now also counts a removal that is still in a log, which seed 3 met.
 
 **Test.** `test_two_of_three_nodes_with_intact_disks_serve`, the stories in `given_up.rs`, the scenario `given-up-and-reboot`, and the planted bug `two-voters-short`. `--lasting` now reboots a node beside a minority that is given up.
 What stays open is in [481](481-a-reboot-before-the-dead-node-is-given-up.md).

@@ -14,11 +14,12 @@
 //!    Together they could not tell their return from a crash, after which any majority serves.
 //!
 //! Replicas learn of a change of members at different times, so the rules must hold for the voters of every
-//! membership that a present member still goes by, and for every learner that may just have been promoted.
+//! membership that a present member still goes by, and for every learner that may just have been promoted. They must
+//! also hold without a voter that has been given up, whose removal may be in a log already.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{Durability, Member, Membership, Phase, ReplicaId, ReplicaReport, ShardId};
+use embedps_protocol::{Durability, Member, Membership, NodeState, Phase, ReplicaId, ReplicaReport, ShardId};
 use embedps_replica::disk::Trust;
 
 use crate::{Image, World};
@@ -61,6 +62,7 @@ impl FaultModel {
             let replicas: Vec<_> = (0..world.machines.len()).map(|node| world.replica(node, shard)).collect();
             let views = views(world, shard, &replicas);
             let voters = views.iter().map(|view| view.voters.len()).min().unwrap_or(0);
+            let voters = voters.min(voters_after_removal(world, shard, &views));
             let members: BTreeMap<_, _> =
                 views.iter().flat_map(Membership::members).map(|it| (it.id, it)).collect();
             let (mut standings, mut harmed_learners, mut is_worse) = (Vec::new(), 0, false);
@@ -158,6 +160,18 @@ impl Harm<'_> {
 
 fn groups(world: &World) -> impl Iterator<Item = ShardId> + use<> {
     world.shards().into_iter().chain([ShardId::CATALOG])
+}
+
+/// How many voters a removal leaves that no member has heard the end of, or that a leader may propose at any moment.
+fn voters_after_removal(world: &World, shard: ShardId, views: &[Membership]) -> usize {
+    let Some(newest) = views.iter().max_by_key(|view| view.index) else { return 0 };
+    let maps = || world.machines.iter().filter_map(|machine| machine.process.as_ref()?.node.map());
+    let is_given_up = |voter: &Member| {
+        maps().any(|map| map.nodes.get(&voter.node).is_some_and(|info| info.state == NodeState::Dead))
+    };
+    let may_shrink = newest.voters.len() >= world.group_size(shard) && newest.voters.iter().any(is_given_up);
+    let proposed = world.referee.proposed_voters.get(&shard).filter(|(index, _)| *index > newest.index);
+    (newest.voters.len() - usize::from(may_shrink)).min(proposed.map_or(usize::MAX, |(_, voters)| *voters))
 }
 
 /// The group's newest membership, and those that its members go by, whether they run or not.

@@ -93,6 +93,8 @@ pub(crate) struct Referee {
     pub(crate) may_halt: bool,
     /// Replicas that have ever confirmed a log. No other learner can have been made a voter.
     pub(crate) confirmers: BTreeSet<ReplicaId>,
+    /// The index of each group's last change of members that was sent out, and how many voters it leaves.
+    pub(crate) proposed_voters: BTreeMap<ShardId, (u64, usize)>,
     /// Shards that have lost their majority, and when.
     pub(crate) doomed: BTreeMap<ShardId, Duration>,
     pub(crate) awaited: Option<Moment>,
@@ -118,6 +120,7 @@ impl Referee {
             is_rolled_back: false,
             may_halt: false,
             confirmers: BTreeSet::new(),
+            proposed_voters: BTreeMap::new(),
             doomed: BTreeMap::new(),
             awaited: None,
             caught: None,
@@ -251,8 +254,13 @@ impl Referee {
                     leader == from || self.is_rolled_back,
                     "a term has two leaders: shard {shard}, term {term}"
                 );
-                let changes = message.entries.iter().any(|it| matches!(it.command, Command::Members { .. }));
-                changes.then_some(Moment::ChangingMembers)
+                let change = message.entries.iter().rev().find_map(|entry| match &entry.command {
+                    Command::Members { voters, .. } => Some((entry.position.index, voters.len())),
+                    _ => None,
+                })?;
+                let known = self.proposed_voters.entry(shard).or_insert(change);
+                *known = change.max(*known);
+                Some(Moment::ChangingMembers)
             }
             RaftKind::AppendResponse if !message.reject => {
                 self.confirmers.insert(from);

@@ -9,4 +9,4 @@ Each has a line in the README's known issues, and a test that is expected to fai
 - **Over 64 MiB of writers** (`test_a_restore_is_not_refused_for_the_writers_of_earlier_ones`). This does break the promise that a restore needs no room for writers. It takes the writers of several full clusters in one,
   the restore changes no table and names the remedy, and an empty cluster takes it. Writers must fit in the head of a checkpoint, so a fix needs another format. None was tried.
 - **A push without a block, while a generator is suspended in one** (`test_a_push_without_a_block_takes_no_number_from_a_generator`). It gets the generator's number, where it should be refused. [322](322-a-generator-renumbered-a-block.md) can see that the
-  generator is suspended. But so it is in `for batch in numbered(loader): loss.backward()`, which is right and works in 0.2.0, and the two make the same calls. The only fix is to refuse both, and that was not done.
+  generator is suspended. But so it is in `for batch in numbered(loader): loss.backward()`, which is right and works in 0.2.0, and the two make the same calls. The only fix is to refuse both, which [626](626-a-block-that-was-left-behind.md) does.

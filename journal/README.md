@@ -326,3 +326,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
 - [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
 - [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
+- [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)

@@ -1,7 +1,8 @@
 """The pushes that PyTorch makes are a writer's batches too."""
 
 import time
-from contextlib import nullcontext
+from collections.abc import Iterator
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -69,3 +70,24 @@ def test_a_resume_answers_for_the_batches_that_failed_before_it(start_cluster: S
             module(IDS).sum().backward()
         worker.flush()
         assert np.all(module.table.pull([7]) == -1)
+
+
+@pytest.mark.parametrize("way", ["control", "suspended"])
+def test_a_push_without_a_block_takes_no_number_from_a_generator(
+    cluster: Cluster, name: str, way: str
+) -> None:
+    """A loop over a generator is left early. A later push lacks a block, and must be refused.
+    If it passes for batch 9, a restart skips the batches before that."""
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+        module = Embedding(client.table(name, 1))
+
+        def stream() -> Iterator[None]:
+            with client.batch(9):
+                yield
+
+        next(batches := stream())
+        if way == "control":
+            list(batches)
+        with suppress(ValueError):
+            module(IDS).backward()
+        assert client.resume(module.table) == 0

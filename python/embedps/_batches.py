@@ -42,9 +42,12 @@ class _Block:
         # Those that it is nested in, unlike those of generators that take turns with it.
         self._outer = [other for other in others if other._frame in frames]
 
+    def is_suspended(self) -> bool:
+        """Whether a generator that led to it has yielded. A push may then be for it, or not at all."""
+        return any(it.f_back is None for it in self._generators)
+
     def hides(self) -> list["_Block"]:
-        """None while a generator that led to it is suspended, since a push may then be for an outer block."""
-        return [] if any(it.f_back is None for it in self._generators) else self._outer
+        return [] if self.is_suspended() else self._outer
 
     def is_for(self, thread: Thread) -> bool:
         task = self._task
@@ -78,12 +81,19 @@ class Batches:
 
     def number(self, threads: Collection[Thread], tables: Iterable[str]) -> int | None:
         """For a push to these tables, which one of these threads makes."""
-        numbers = {number for thread in threads for number in self._innermost(thread)}
+        blocks = [self._innermost(thread) for thread in threads]
+        numbers = {number for each in blocks for number in {it.number for it in each} or {None}}
         if len(numbers) > 1:
             raise ValueError(
                 "nothing was pushed, because it could be any of several batches; leave one block of "
                 "client.batch before another generator or coroutine enters one, and give threads that are "
                 "in backward() at once graphs of their own, with no lookup in a reentrant checkpoint"
+            )
+        if any(each and all(it.is_suspended() for it in each) for each in blocks):
+            raise ValueError(
+                "nothing was pushed, because the only block of client.batch is in a generator that has "
+                "yielded, and may have been left behind; have the generator yield the batch's number, and "
+                "enter the block in the loop"
             )
         number = numbers.pop()
         is_due = self._has_had_block or not self._resumed.isdisjoint(tables)
@@ -95,6 +105,6 @@ class Batches:
             )
         return number
 
-    def _innermost(self, thread: Thread) -> set[int | None]:
+    def _innermost(self, thread: Thread) -> set[_Block]:
         blocks = {block for block in self._open.copy() if block.is_for(thread)}
-        return {block.number for block in blocks.difference(*(block.hides() for block in blocks))} or {None}
+        return blocks.difference(*(block.hides() for block in blocks))

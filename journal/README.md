@@ -262,6 +262,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [468: Followers of two sources fenced each other](468-followers-of-two-sources.md)
 - [469: `changes` failed or outlasted its timeout while one node was silent](469-changes-and-a-silent-node.md)
 - [470: `changes` and `snapshot` needed a connection to every leader](470-changes-and-snapshots-needed-the-leader.md)
+- [449: A nearly full cluster did not repair itself on a node of the same size](449-a-nearly-full-cluster-stayed-unrepaired.md)
 - [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
 - [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
 - [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)

@@ -10,10 +10,3 @@ from scenario import assert_holds
 @pytest.mark.open_bug("One node that goes back together with its mark can give wrong answers", always=False)
 def test_a_mark_that_was_copied_with_its_disk_proves_nothing(tmp_path: Path) -> None:
     assert_holds("one-copied-mark", tmp_path)
-
-
-@pytest.mark.open_bug(
-    "A nearly full cluster does not repair itself on a new node of the same size", always=False
-)
-def test_a_nearly_full_cluster_repairs_itself(tmp_path: Path) -> None:
-    assert_holds("nearly-full-repair", tmp_path)

@@ -14,6 +14,7 @@ import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from load import StartLoad
 from network import Network
+from scenario import assert_holds
 
 SHORT_GRACE = ["--grace", "2s"]
 SMALL = ["--memory-limit", "128MiB"]
@@ -94,6 +95,10 @@ def test_a_repair_that_fits_nowhere_waits_for_the_memory_that_status_asks_for(
     cluster.add_node()
     cluster.wait_settled(away_from=[dead])
     load.finish()
+
+
+def test_a_nearly_full_cluster_repairs_itself(tmp_path: Path) -> None:
+    assert_holds("nearly-full-repair", tmp_path)
 
 
 def test_a_small_node_takes_a_small_share(start_cluster: StartCluster, start_load: StartLoad) -> None:

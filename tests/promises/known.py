@@ -13,11 +13,6 @@ BUGS = [
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
         ["one-copied-mark"],
     ),
-    (
-        "A nearly full cluster does not repair itself on a new node of the same size",
-        [15],
-        ["nearly-full-repair"],
-    ),
     ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}

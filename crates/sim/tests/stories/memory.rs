@@ -147,3 +147,30 @@ fn a_node_that_returns_empty_at_its_limit_takes_back_what_it_held() {
         },
     );
 }
+
+#[test]
+fn a_voter_with_no_room_for_its_rows_stays_behind_and_returns_once_it_has() {
+    tell(
+        |plan| (plan.settings.shards, plan.stripes) = (4, [1; 3]),
+        |world| {
+            fill(world);
+            let used = world.report(0).unwrap().row_bytes;
+            world.crash(0);
+            world.limits_for_next_starts().overdraft_bytes = used / 16;
+            world.set_memory_limit(0, used / 4);
+            world.start(0);
+            world.run_for(ms(8000));
+            let report = world.report(0).unwrap();
+            assert!(
+                report.out_of_memory && report.row_bytes < used * 3 / 4,
+                "{} of {used}",
+                report.row_bytes
+            );
+
+            world.crash(0);
+            world.set_memory_limit(0, 4 * used);
+            world.start(0);
+            world.settle();
+        },
+    );
+}

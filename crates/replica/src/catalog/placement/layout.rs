@@ -67,6 +67,8 @@ pub(super) struct Layout<'a> {
     pub(super) targets: Vec<Vec<usize>>,
     /// How many groups each pair of nodes shares, the lesser first.
     partners: BTreeMap<(usize, usize), usize>,
+    /// What all replicas take of the active nodes' memory.
+    whole_percent: u128,
 }
 
 impl<'a> Layout<'a> {
@@ -151,7 +153,12 @@ impl<'a> Layout<'a> {
             .flat_map(|target| target.iter().flat_map(move |a| target.iter().map(|b| (*a, *b))));
         let mut partners = BTreeMap::new();
         pairs.filter(|(a, b)| a < b).for_each(|pair| *partners.entry(pair).or_default() += 1);
-        Self { map, weights, nodes, zones, groups, targets, partners }
+        let bytes =
+            groups.iter().zip(&targets).map(|(it, target)| u128::from(it.bytes) * target.len() as u128);
+        let active = nodes.iter().filter(|node| node.state == NodeState::Active);
+        let limit_bytes: u128 = active.map(|node| u128::from(node.room.limit_bytes)).sum();
+        let whole_percent = bytes.sum::<u128>() * 100 / limit_bytes.max(1);
+        Self { map, weights, nodes, zones, groups, targets, partners, whole_percent }
     }
 
     pub(super) fn catalog(&self) -> usize {
@@ -194,6 +201,13 @@ impl<'a> Layout<'a> {
                 .fits(bytes, room::MOST_PERCENT),
             None => room.fits(self.groups[group].bytes, room::MOST_PERCENT),
         }
+    }
+
+    /// Whether the node may stand in for a lost replica, though that leaves its rows little room to grow. It may become
+    /// as full as the whole cluster will be, if all replicas fit there.
+    pub(super) fn may_stand_in(&self, group: usize, node: usize) -> bool {
+        let bytes = if self.targets[group].contains(&node) { 0 } else { self.groups[group].bytes };
+        self.whole_percent < 100 && self.nodes[node].room.stays_near(self.whole_percent as u64, bytes)
     }
 
     /// Whether the group has yet to reach its target.

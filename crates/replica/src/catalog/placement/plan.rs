@@ -5,7 +5,7 @@
 //! sum of the squares of the nodes' replica counts, each over its node's size, in which a hot shard counts as several.
 //!
 //! No move fills a node. One that fits nowhere waits, since a shard that is short of a replica still takes pushes, and
-//! one with a replica on a full node does not.
+//! one with a replica on a full node does not. Only a repair may leave a node nearly full, if all nodes must be so to hold every replica.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -158,7 +158,10 @@ fn relieve_full_nodes(layout: &mut Layout, groups: &[usize], usable: &[usize]) {
         if !is_full(layout, node) || (has_arrived && layout.is_moving(shard)) {
             continue;
         }
-        let can_stay = |voter: &usize| !is_full(layout, *voter);
+        let can_stay = |voter: &usize| {
+            let is_repair = layout.is_lost(shard, *voter) && layout.may_stand_in(shard, node);
+            !is_full(layout, *voter) && !is_repair
+        };
         let joining = successor(layout, shard, Some(node), usable)
             .or_else(|| displaced(layout, shard, node).filter(can_stay));
         if let Some(joining) = joining {
@@ -191,11 +194,14 @@ fn candidates(
     usable: &[usize],
 ) -> impl Iterator<Item = usize> {
     let may_join = move |node: &usize| {
-        !layout.targets[group].contains(node)
-            && !layout.groups[group].stalled.contains(node)
-            && layout.fits(group, *node)
+        !layout.targets[group].contains(node) && !layout.groups[group].stalled.contains(node)
     };
-    let all = usable.iter().copied().filter(may_join);
+    let others = usable.iter().copied().filter(may_join);
+    let is_last_resort = leaving.is_some_and(|node| layout.is_lost(group, node))
+        && !others.clone().any(|node| layout.fits(group, node));
+    let all = others.filter(move |node| {
+        if is_last_resort { layout.may_stand_in(group, *node) } else { layout.fits(group, *node) }
+    });
     let neighbours = move |node| layout.neighbours(group, leaving, node);
     let fewest = all.clone().map(neighbours).min();
     all.filter(move |node| Some(neighbours(*node)) == fewest)

@@ -10,6 +10,9 @@ pub(super) const AMPLE_PERCENT: u64 = 80;
 /// Beyond this, replicas leave the node. It is well above what a move may leave, so that none comes back.
 pub(super) const FULL_PERCENT: u64 = 95;
 
+/// Replicas of one shard differ a little in size, and each counts as the largest.
+const LIKE_PERCENT: u64 = 3;
+
 /// The size of the largest nodes.
 pub(super) const FULL_SIZE: usize = 1 << 10;
 
@@ -62,6 +65,11 @@ impl Room {
         self.peak_bytes.saturating_sub(self.leaving_bytes) > self.part(FULL_PERCENT)
     }
 
+    /// Whether so much more leaves it below its limit, and hardly fuller than this.
+    pub(super) fn stays_near(&self, percent: u64, bytes: u64) -> bool {
+        self.peak_bytes.saturating_add(bytes) < self.limit_bytes && self.fits(bytes, percent + LIKE_PERCENT)
+    }
+
     /// Whether taking so much from the giver is safe, for a move that nothing calls for but the load.
     pub(super) fn may_relieve(&self, giver: &Self, bytes: u64) -> bool {
         let ours = u128::from(self.peak_bytes.saturating_add(bytes)) * u128::from(giver.limit_bytes);
@@ -71,7 +79,7 @@ impl Room {
     }
 
     fn part(&self, percent: u64) -> u64 {
-        self.limit_bytes / 100 * percent
+        (self.limit_bytes / 100).saturating_mul(percent)
     }
 }
 

@@ -154,23 +154,35 @@ impl Cluster {
     /// Applies one plan, checks what must hold after any, and says whether it changed anything.
     fn plan(&mut self) -> bool {
         let (changes, inbound) = (plan(&self.map, &self.facts()), self.inbound());
-        let mut receivers = BTreeSet::new();
+        let (mut receivers, mut stand_ins) = (BTreeSet::new(), BTreeSet::new());
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
             assert_eq!(BTreeSet::from_iter(target).len(), target.len());
             assert!(target.len() == old.target.len() || *shard == ShardId::CATALOG && target.len() == 3);
+            let is_repair = old.target.iter().any(|node| self.map.nodes[node].state == NodeState::Dead);
             for node in target.iter().filter(|node| !old.target.contains(node)) {
+                stand_ins.extend(Some(node).filter(|_| is_repair && *shard != ShardId::CATALOG));
                 assert!(self.is_usable(node) || voters(old).contains(node));
                 receivers
                     .extend(Some(node).filter(|_| *shard != ShardId::CATALOG && !voters(old).contains(node)));
             }
             self.map.edit(change);
         }
-        for node in receivers {
+        let bytes = |node: &Address| {
             let holds = |shard: &&Placement| shard.target.contains(node) || voters(shard).contains(node);
-            let bytes = self.map.shards.iter().filter(holds).count() as u64 * self.shard_bytes;
-            assert!(bytes * 10 / 9 <= self.map.nodes[node].limit_bytes, "a move fills {node}");
+            self.map.shards.iter().filter(holds).count() as u64 * self.shard_bytes
+        };
+        let limit = |node: &Address| self.map.nodes[node].limit_bytes;
+        for node in receivers {
+            // Only a repair may go beyond 90%, and only as far as all nodes must.
+            let active = self.map.nodes.values().filter(|info| info.state == NodeState::Active);
+            let replicas: usize = self.map.shards.iter().map(|shard| shard.target.len()).sum();
+            let whole = replicas as f64 * self.shard_bytes as f64
+                / active.map(|it| it.limit_bytes as f64).sum::<f64>();
+            let share = bytes(node) as f64 / limit(node) as f64;
+            let is_excused = stand_ins.contains(node) && whole.max(share) < 1.0 && share <= whole + 0.031;
+            assert!(bytes(node) * 10 / 9 <= limit(node) || is_excused, "a move fills {node}");
         }
         assert!(
             self.inbound().iter().zip(inbound).all(|(now, before)| *now <= before.max(MAX_INBOUND_COPIES))
@@ -435,6 +447,22 @@ fn a_move_that_no_longer_fits_is_called_off_and_counted_as_lacking() {
         (cluster.copies, shortfall.shards.len(), shortfall.nodes, shortfall.limit_bytes),
         (0, 3, 1, 1013)
     );
+}
+
+#[test]
+fn a_nearly_full_cluster_repairs_itself_on_a_node_of_the_same_size_and_a_full_one_does_not() {
+    for (shard_bytes, is_whole) in [(155, true), (166, true), (170, false)] {
+        let mut cluster = Cluster::with_limits(&[1000; 3], 6);
+        cluster.shard_bytes = shard_bytes;
+        // In the grace period, the others give replicas to the new node.
+        cluster.set(0, NodeState::Active, false);
+        cluster.add("");
+        cluster.set_limit(3, 1000);
+        cluster.settle();
+        cluster.set(0, NodeState::Dead, false);
+        cluster.settle();
+        assert_eq!(cluster.replicas() == [6; 3], is_whole, "with {shard_bytes} bytes a shard");
+    }
 }
 
 #[test]

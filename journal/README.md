@@ -328,3 +328,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
 - [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
+- [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)

@@ -46,6 +46,11 @@ impl Reader {
         self.arrivals.clone()
     }
 
+    /// What has arrived and belongs to no message that has been read.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     /// The next message that is no pulse, or [`Error::Closed`]. Cancelling the call loses nothing.
     pub async fn read<M: Message>(&mut self) -> Result<M, Error> {
         loop {

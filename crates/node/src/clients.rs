@@ -47,13 +47,25 @@ pub(crate) async fn serve(
 }
 
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
+    let mut let_in_bytes = 0;
     loop {
         open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
-        let is_large = reader.announced_bytes().await? >= LARGE_BYTES;
+        let length = reader.announced_bytes().await?;
+        let reading = async {
+            if length < LARGE_BYTES {
+                let bytes = size_of::<u32>() + length;
+                if bytes > let_in_bytes {
+                    let_in_bytes = bytes.max(reader.buffered_bytes());
+                    open.inbox.intake.let_in(let_in_bytes).await;
+                }
+                let_in_bytes -= bytes;
+            }
+            read_request(open, guest, reader, length >= LARGE_BYTES).await
+        };
         // The client's probes wait behind this request, so only pulses can tell it that the connection works.
         tokio::select! {
             biased;
-            result = read_request(open, guest, reader, is_large) => result?,
+            result = reading => result?,
             never = keep_pulsing(&open.outlet.outbox) => match never {},
         }
     }

@@ -5,10 +5,15 @@
 //! clients would outnumber the few peers whose entries it must confirm. So a backlog is left in the clients' sockets.
 //!
 //! A turn is never held while its connection waits, so a slow sender holds up nobody.
+//!
+//! Smaller requests are let in by their bytes, so many for each *pass* over the tasks that are ready. Otherwise the rows would
+//! wait for thousands of connections, and the node would spend its time on declining what it had read too soon. All that a
+//! connection has buffered goes in together, so its answers share packets under a backlog too.
 
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -16,23 +21,51 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// A smaller request takes no turn. So pulls and small pushes pass the large ones of other clients.
 pub(crate) const LARGE_BYTES: usize = 64 << 10;
 
-/// Its clones share the turns, which are given in order of asking.
+/// For each thread: some hundred small pushes, or a few milliseconds.
+const PASS_BYTES: usize = 4 * LARGE_BYTES;
+/// What it costs to attend to a connection at all.
+const VISIT_BYTES: usize = 256;
+
+/// Its clones share the turns and the bytes, which are given in order of asking.
 #[derive(Clone)]
-pub(crate) struct Intake(Arc<Semaphore>);
+pub(crate) struct Intake {
+    turns: Arc<Semaphore>,
+    pass: Arc<Pass>,
+}
+
+struct Pass {
+    room: Semaphore,
+    /// Taken from the room, and not yet on their way back.
+    spent_bytes: AtomicUsize,
+}
 
 /// To be kept until the driver has the request.
 pub(crate) type Turn = OwnedSemaphorePermit;
 
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
-        Self(Arc::new(Semaphore::new(threads)))
+        let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
+        Self { turns: Arc::new(Semaphore::new(threads)), pass: Arc::new(pass) }
+    }
+
+    /// Waits until so many bytes of smaller requests may come in. Nothing is held afterwards.
+    pub(crate) async fn let_in(&self, bytes: usize) {
+        let bytes = bytes.min(LARGE_BYTES) + VISIT_BYTES;
+        self.pass.room.acquire_many(bytes as u32).await.expect("it is never closed").forget();
+        if self.pass.spent_bytes.fetch_add(bytes, Relaxed) + bytes >= PASS_BYTES / 2 {
+            let (pass, spent_bytes) = (self.pass.clone(), self.pass.spent_bytes.swap(0, Relaxed));
+            tokio::spawn(async move {
+                tokio::task::yield_now().await;
+                pass.room.add_permits(spent_bytes);
+            });
+        }
     }
 
     /// Lets `reading` go on only in a turn. Returns its result, with the turn in which it ended.
     pub(crate) async fn in_turns<T>(&self, reading: impl Future<Output = T>) -> (T, Turn) {
         let mut reading = pin!(reading);
         loop {
-            let mut turn = Some(self.0.clone().acquire_owned().await.expect("it is never closed"));
+            let mut turn = Some(self.turns.clone().acquire_owned().await.expect("it is never closed"));
             // It is polled once more when the reading has woken the task.
             let step = poll_fn(|cx| match turn.take() {
                 Some(turn) => reading.as_mut().poll(cx).map(|result| Some((result, turn))),

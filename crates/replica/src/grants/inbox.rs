@@ -23,6 +23,8 @@ use crate::reserve::{Loan, Promise, Reserve};
 const OFFER_BYTES: usize = 512;
 /// However small the inbox, so many offers may wait.
 const MIN_OFFERS: usize = 16;
+/// To offer less than this costs more than to send it. A node that is short of CPU would never get out of its offers.
+const MIN_CREDIT_BYTES: usize = 4 << 10;
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
@@ -210,7 +212,8 @@ impl<A: Copy, R> Inbox<A, R> {
     }
 
     /// For a session whose last push had `push_bytes`: its share of twice the log's room, which keeps the log busy, or else
-    /// two such pushes. But all the shares together must fit, and each must even if it arrives at once.
+    /// two such pushes. But all the shares together must fit, and each must even if it arrives at once. Only a few
+    /// small pushes are always allowed, while the log takes what has arrived.
     pub(crate) fn standing_grant(&self, push_bytes: usize, log_bytes: usize, bounds: InboxBounds) -> u64 {
         let waiting = self.requests.askers() + self.offers.askers() + self.grants.len();
         let sessions = waiting.max(self.pushers.len()).max(self.earlier_pushers).max(1);
@@ -219,7 +222,9 @@ impl<A: Copy, R> Inbox<A, R> {
         let has_backlog =
             self.offers.askers() > 0 || self.granted_bytes + self.unasked_bytes > bounds.half_bytes() / 2;
         let free_bytes = if has_backlog { 0 } else { log_bytes };
-        wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions).min(bounds.half_bytes()) as u64
+        let share_bytes = wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions);
+        let least_bytes = if self.requests.bytes() > bounds.half_bytes() / 2 { 0 } else { MIN_CREDIT_BYTES };
+        share_bytes.max(least_bytes.min(bounds.half_bytes() / 8)).min(bounds.half_bytes()) as u64
     }
 
     /// A push that comes after its grant has lapsed counts as unasked.
@@ -387,6 +392,15 @@ mod tests {
         assert!(inbox.take_in(now, (Some(session(1)), 20 << 20, 1), BOUNDS, &reserve));
         inbox.tick(now + BOUNDS.grant_lifetime, Duration::ZERO);
         assert!(inbox.doubt_offers(now + BOUNDS.grant_lifetime, BOUNDS).is_empty());
+    }
+
+    #[test]
+    fn small_pushes_need_no_offers_among_thousands_until_they_pile_up() {
+        let (mut inbox, reserve) = (Inbox::default(), Reserve::new(usize::MAX));
+        (0..30_000).for_each(|client| offer(&mut inbox, client, 1000));
+        assert_eq!(inbox.standing_grant(1000, 1 << 20, BOUNDS), MIN_CREDIT_BYTES as u64);
+        assert!(inbox.take_in(Time::default(), (None, BOUNDS.bytes / 2, 0), BOUNDS, &reserve));
+        assert!(inbox.standing_grant(1000, 1 << 20, BOUNDS) < 1000);
     }
 
     #[test]

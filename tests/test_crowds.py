@@ -1,7 +1,4 @@
-"""Pushes that hang for ever, are lost in silence, or get the wrong outcome.
-
-Each test asserts the right behaviour, and so fails until its bug is mended.
-"""
+"""A node that thousands of workers have left behind catches up."""
 
 import contextlib
 import itertools
@@ -14,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from cluster import PATIENCE_S, Node, StartCluster
+from cluster import PATIENCE_S, Node, StartCluster, eventually
 from wires import give_up
 
 
@@ -36,12 +33,11 @@ def throttle(node: Node, cores: float, stop: threading.Event) -> None:
     node.resume()
 
 
-@pytest.mark.open_bug(
-    "One burst leaves a node with 3,000 workers behind, at a load that it carried before", always=False
-)
+@pytest.mark.timeout(1200)
 def test_a_node_gains_on_a_burst_of_three_thousand_workers(start_cluster: StartCluster) -> None:
     """The node has half as much CPU again as the steady load takes. Then each worker adds four steps, once.
-    The backlog must shrink from then on, and not grow. It takes two minutes, and depends on the machine."""
+    It must catch up as if a step that waits cost no more than any other. From the burst on, the load keeps
+    to the node's own clock of CPU time, so that a busy machine slows both alike."""
     workers, period_s = 3000, 22
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cluster = start_cluster(
@@ -61,22 +57,32 @@ def test_a_node_gains_on_a_burst_of_three_thousand_workers(start_cluster: StartC
         list(pool.map(lambda table: table.push(ids, gradients).result(PATIENCE_S), tables))
         turns = itertools.cycle(tables)
 
-        def train(seconds: int) -> int:
-            """Returns the megabytes that are unanswered at the end."""
-            began = time.monotonic()
-            for step in range(seconds * workers // period_s):
-                time.sleep(max(0, began + step * period_s / workers - time.monotonic()))
-                next(turns).push(ids, gradients, timeout=PATIENCE_S)
+        def unanswered_mb() -> int:
             return sum(client.stats()["window_bytes"] for client in clients) >> 20
 
+        def train(seconds: int) -> float:
+            """Returns the node's CPU time for each step."""
+            began, before_s, steps = time.monotonic(), cpu_s(node), seconds * workers // period_s
+            for step in range(steps):
+                time.sleep(max(0, began + step * period_s / workers - time.monotonic()))
+                next(turns).push(ids, gradients, timeout=PATIENCE_S)
+            eventually(lambda: unanswered_mb() == 0, "the steady load")
+            return (cpu_s(node) - before_s) / steps
+
         train(3)
-        before_s = cpu_s(node)
-        train(10)
-        cores, stop = 1.5 * (cpu_s(node) - before_s) / 10, threading.Event()
-        closing.callback(pool.submit(throttle, node, cores, stop).result)
+        allowed_s, stop = 1.5 * train(10), threading.Event()
+        closing.callback(pool.submit(throttle, node, allowed_s * workers / period_s, stop).result)
         closing.callback(stop.set)
-        assert train(10) < 5, "the steady load is too much by itself"
+        before_s, steps, backlogs, end = cpu_s(node), 0, list[int](), time.monotonic() + 10 * PATIENCE_S
         for table in tables * 4:
             table.push(ids, gradients)
-        backlogs = [train(20) for _ in range(4)]
-        assert backlogs[-1] < backlogs[0], f"megabytes every 20 s: {backlogs}, with {cores:.2f} cores"
+        while not backlogs or backlogs[-1] >= 5:
+            # Each step leaves half a step's time for the burst.
+            assert steps < 2 * 4 * workers and time.monotonic() < end, f"megabytes unanswered: {backlogs}"
+            for _ in range(20):
+                time.sleep(0.05)
+                while steps * allowed_s < cpu_s(node) - before_s:
+                    next(turns).push(ids, gradients, timeout=PATIENCE_S)
+                    steps += 1
+            backlogs.append(unanswered_mb())
+            assert backlogs[-1] < 500, f"it has grown well past the burst: {backlogs}"

@@ -329,3 +329,13 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
+- [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)
+- [516: Like hashes filled the index with empty segments](516-empty-segments.md)
+- [517: Tiny sections swelled twentyfold](517-tiny-sections.md)
+- [518: A log took a node past its memory when it started](518-a-log-too-large-to-start.md)
+- [519: A read token stopped training](519-a-reader-stopped-training.md)
+- [520: Idle connections kept the room of a burst](520-idle-connections.md)
+- [521: A read token forged lines of the audit log](521-forged-audit-lines.md)
+- [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
+- [523: Made-up offers stopped expiry](523-made-up-offers.md)
+- [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)

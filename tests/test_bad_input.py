@@ -29,9 +29,9 @@ def with_last(value: float) -> Any:
 def table(cluster: Cluster, client: embedps.Client, name: str) -> Iterator[embedps.Table]:
     """A table that the test must leave as it was, on a cluster that it must leave working."""
     table = client.table(name, dim=2)
-    table.push(IDS, ONES).result()
+    table.push(IDS, ONES).result(PATIENCE_S)
     yield table
-    table.push(IDS, ONES).result()
+    table.push(IDS, ONES).result(PATIENCE_S)
     assert (table.pull(IDS) == -2).all()
     assert all(node.is_running() for node in cluster.nodes)
 

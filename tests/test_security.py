@@ -315,3 +315,26 @@ def test_no_other_user_can_read_a_nodes_folder(start_cluster: StartCluster) -> N
         folder.chmod(0o755)
     node.start()
     assert not [folder for folder in folders if folder.stat().st_mode & 0o077]
+
+
+def test_a_secret_is_withdrawn_while_a_tls_file_hangs(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    """The node's key lies on a file system that hangs, for which a pipe without a writer stands in.
+    A secret that is taken out of its own, sound file must still be withdrawn."""
+    files = Authority(tmp_path / "authority").issue(tmp_path / "node", monkeypatch)
+    kept, withdrawn = secrets.token_hex(32), secrets.token_hex(32)
+    write(tmp_path / "secrets", kept, withdrawn)
+    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secrets"))
+    cluster = start_cluster(1, replicas=1)
+    cluster.environment.update(EMBEDPS_TOKEN_FILE="", EMBEDPS_TOKEN=withdrawn)
+    assert cluster.status()
+    os.mkfifo(files / "pipe")
+    (files / "pipe").replace(files / "node.key")
+    write(tmp_path / "secrets", kept)
+    eventually(lambda: not cluster.status(), "the secret to be withdrawn", timeout=15)
+    # By now the thread that reads the key hangs for certain.
+    cluster.environment.update(EMBEDPS_TOKEN=kept)
+    assert cluster.status()
+    write(tmp_path / "secrets", secrets.token_hex(32))
+    eventually(lambda: not cluster.status(), "the next secret to be withdrawn", timeout=15)

@@ -117,8 +117,8 @@ BUGS = [
     ),
     Bug(
         "slip-keeps-secret",
-        "A fault in any file keeps a withdrawn secret valid.",
-        [Edit(CREDENTIALS, "if has_changed {", "if has_changed && results.iter().all(Result::is_ok) {")],
+        "A fault in another line keeps a withdrawn secret valid.",
+        [Edit(CREDENTIALS, "secrets != held.secrets", "@ && result.is_ok()")],
         RustTest(CREDENTIALS, "no_slip_keeps_a_withdrawn_secret_or_leaves_none", "still held"),
     ),
     Bug(

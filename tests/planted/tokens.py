@@ -13,7 +13,27 @@ def needs(op: str, role: str) -> Edit:
     return Edit(ROLE, "Role {\n        match self {", f"@ Self::{op} => Role::{role},")
 
 
+HOSTILE = "tests/test_hostile_tokens.py"
+
 BUGS = [
+    Bug(
+        "crowds-unbounded",
+        "A leader logs pushes whose rows no piece can part, however many those are.",
+        [Edit(f"{REPLICA}/group/room.rs", "if self.may_overcrowd(crowding)", "@ && false")],
+        PythonTest(
+            HOSTILE,
+            "test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved",
+            "not held to its bound",
+        ),
+    ),
+    Bug(
+        "directories-uncounted",
+        "The commands in the log count against no bound but the disk's.",
+        [Edit(f"{REPLICA}/directories.rs", "(bytes - payload_bytes) as u64", "@ / 1000")],
+        PythonTest(
+            HOSTILE, "test_no_log_takes_a_node_past_its_memory_limit_when_it_starts", "at the restart"
+        ),
+    ),
     Bug(
         "any-table-fits",
         "The catalog creates a table whatever it takes on the nodes.",

@@ -17,10 +17,15 @@ pub(crate) const SHARD: ShardId = ShardId(0);
 /// Of its session, its writer's name, its cut and its restore.
 const KEY: u64 = 77;
 const WRITER: &str = "writer";
-/// The IDs of requests. A push has its sequence number plus one, and the attacker's have 0.
+/// The IDs of requests. A push has its [`push_request`], and the attacker's have 0.
 const CUT_REQUEST: u64 = u64::MAX;
 pub(crate) const READ_CUT_REQUEST: u64 = u64::MAX - 1;
 const OTHER_REQUEST: u64 = u64::MAX - 2;
+
+/// It names the session too, or a late answer from an earlier one would count for the next.
+fn push_request(tag: PushTag) -> u64 {
+    (tag.session.index << u32::BITS) + tag.sequence + 1
+}
 
 pub(crate) struct Client {
     name: &'static str,
@@ -45,7 +50,7 @@ impl Client {
 
     pub(crate) fn request(op: Op) -> Request {
         let id = match op {
-            Op::Push { tag, .. } => tag.sequence + 1,
+            Op::Push { tag, .. } => push_request(tag),
             Op::Cut { step: CutStep::Take { .. }, .. } => CUT_REQUEST,
             Op::Scan { cut: Some(_), .. } => READ_CUT_REQUEST,
             _ => OTHER_REQUEST,
@@ -76,7 +81,8 @@ impl Client {
             Answer::Changes { page, .. } => self.bookmark = page.as_ref().map(|page| page.next),
             _ => {}
         }
-        if response.id == self.tag.sequence + 1 && matches!(answer, Answer::Saved { .. } | Answer::Refused(_))
+        if response.id == push_request(self.tag)
+            && matches!(answer, Answer::Saved { .. } | Answer::Refused(_))
         {
             self.tag.sequence += 1;
         }
@@ -162,5 +168,28 @@ impl Client {
             6 => Op::Restore(None),
             _ => Op::AwaitTables { shard: SHARD, tables_version },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::Refusal;
+    use embedps_table::{Init, Optimizer};
+
+    use super::*;
+
+    #[test]
+    fn a_late_answer_from_an_earlier_session_does_not_count_for_the_next() {
+        let mut client = Client::new("t", TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0));
+        let opened =
+            |index| Response::bare(OTHER_REQUEST, Ok(Answer::Session(SessionId { index, key: KEY })));
+        let answered = |tag| Response::bare(push_request(tag), Ok(Answer::Refused(Refusal::OutOfMemory)));
+        client.hear(&opened(5));
+        let late = answered(client.tag);
+        client.hear(&opened(9));
+        client.hear(&late);
+        assert_eq!(client.tag.sequence, 0);
+        client.hear(&answered(client.tag));
+        assert_eq!(client.tag.sequence, 1);
     }
 }

@@ -27,7 +27,8 @@ struct Shared {
     /// Under which a node is dialled.
     name: OnceLock<Address>,
     held: watch::Sender<Arc<Held>>,
-    has_rejected_files: AtomicBool,
+    has_rejected_secrets: AtomicBool,
+    has_rejected_certificates: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -100,26 +101,42 @@ impl Credentials {
             is_node,
             name: OnceLock::new(),
             held,
-            has_rejected_files: false.into(),
+            has_rejected_secrets: false.into(),
+            has_rejected_certificates: false.into(),
         })))
     }
 
-    /// Reads the files again, which blocks. The secrets and the certificates are replaced independently.
-    ///
-    /// A node that has [its name](Self::serve_as) takes no certificate that its callers would turn down.
+    /// Reads all files again, which blocks.
     pub fn reload(&self) -> Reloaded {
-        let old = self.held();
-        let mut new = Held::clone(&old);
-        let results = [self.reload_secrets(&mut new.secrets), self.reload_certificates(&mut new)];
-        self.0.has_rejected_files.store(results.iter().any(Result::is_err), Relaxed);
-        let has_changed = new.secrets != old.secrets || new.certificates != old.certificates;
-        if has_changed {
-            self.0.held.send_replace(Arc::new(new));
-        }
-        Reloaded { has_changed, errors: results.into_iter().filter_map(Result::err).collect() }
+        let (secrets, certificates) = (self.reload_secrets(), self.reload_certificates());
+        let has_changed = secrets.has_changed || certificates.has_changed;
+        Reloaded { has_changed, errors: secrets.errors.into_iter().chain(certificates.errors).collect() }
     }
 
-    fn reload_secrets(&self, held: &mut Vec<Secret>) -> Result<(), SettingError> {
+    /// Reads the secrets again, which blocks. It waits for no other file, and for no other call that does.
+    pub fn reload_secrets(&self) -> Reloaded {
+        let mut secrets = self.held().secrets.clone();
+        let result = self.read_secrets(&mut secrets);
+        self.0.has_rejected_secrets.store(result.is_err(), Relaxed);
+        let has_changed = self.0.held.send_if_modified(|held| {
+            let has_changed = secrets != held.secrets;
+            if has_changed {
+                *held = Arc::new(Held { secrets, ..Held::clone(held) });
+            }
+            has_changed
+        });
+        Reloaded { has_changed, errors: result.err().into_iter().collect() }
+    }
+
+    /// As [`Self::reload_secrets`], for TLS. A node that has [its name](Self::serve_as) takes no certificate that its
+    /// callers would turn down.
+    pub fn reload_certificates(&self) -> Reloaded {
+        let result = self.replace_certificates();
+        self.0.has_rejected_certificates.store(result.is_err(), Relaxed);
+        Reloaded { has_changed: result == Ok(true), errors: result.err().into_iter().collect() }
+    }
+
+    fn read_secrets(&self, held: &mut Vec<Secret>) -> Result<(), SettingError> {
         let (sources, text) = (&self.0.sources, self.0.sources.read_secrets()?);
         // First, so that a fault in another line does not keep a secret that has been withdrawn.
         let listed: Vec<_> = lines(&text).map(Secret::new).collect();
@@ -135,15 +152,19 @@ impl Credentials {
         Ok(())
     }
 
-    fn reload_certificates(&self, held: &mut Held) -> Result<(), SettingError> {
+    /// Says whether they have changed.
+    fn replace_certificates(&self) -> Result<bool, SettingError> {
         let certificates = self.0.sources.read_certificates(self.0.is_node)?;
-        if certificates != held.certificates {
-            if let Some(((authorities, chain), name)) = certificates.of_node().zip(self.0.name.get()) {
-                tls::check(authorities, chain, name)?;
-            }
-            *held = Held::new(held.secrets.clone(), certificates)?;
+        if certificates == self.held().certificates {
+            return Ok(false);
         }
-        Ok(())
+        if let Some(((authorities, chain), name)) = certificates.of_node().zip(self.0.name.get()) {
+            tls::check(authorities, chain, name)?;
+        }
+        let new = Held::new(Vec::new(), certificates)?;
+        // The secrets may have changed while the files were read.
+        self.0.held.send_modify(|held| *held = Arc::new(Held { secrets: held.secrets.clone(), ..new }));
+        Ok(true)
     }
 
     /// Gives the node's name, which every later certificate must have. Fails if callers would turn down the one in use.
@@ -161,7 +182,7 @@ impl Credentials {
 
     /// Whether the last reading of the files found a fault.
     pub fn has_rejected_files(&self) -> bool {
-        self.0.has_rejected_files.load(Relaxed)
+        self.0.has_rejected_secrets.load(Relaxed) || self.0.has_rejected_certificates.load(Relaxed)
     }
 
     /// Whether there is anything to read again.

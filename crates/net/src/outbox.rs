@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use embedps_protocol::codec::{self, Encoded, Message};
+use embedps_protocol::spare::give_back;
 use tokio::sync::Notify;
 
 use crate::PULSE_BYTES;
@@ -138,7 +139,7 @@ impl Outbox {
     /// Drops everything, so that a new connection can start with a whole message. No writer may be at work.
     pub fn clear(&self) {
         let mut state = self.state();
-        state.chunks.clear();
+        state.chunks = VecDeque::new();
         (state.bytes, state.taken_chunks) = (0, 0);
         drop(state);
         self.0.drained.notify_waiters();
@@ -159,6 +160,7 @@ impl Outbox {
     pub(crate) fn take_into(&self, batch: &mut VecDeque<Bytes>) {
         let mut state = self.state();
         batch.append(&mut state.chunks);
+        give_back(&mut state.chunks);
         state.taken_chunks = batch.len();
     }
 

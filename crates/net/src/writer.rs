@@ -5,6 +5,7 @@ use std::io::IoSlice;
 
 use bytes::{Buf, Bytes};
 use embedps_protocol::codec::{self, Message};
+use embedps_protocol::spare::give_back;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::traffic::{Meter, TURN_BYTES};
@@ -39,6 +40,7 @@ impl Writer {
     pub async fn drain(&mut self, outbox: &Outbox) -> Result<(), Error> {
         loop {
             if self.batch.is_empty() {
+                give_back(&mut self.batch);
                 self.stream.flush().await?;
                 outbox.filled().await;
             }

@@ -1,6 +1,9 @@
 //! Words for the requests that an operator may later have to account for. The node that takes one logs who sent it.
 
-use embedps_protocol::{ClusterMap, NodeState, Op, Order, RestoreStep, ShardId};
+use embedps_protocol::{Address, ClusterMap, NodeState, Op, Order, RestoreStep, ShardId};
+
+/// No host's name is longer, with its port.
+const MAX_NAME_CHARS: usize = 260;
 
 /// What the caller asks for, if it is one of those.
 pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
@@ -9,9 +12,9 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
             Some(table) => format!("drop the table {:?}", table.name),
             None => format!("drop the table number {}", id.0),
         },
-        Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {node}"),
-        Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {node}"),
-        Op::SetNodeState { node, state: NodeState::Dead } => format!("give {node} up for dead"),
+        Op::SetNodeState { node, state: NodeState::Draining } => format!("drain {}", shown(node)),
+        Op::SetNodeState { node, state: NodeState::Active } => format!("undo the drain of {}", shown(node)),
+        Op::SetNodeState { node, state: NodeState::Dead } => format!("give {} up for dead", shown(node)),
         Op::Recover(order) => {
             let Order { shard, force, .. } = &**order;
             let group =
@@ -25,4 +28,11 @@ pub(crate) fn describe(op: &Op, map: Option<&ClusterMap>) -> Option<String> {
         Op::SetRepairs { grace: Some(grace), .. } => format!("set the grace period to {grace:?}"),
         _ => return None,
     })
+}
+
+/// The name is the caller's own text. Any but a plain one is quoted, so that it cannot pass for the log's own words.
+fn shown(node: &Address) -> String {
+    let name: String = node.as_str().chars().take(MAX_NAME_CHARS).collect();
+    let is_plain = name.chars().all(|it| it.is_ascii_alphanumeric() || ".:-_[]%".contains(it));
+    if is_plain { name } else { format!("{name:?}") }
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use embedps_net::{Credentials, now};
 use embedps_protocol::peer::Frame;
-use embedps_protocol::{Answer, NodeReport, Time};
-use embedps_replica::{Node, Output};
+use embedps_protocol::{Answer, Decline, NodeReport, Op, Response, Time};
+use embedps_replica::{ConnectionId, Node, Output};
 use embedps_store::{Store, StoreEvent};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep, timeout};
@@ -164,6 +164,10 @@ impl Driver {
             FromClient::Request(id, request, screened, queued, _room) => {
                 self.look_at_memory(now());
                 let now = now();
+                let is_costly = matches!(request.op, Op::Map { .. } | Op::LatestMap { .. } | Op::Inspect);
+                if is_costly && self.clients.has_had_its_time(id, now) {
+                    return self.clients.respond(id, Response::bare(request.id, Err(Decline::Busy)));
+                }
                 self.watch.request(now, id, &request);
                 if let Some(wish) = audit::describe(&request.op, self.node.map().map(AsRef::as_ref))
                     && let Some((from, role)) = self.clients.caller(id)
@@ -171,7 +175,11 @@ impl Driver {
                     tracing::info!("{from}, with {role}, asks to {wish}");
                 }
                 self.node.note_request_wait(now - queued);
+                let began = is_costly.then(machine::thread_cpu);
                 self.node.handle_screened_request(now, id, request, screened);
+                if let Some(began) = began {
+                    self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
+                }
             }
             FromClient::Closed(id) => self.clients.close(id),
         }
@@ -196,11 +204,8 @@ impl Driver {
         for output in self.node.poll(now) {
             self.watch.output(now, &output);
             match output {
-                Output::Response(id, mut response) => {
-                    if let Ok(Answer::Report(report)) = &mut response.result {
-                        complete(report, &self.watch, &self.store, now);
-                    }
-                    self.clients.respond(id, response);
+                Output::Response(id, response) => {
+                    respond(&mut self.clients, id, response, &self.watch, &self.store)
                 }
                 Output::Frame(to, lane, frame) => self.peers.send(to, lane, frame),
                 Output::Meet(seed) => self.seeds.meet(seed),
@@ -213,6 +218,21 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+fn respond(clients: &mut Clients, id: ConnectionId, mut response: Response, watch: &Watch, store: &Store) {
+    if !matches!(response.result, Ok(Answer::Map(_) | Answer::Report(_))) {
+        return clients.respond(id, response);
+    }
+    let (now, began) = (now(), machine::thread_cpu());
+    if let Ok(Answer::Report(report)) = &mut response.result {
+        complete(report, watch, store, now);
+    } else if clients.has_had_its_time(id, now) {
+        // A map is encoded only now, and many may have waited for one answer of the catalog's.
+        return clients.respond(id, Response::bare(response.id, Err(Decline::Busy)));
+    }
+    clients.respond(id, response);
+    clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
 }
 
 /// Adds what the IO-free node cannot know.

@@ -9,6 +9,7 @@
 //! The driver owns the node and never waits for anything but its inbox. All other work comes in turns of
 //! about a millisecond, so a heartbeat is not held up by rows even where everything shares one thread.
 
+mod allowance;
 mod audit;
 mod clients;
 mod driver;
@@ -167,8 +168,8 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     let mut store_options = embedps_store::Options::default();
     // The folder may not be there yet.
     let disk = options.data.ancestors().chain([Path::new(".")]).find_map(|it| machine::disk(it).ok());
-    store_options.log_file_bytes =
-        limits::log_file_bytes(options.log_limit_bytes, disk, store_options.log_file_bytes);
+    let max_file_bytes = store_options.log_file_bytes.min(budget.max_log_file_bytes());
+    store_options.log_file_bytes = limits::log_file_bytes(options.log_limit_bytes, disk, max_file_bytes);
     let (store, found) = loop {
         let disk_events = inbox.clone();
         let post = move |event| disk_events.post(Urgent::Store(event));

@@ -74,6 +74,11 @@ impl Budget {
         self.share(4, usize::MAX)
     }
 
+    /// A start reads the directories of whole files, with all that is no longer needed in the first.
+    pub(crate) fn max_log_file_bytes(&self) -> u64 {
+        (self.slack_bytes / 8).next_multiple_of(1 << 20)
+    }
+
     pub(crate) fn limits(&self, log_bytes: u64) -> Limits {
         let usual = Limits::default();
         Limits {
@@ -90,6 +95,7 @@ impl Budget {
             log_bytes,
             log_block_bytes: embedps_store::BLOCK_BYTES,
             log_entries: self.slack_bytes / 8 / INDEXED_ENTRY_BYTES,
+            log_directory_bytes: self.slack_bytes / 6,
             min_checkpoint_log_bytes: usual.min_checkpoint_log_bytes.min(log_bytes / 4),
             ..usual
         }

@@ -48,9 +48,11 @@ pub(crate) fn spawn(
     express: Express,
 ) -> io::Result<()> {
     if credentials.has_files() {
-        let credentials = credentials.clone();
-        // A thread of its own, because the files may be on a filesystem that hangs.
-        std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(&credentials))?;
+        // A thread for each, because either may be on a filesystem that hangs.
+        for reload in [Credentials::reload_secrets, Credentials::reload_certificates] {
+            let (thread, credentials) = (std::thread::Builder::new(), credentials.clone());
+            thread.name("credentials".into()).spawn(move || keep_reloading(&credentials, reload))?;
+        }
     }
     let door = Arc::new(Door {
         own,
@@ -119,11 +121,11 @@ fn ended(from: SocketAddr, error: &Error) {
     }
 }
 
-fn keep_reloading(credentials: &Credentials) {
+fn keep_reloading(credentials: &Credentials, reload: fn(&Credentials) -> embedps_net::Reloaded) {
     let mut last_errors = Vec::new();
     loop {
         std::thread::sleep(RELOAD_PERIOD);
-        let reloaded = credentials.reload();
+        let reloaded = reload(credentials);
         if reloaded.has_changed {
             tracing::info!(secrets = credentials.count(), "the credentials have been replaced");
         }

@@ -53,7 +53,16 @@ pub(crate) fn descriptor_limit() -> usize {
 }
 
 fn used_cpu() -> Duration {
-    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    cpu_time(ClockId::ProcessCPUTime)
+}
+
+/// By the thread that calls. Unlike the time on a clock, it does not grow while others have the core.
+pub(crate) fn thread_cpu() -> Duration {
+    cpu_time(ClockId::ThreadCPUTime)
+}
+
+fn cpu_time(clock: ClockId) -> Duration {
+    let cpu = clock_gettime(clock);
     Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
 }
 

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use embedps_net::Outbox;
 use embedps_protocol::codec::{MAX_MESSAGE_BYTES, encode};
-use embedps_protocol::{Answer, Decline, Refusal, Response, Role};
+use embedps_protocol::{Answer, Decline, Refusal, Response, Role, Time};
 use embedps_replica::ConnectionId;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::allowance::Allowance;
 use crate::quota::Pool;
 
 /// While more than this waits for a client, none of its requests is read.
@@ -35,6 +37,9 @@ pub(crate) struct Clients {
     room: Pool,
     /// The part of it that read tokens cannot take.
     kept_bytes: usize,
+    /// Of all connections with a read token together, and of each.
+    readers_time: Allowance,
+    reader_times: BTreeMap<ConnectionId, Allowance>,
 }
 
 /// The way back to one client.
@@ -83,15 +88,26 @@ impl Outlet {
 impl Clients {
     pub(crate) fn new(bound_bytes: usize) -> Self {
         let room = Pool::new(bound_bytes);
-        Self { outlets: BTreeMap::new(), of_role: [0; 3], room, kept_bytes: bound_bytes / 2 }
+        Self {
+            outlets: BTreeMap::new(),
+            of_role: [0; 3],
+            room,
+            kept_bytes: bound_bytes / 2,
+            readers_time: Allowance::of_all_readers(),
+            reader_times: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn open(&mut self, id: ConnectionId, outlet: Outlet) {
         self.of_role[outlet.role as usize] += 1;
+        if outlet.role == Role::Read {
+            self.reader_times.insert(id, Allowance::of_one_reader());
+        }
         self.outlets.insert(id, outlet);
     }
 
     pub(crate) fn close(&mut self, id: ConnectionId) {
+        self.reader_times.remove(&id);
         if let Some(outlet) = self.outlets.remove(&id) {
             self.of_role[outlet.role as usize] -= 1;
         }
@@ -99,6 +115,19 @@ impl Clients {
 
     pub(crate) fn caller(&self, id: ConnectionId) -> Option<(SocketAddr, Role)> {
         self.outlets.get(&id).map(|outlet| (outlet.from, outlet.role))
+    }
+
+    /// Whether it must do without maps and reports for now. See [`crate::allowance`].
+    pub(crate) fn has_had_its_time(&self, id: ConnectionId, now: Time) -> bool {
+        self.reader_times.get(&id).is_some_and(|own| own.is_spent(now) || self.readers_time.is_spent(now))
+    }
+
+    /// The driver has spent so long on a map or a report for it.
+    pub(crate) fn charge_time(&mut self, id: ConnectionId, now: Time, time: Duration) {
+        if let Some(own) = self.reader_times.get_mut(&id) {
+            own.charge(now, time);
+            self.readers_time.charge(now, time);
+        }
     }
 
     /// A client asks again for what it does not get.

@@ -119,6 +119,8 @@ pub struct Limits {
     pub log_block_bytes: u64,
     /// Each entry on the disk takes some memory too. Checkpoints keep them to about this many, however small they are.
     pub log_entries: u64,
+    /// A start holds all of the log but its payloads. Checkpoints keep that to about this, and pushes wait at twice as much.
+    pub log_directory_bytes: u64,
     /// Log smaller than this is never a reason for a checkpoint.
     pub min_checkpoint_log_bytes: u64,
     /// A shard that has changed is checkpointed about this often, or sooner if the log calls for it.
@@ -213,6 +215,7 @@ impl Default for Limits {
             log_bytes: 16 << 30,
             log_block_bytes: 1,
             log_entries: u64::MAX,
+            log_directory_bytes: u64::MAX,
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),
             piece_bytes: 1 << 20,

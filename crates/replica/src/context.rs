@@ -15,6 +15,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::asker::{Asker, Route};
 use crate::buffers::{LargeAppends, ReadBacks};
+use crate::directories::Directories;
 use crate::disk::{CheckpointOp, Found, LogOp, MarkedLife, Record, Ticket};
 use crate::grants::Congestion;
 use crate::group::{Flaw, GivenUp, Rereads};
@@ -96,6 +97,7 @@ pub(crate) struct Context {
     pub(crate) sync_time: Duration,
     /// All that was ever written to the log, which gives each record an offset.
     pub(crate) log_offset: u64,
+    pub(crate) directories: Directories,
 }
 
 impl Context {
@@ -146,6 +148,7 @@ impl Context {
             marked_lives: Vec::new(),
             sync_time: Duration::ZERO,
             log_offset: found.log_bytes,
+            directories: Directories::new(found),
         }
     }
 
@@ -288,6 +291,7 @@ impl Context {
         };
         self.is_batch_urgent |= !matches!(record, Record::Entry(..));
         self.log_offset += bytes as u64;
+        self.directories.add(&record, bytes);
         let (ticket, mut records) = self.batch.take().unwrap_or_else(|| (self.ticket(), Vec::new()));
         records.push(record);
         self.batch = Some((ticket, records));

@@ -121,8 +121,16 @@ pub enum RowResult {
     Gathered(Bytes),
     Changes(SignedClaim, Option<Box<ChangePage>>),
     Cut(Piece),
-    Installed { sound: bool },
+    Installed {
+        sound: bool,
+    },
     Digest(Digest),
-    Measured { bytes: u64, change_bytes: u64, rows: Vec<(TableId, u64)>, frozen_bytes: Vec<(u64, u64)> },
-    Weighed(u64),
+    Measured {
+        bytes: u64,
+        largest_crowd: u64,
+        change_bytes: u64,
+        rows: Vec<(TableId, u64)>,
+        frozen_bytes: Vec<(u64, u64)>,
+    },
+    Weighed(embedps_table::Growth),
 }

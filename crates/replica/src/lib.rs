@@ -11,6 +11,7 @@ mod catalog;
 mod config;
 mod consensus;
 mod context;
+mod directories;
 mod grants;
 mod group;
 mod io;

@@ -146,8 +146,13 @@ impl Charges {
 
     /// Whether so much more fits into a share, besides the entries that it has not counted.
     pub(crate) fn fit(&self, room: Room, bytes: u64) -> bool {
-        let uncounted = self.0.iter().rev().take_while(|it| it.last_index > room.index);
-        uncounted.fold(bytes, |sum, it| sum.saturating_add(it.bytes)) <= room.bytes
+        self.after(room.index).saturating_add(bytes) <= room.bytes
+    }
+
+    /// The sum for the entries that come after this one.
+    pub(crate) fn after(&self, index: u64) -> u64 {
+        let later = self.0.iter().rev().take_while(|it| it.last_index > index);
+        later.fold(0, |sum, it| sum.saturating_add(it.bytes))
     }
 }
 

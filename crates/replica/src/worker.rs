@@ -140,6 +140,7 @@ impl RowWorker {
                     ticket,
                     RowResult::Measured {
                         bytes,
+                        largest_crowd: rows.largest_crowd(),
                         change_bytes,
                         rows: rows.row_counts(),
                         frozen_bytes: rows.frozen_bytes(),

@@ -14,6 +14,7 @@ mod admission;
 pub mod batch;
 mod changes;
 pub mod cpu;
+mod crowds;
 mod expiry;
 mod floats;
 mod hash;
@@ -31,12 +32,13 @@ mod stripes;
 mod wire;
 
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
+pub use crowds::{FULL_CROWD, most_crowding};
 pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;
 pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
-pub use rows::Rows;
+pub use rows::{Growth, Rows};
 pub use slab::count_small_pages;
 pub use spec::{
     Admission, Init, InvalidSpec, MAX_DIM, Optimizer, Table, TableChanges, TableId, TableSet, TableSpec,

@@ -3,9 +3,14 @@
 //! Its IDs are sorted by stripe when it begins. It then visits the stripes one at a time, in any order and on any
 //! thread. If each stripe is visited by the passes in the order in which they began, every row sees the pushes in
 //! the order of the log, and a pull sees all of each push before it and nothing of a later one.
+//!
+//! A pass takes less memory than its batch, however many sections that has.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use crate::TableId;
 use crate::batch::{Action, Section, sections};
 use crate::hash::{Order, stripe_of};
 use crate::store::{Moment, Store};
@@ -16,19 +21,22 @@ pub struct Pass<B> {
     batch: B,
     /// Of a push.
     at: Option<Moment>,
+    tables: BTreeMap<TableId, Stripes>,
     parts: Vec<Part>,
+    /// Of the IDs in their sections: part after part, and in each stripe after stripe. Within one they keep their order.
+    positions: Vec<u32>,
+    /// The stripe of each of those.
+    stripes: Vec<u8>,
     unvisited: u32,
     /// Of a pull.
     rows: Vec<u8>,
 }
 
-/// A section for a table that is divided.
+/// A section that has IDs for a table that is divided. No batch has 4 GiB.
 struct Part {
-    table: Stripes,
-    place: Place,
-    /// Of the IDs in the section, stripe after stripe. Within one they keep their order.
-    positions: Vec<u32>,
-    starts: [usize; Striping::MAX_STRIPES + 1],
+    row_bytes: usize,
+    batch_bytes: u32,
+    ids: u32,
 }
 
 /// Where a section starts in its batch, and its rows in the answer to a pull.
@@ -40,20 +48,28 @@ pub(crate) struct Place {
 
 impl<B: AsRef<[u8]>> Pass<B> {
     pub(crate) fn push(batch: B, at: Moment) -> Self {
-        Self { batch, at: Some(at), parts: Vec::new(), unvisited: 0, rows: Vec::new() }
+        Self::new(batch, Some(at), Vec::new())
     }
 
     pub(crate) fn pull(keys: B, answer_bytes: usize) -> Self {
-        Self { batch: keys, at: None, parts: Vec::new(), unvisited: 0, rows: vec![0; answer_bytes] }
+        Self::new(keys, None, vec![0; answer_bytes])
+    }
+
+    fn new(batch: B, at: Option<Moment>, rows: Vec<u8>) -> Self {
+        let (tables, parts, positions, stripes) = Default::default();
+        Self { batch, at, tables, parts, positions, stripes, unvisited: 0, rows }
     }
 
     /// Takes on a section, or with `below_hash` only its IDs that come before that. An undivided table is done at once.
     pub(crate) fn add(&mut self, table: &Stripes, order: Order, place: Place, below_hash: Option<u32>) {
-        let Some(section) = section_at(&self.batch, place) else { return };
+        let Some(section) = section_at(&self.batch, place.batch_bytes) else { return };
         let hash = |position: u32| order.cursor_hash(u64::from_le_bytes(section.ids[position as usize]));
         let mut positions: Vec<u32> = (0..section.ids.len() as u32).collect();
         if let Some(below_hash) = below_hash {
             positions.retain(|position| hash(*position) < below_hash);
+        }
+        if positions.is_empty() {
+            return;
         }
         if table.count() == 1 {
             return act(
@@ -65,18 +81,21 @@ impl<B: AsRef<[u8]>> Pass<B> {
             );
         }
         let stripes: Vec<_> = positions.iter().map(|at| stripe_of(hash(*at), table.count()) as u8).collect();
-        let mut starts = [0; Striping::MAX_STRIPES + 1];
-        stripes.iter().for_each(|stripe| starts[usize::from(*stripe) + 1] += 1);
-        for stripe in 0..Striping::MAX_STRIPES {
-            self.unvisited |= u32::from(starts[stripe + 1] > 0) << stripe;
-            starts[stripe + 1] += starts[stripe];
+        let mut next = [0; Striping::MAX_STRIPES];
+        stripes.iter().for_each(|stripe| next[usize::from(*stripe)] += 1);
+        for (stripe, next) in next.iter_mut().enumerate().take(table.count()) {
+            let count = std::mem::replace(next, self.stripes.len());
+            self.unvisited |= u32::from(count > 0) << stripe;
+            self.stripes.resize(*next + count, stripe as u8);
         }
-        let (mut next, mut sorted) = (starts, vec![0; positions.len()]);
-        for (position, stripe) in positions.into_iter().zip(stripes.into_iter().map(usize::from)) {
-            sorted[next[stripe]] = position;
+        self.positions.resize(self.stripes.len(), 0);
+        for (position, stripe) in positions.iter().zip(stripes.into_iter().map(usize::from)) {
+            self.positions[next[stripe]] = *position;
             next[stripe] += 1;
         }
-        self.parts.push(Part { table: table.clone(), place, positions: sorted, starts });
+        self.tables.entry(section.table).or_insert_with(|| table.clone());
+        let Place { batch_bytes, row_bytes } = place;
+        self.parts.push(Part { row_bytes, batch_bytes: batch_bytes as u32, ids: positions.len() as u32 });
     }
 
     /// A bit for each stripe that it has yet to visit.
@@ -88,16 +107,17 @@ impl<B: AsRef<[u8]>> Pass<B> {
     pub fn visit(&mut self, stripe: usize) {
         assert!(self.unvisited >> stripe & 1 == 1, "a stripe is visited once");
         self.unvisited &= !(1 << stripe);
-        for Part { table, place, positions, starts } in &self.parts {
-            let positions = &positions[starts[stripe]..starts[stripe + 1]];
-            if let Some(section) = section_at(&self.batch, *place).filter(|_| !positions.is_empty()) {
-                act(
-                    &mut table.store(stripe),
-                    &section,
-                    positions,
-                    self.at,
-                    &mut self.rows[place.row_bytes..],
-                );
+        let mut start = 0;
+        for part in &self.parts {
+            let stripes = &self.stripes[start..][..part.ids as usize];
+            let [from, to] = [stripe, stripe + 1]
+                .map(|next| start + stripes.partition_point(|it| usize::from(*it) < next));
+            start += stripes.len();
+            if from < to
+                && let Some(section) = section_at(&self.batch, part.batch_bytes as usize)
+            {
+                let store = &mut self.tables[&section.table].store(stripe);
+                act(store, &section, &self.positions[from..to], self.at, &mut self.rows[part.row_bytes..]);
             }
         }
     }
@@ -111,8 +131,8 @@ impl<B: AsRef<[u8]>> Pass<B> {
     }
 }
 
-fn section_at(batch: &impl AsRef<[u8]>, place: Place) -> Option<Section<'_>> {
-    sections(&batch.as_ref()[place.batch_bytes..]).next()?.ok()
+fn section_at(batch: &impl AsRef<[u8]>, batch_bytes: usize) -> Option<Section<'_>> {
+    sections(&batch.as_ref()[batch_bytes..]).next()?.ok()
 }
 
 fn act(store: &mut Store, section: &Section, positions: &[u32], at: Option<Moment>, rows: &mut [u8]) {

@@ -45,6 +45,15 @@ pub struct Rows {
     changes: ChangeLog,
 }
 
+/// What a batch would add to the rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Growth {
+    /// By [`TableSpec::row_memory_bytes`].
+    pub bytes: u64,
+    /// Whether it would take rows that no piece can part past [`crate::FULL_CROWD`].
+    pub overcrowds: bool,
+}
+
 /// Some rows of one table, and where the rest of the shard starts.
 struct Range<'a> {
     table: TableId,
@@ -140,8 +149,8 @@ impl Rows {
         pass
     }
 
-    /// What the batch would add to the rows' memory if it were applied next, by [`TableSpec::row_memory_bytes`].
-    pub fn weigh(&self, batch: &[u8]) -> u64 {
+    /// What the batch would add if it were applied next.
+    pub fn weigh(&self, batch: &[u8]) -> Growth {
         let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
         for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
             let Some(table) = self.tables.get(&section.table) else { continue };
@@ -155,11 +164,18 @@ impl Rows {
             let list = if section.action == Action::Update { updated } else { assigned };
             list.extend(ids.filter(|id| !whole.has_row(*id)));
         }
-        let bytes = |(id, (updated, assigned))| {
-            let table: &Stripes = &self.tables[&id];
-            table.whole().new_rows(updated, assigned) as u64 * table.spec().row_memory_bytes()
-        };
-        absent.into_iter().map(bytes).sum()
+        let mut growth = Growth::default();
+        for (id, (updated, assigned)) in absent {
+            let whole = self.tables[&id].whole();
+            growth.overcrowds |= whole.would_overcrowd(updated.iter().chain(&assigned).copied());
+            growth.bytes += whole.new_rows(updated, assigned) as u64 * whole.spec().row_memory_bytes();
+        }
+        growth
+    }
+
+    /// No rows that a piece cannot part are more than this part of [`crate::FULL_CROWD`].
+    pub fn largest_crowd(&self) -> u64 {
+        self.tables.values().map(|table| table.whole().largest_crowd()).max().unwrap_or(0)
     }
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.

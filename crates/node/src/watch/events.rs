@@ -23,7 +23,8 @@ impl<S: Subscriber> Layer<S> for EventRing {
         let level = *event.metadata().level();
         let mut line = Line::default();
         event.record(&mut line);
-        let mut text = line.message + &line.fields;
+        // It will be shown on terminals.
+        let mut text = (line.message + &line.fields).replace(char::is_control, " ");
         text.truncate(text.floor_char_boundary(MAX_TEXT_BYTES));
         let event = Event { age: Default::default(), grave: level <= Level::WARN, shard: line.shard, text };
 

@@ -51,6 +51,8 @@ pub(super) struct Leader {
     pub(super) inbox: Inbox<Asker, (Asker, Proposal)>,
     pub(super) next: Option<Next>,
     pub(super) charges: Charges,
+    /// As `charges`, in parts of [`embedps_table::FULL_CROWD`].
+    pub(super) crowding: Charges,
     /// The last that it has asked for, and where that push is in the log.
     pub(super) want: Option<(Want, Option<u64>)>,
     pub(super) openings: Openings,
@@ -88,6 +90,7 @@ impl Leader {
             inbox: Inbox::default(),
             next: None,
             charges: Charges::default(),
+            crowding: Charges::default(),
             want: None,
             openings: Openings::default(),
             unanswered: Unanswered::default(),
@@ -198,6 +201,13 @@ impl Replica {
         }
     }
 
+    /// Whether its session is open, as far as this replica can tell. Any other offer holds up expiry only if it is declined:
+    /// its client then cannot learn that it needs a new session.
+    fn may_be_saved(&self, tag: PushTag) -> bool {
+        self.leader.as_ref().is_none_or(|leader| self.applied < leader.first_index)
+            || self.state.sessions.next_sequence(tag.session).is_some()
+    }
+
     /// Every push that is declined, or told to come now, goes through here. So the leader knows which pushes wait.
     fn put_off(
         &mut self,
@@ -215,9 +225,10 @@ impl Replica {
     /// Puts a push of so many bytes in line, before it is sent.
     pub(crate) fn handle_offer(&mut self, cx: &mut Context, asker: Asker, tag: PushTag, bytes: u32) {
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
+        let waiter = Some(tag).filter(|tag| self.may_be_saved(*tag));
         let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
             let leader = self.leader_mut();
-            leader.aging.turned_away(tag, cx.now);
+            waiter.into_iter().for_each(|waiter| leader.aging.turned_away(waiter, cx.now));
             leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
         });
         if let Err(decline) = taken {
@@ -311,7 +322,7 @@ impl Replica {
                 self.leader_mut().next = Some(next);
                 break;
             };
-            let (Next { asker, proposal, loan: _loan, .. }, mut logged) = (next, None);
+            let (Next { asker, proposal, loan: _loan, crowding, .. }, mut logged) = (next, None);
             let (tag, waiter, saves) = (proposal.tag(), proposal.waiter(), proposal.saves());
             let entry = match proposal {
                 Proposal::Command(command) => self.vet_command(cx, command),
@@ -334,6 +345,7 @@ impl Replica {
                     let index = self.propose(cx, command, payload);
                     if let (true, Fit::Fits(bytes)) = (adds_rows, fit) {
                         logged = Some((index, bytes));
+                        self.leader_mut().crowding.add(cx.ticks, index, crowding.unwrap_or(0));
                     }
                     let leader = self.leader_mut();
                     waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
@@ -364,7 +376,8 @@ impl Replica {
         {
             cx.cover("an offer is granted");
             let credit_bytes = self.standing_grant(cx, offer.bytes);
-            self.put_off(cx, offer.asker, Some(offer.tag), Ok(Answer::Granted { credit_bytes }));
+            let waiter = Some(offer.tag).filter(|tag| self.may_be_saved(*tag));
+            self.put_off(cx, offer.asker, waiter, Ok(Answer::Granted { credit_bytes }));
         }
         self.leader_mut().next.is_some()
     }

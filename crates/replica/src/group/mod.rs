@@ -260,9 +260,9 @@ impl Replica {
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
-            RowResult::Weighed(bytes) => self.handle_weighed(ticket, bytes),
-            RowResult::Measured { bytes, change_bytes, rows, frozen_bytes } => {
-                self.row_work.handle_measured(ticket, bytes, change_bytes, rows);
+            RowResult::Weighed(growth) => self.handle_weighed(ticket, growth),
+            RowResult::Measured { bytes, largest_crowd, change_bytes, rows, frozen_bytes } => {
+                self.row_work.handle_measured(ticket, bytes, largest_crowd, change_bytes, rows);
                 self.abandon_bloated_checkpoint(cx);
                 self.cuts.handle_measured(&frozen_bytes);
             }

@@ -6,7 +6,7 @@ use embedps_protocol::peer::Want;
 use embedps_protocol::{
     ClusterMap, Command, Entry, NodeState, Position, Refusal, ReplicaId, ShardId, Time, max_push_bytes,
 };
-use embedps_table::batch;
+use embedps_table::{FULL_CROWD, Growth, batch, most_crowding};
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -24,11 +24,13 @@ pub(super) struct Next {
     pub(super) loan: Loan,
     pub(super) since: Time,
     weight: Weight,
+    /// The most that it adds to any crowd of rows, once that has been worked out.
+    pub(super) crowding: Option<u64>,
 }
 
 impl Next {
     pub(super) fn new(asker: Asker, proposal: Proposal, loan: Loan, since: Time) -> Self {
-        Self { asker, proposal, loan, since, weight: Weight::Unknown }
+        Self { asker, proposal, loan, since, weight: Weight::Unknown, crowding: None }
     }
 }
 
@@ -38,7 +40,7 @@ pub(super) enum Weight {
     #[default]
     Unknown,
     Asked(Ticket),
-    Known(u64),
+    Known(Growth),
 }
 
 impl Weight {
@@ -59,6 +61,8 @@ pub(super) enum Fit {
     /// It adds at most so much.
     Fits(u64),
     TooMuch,
+    /// Its rows could not be parted into pieces.
+    Crowded,
 }
 
 impl Replica {
@@ -66,14 +70,21 @@ impl Replica {
     pub(super) fn find_room(&mut self, cx: &mut Context, next: &mut Next) -> Option<Fit> {
         let Proposal::Push { batch, .. } = &next.proposal else { return Some(Fit::Fits(0)) };
         let most_bytes = batch::most_growth_bytes(batch, self.tables_at_end());
-        let bytes = if let Weight::Known(bytes) = next.weight { bytes } else { most_bytes };
+        let bytes = if let Weight::Known(growth) = next.weight { growth.bytes } else { most_bytes };
         if bytes == 0 {
             return Some(Fit::Fits(0));
         }
         if self.has_full_voter(cx) {
             return Some(Fit::TooMuch);
         }
-        let (fit, last_index) = (self.ask_voters(cx, next, bytes), self.log().last().index);
+        let seed = cx.map.as_ref().map_or(0, |map| map.seed);
+        let crowding = *next.crowding.get_or_insert_with(|| most_crowding(batch, self.tables_at_end(), seed));
+        let fit = match next.weight {
+            Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
+            Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(crowding) => None,
+            _ => self.ask_voters(cx, next, bytes),
+        };
+        let last_index = self.log().last().index;
         if fit.is_none() && self.applied == last_index {
             next.weight.ask(cx, self.shard, batch);
         }
@@ -83,6 +94,15 @@ impl Replica {
             self.state.members.others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
         }
         fit
+    }
+
+    /// What earlier leaders have logged is known only once it has been measured.
+    fn may_overcrowd(&self, crowding: u64) -> bool {
+        let measured = self.row_work.measured_index();
+        self.leader.as_ref().is_none_or(|leader| {
+            let logged = leader.crowding.after(measured).saturating_add(self.row_work.largest_crowd());
+            measured < leader.first_index || logged.saturating_add(crowding) > FULL_CROWD
+        })
     }
 
     /// The want of a push that is not in the log yet.
@@ -163,12 +183,12 @@ impl Replica {
         self.row_work.unmeasured_bytes()
     }
 
-    pub(super) fn handle_weighed(&mut self, ticket: Ticket, bytes: u64) {
+    pub(super) fn handle_weighed(&mut self, ticket: Ticket, growth: Growth) {
         let next = self.leader.as_mut().and_then(|leader| leader.next.as_mut()).map(|next| &mut next.weight);
         for weight in
             next.into_iter().chain([&mut self.next_weight]).filter(|it| **it == Weight::Asked(ticket))
         {
-            *weight = Weight::Known(bytes);
+            *weight = Weight::Known(growth);
         }
     }
 
@@ -176,7 +196,7 @@ impl Replica {
     pub(super) fn take_room_for_entry(&mut self, cx: &mut Context, entry: &Entry) -> bool {
         let is_push = matches!(entry.command, Command::Push(_) | Command::Write(..));
         let bytes = match self.next_weight {
-            Weight::Known(bytes) => bytes,
+            Weight::Known(growth) => growth.bytes,
             _ if is_push => batch::most_growth_bytes(&entry.payload, &self.state.tables),
             _ => 0,
         };

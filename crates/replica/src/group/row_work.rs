@@ -25,6 +25,7 @@ pub(super) struct RowWork {
     /// The most that the jobs since the last measure began can add.
     charged_bytes: u64,
     bytes: u64,
+    largest_crowd: u64,
     change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
     table_bytes: Option<usize>,
@@ -104,17 +105,24 @@ impl RowWork {
         &mut self,
         ticket: Ticket,
         bytes: u64,
+        largest_crowd: u64,
         change_bytes: u64,
         counts: Vec<(TableId, u64)>,
     ) {
         if let Some(measuring) = self.measuring.take_if(|ours| ours.ticket == ticket) {
             self.measured_index = measuring.index;
+            self.largest_crowd = largest_crowd;
             (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
         }
     }
 
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// See [`embedps_table::Rows::largest_crowd`].
+    pub(super) fn largest_crowd(&self) -> u64 {
+        self.largest_crowd
     }
 
     pub(super) fn change_bytes(&self) -> u64 {

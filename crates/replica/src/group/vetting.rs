@@ -14,6 +14,9 @@ use super::room::Fit;
 use crate::context::Context;
 use crate::push::screening::{self, Screened};
 
+const CROWDED: &str = "too many of a table's rows would have like hashes for the shard to be copied; use other \
+    IDs or, if the table has admission, more candidates";
+
 impl Replica {
     /// No opening may end a session that is new, or still waits for its first turn. Its client would open another and go to
     /// the back of the line, so with more clients than sessions, hardly any would get anything done.
@@ -121,6 +124,9 @@ impl Replica {
 
     /// Deletions are the way out of a lack of memory, so they are let through.
     fn check_memory(&self, cx: &Context, batch: &[u8], fit: Fit) -> Result<(), Refusal> {
+        if fit == Fit::Crowded {
+            return Err(Refusal::Invalid(CROWDED.into()));
+        }
         let is_full = fit == Fit::TooMuch || self.has_full_voter(cx);
         let may_grow =
             || batch::sections(batch).flatten().any(|section| section.action != batch::Action::Delete);

@@ -135,6 +135,16 @@ impl Node {
         self.small_entries.as_ref().map_or(u64::MAX, |small| small.room_bytes).min(bound_bytes)
     }
 
+    /// See [`crate::directories`]. Returns what they take, and the log that is within their bound if it goes on like this.
+    fn measure_directories(&mut self) -> (u64, u64) {
+        let (log_bytes, cx) = (self.log_bytes(), &mut self.cx);
+        let bound_bytes = cx.limits.log_directory_bytes;
+        let bytes =
+            cx.directories.measure(cx.log_offset.saturating_sub(log_bytes), cx.log_offset, bound_bytes);
+        let room_bytes = log_bytes as f64 * bound_bytes as f64 / bytes as f64;
+        (bytes, if bytes > bound_bytes / 8 { room_bytes as u64 } else { u64::MAX })
+    }
+
     fn cache_bytes(&self) -> usize {
         self.replicas.values().map(Replica::cache_bytes).sum()
     }
@@ -147,7 +157,8 @@ impl Node {
             self.cx.probe_disk();
         }
         let bound_bytes = self.log_bound_bytes();
-        let room_bytes = self.log_room_bytes(bound_bytes);
+        let (directory_bytes, room_bytes) = self.measure_directories();
+        let room_bytes = self.log_room_bytes(bound_bytes).min(room_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
         let out_of_memory = memory_bytes >= limits.row_bytes
@@ -181,7 +192,8 @@ impl Node {
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();
         let free_bytes = bound_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
-        self.cx.log_full = free_bytes == 0;
+        self.cx.log_full = free_bytes == 0
+            || directory_bytes.saturating_sub(uncommitted_bytes) / 2 > self.cx.limits.log_directory_bytes;
         // Without the slack, a small log would drop appends that the next tick's trimming has room for.
         self.cx.log_overrun_at =
             self.cx.log_offset.saturating_add(free_bytes).saturating_add(bound_bytes / 4);

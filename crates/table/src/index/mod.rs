@@ -5,7 +5,8 @@
 //! pick the segment and the trailing bits the slot, so rows that arrive in hash order do not cluster.
 //!
 //! Unlike in extendible hashing, the directory is sized by the number of segments and not by the narrowest
-//! one, and a lookup walks on along a list. So IDs with like hashes cannot blow the directory up.
+//! one, and a lookup walks on along a list. So IDs with like hashes cannot blow the directory up. Nor can they fill
+//! the index with empty segments: once those are too many for the rows, each split gives both sides their share.
 
 mod removal;
 
@@ -27,6 +28,8 @@ const MIN_SEGMENT_SLOTS: usize = 8;
 const MAX_SEGMENT_SLOTS: usize = 4096;
 /// Segments all split at about the same time, and are then half this full. Slots take 40 bytes a row at worst.
 const MAX_LOAD_SIXTEENTHS: usize = 13;
+/// Ordinary IDs leave at least 1,664 rows to a segment, give or take a few dozen.
+const MIN_MEAN_ROWS: usize = 1500;
 
 /// What the index knows of a row.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -226,6 +229,11 @@ impl Index {
         u64::BITS - self.directory.len().trailing_zeros()
     }
 
+    /// Of all rows, in no useful order.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = u64> {
+        (0..self.segments.len() as u32).flat_map(|segment| self.used(segment)).map(|slot| slot.id)
+    }
+
     fn used(&self, segment: u32) -> impl Iterator<Item = Slot> {
         self.slots.get(segment as usize).iter().copied().filter(Slot::is_used)
     }
@@ -246,7 +254,7 @@ impl Index {
             self.slots = Slab::new(self.slots.width() * 2);
         } else {
             self.slots.get_mut(segment as usize).fill(Slot::zeroed());
-            self.halve_range(segment);
+            self.split_range(segment, self.boundary(&moved));
         }
         self.slots.push();
         self.refill(moved);
@@ -260,10 +268,22 @@ impl Index {
         }
     }
 
-    /// Gives the upper half of an emptied segment's range to a new segment.
-    fn halve_range(&mut self, segment: u32) {
+    /// The last hash of the lower side, when these rows are split. It is as round as can be, which suits the directory.
+    fn boundary(&self, rows: &[Slot]) -> u64 {
+        let mut hashes: Vec<u64> = rows.iter().map(|slot| self.order.hash(slot.id)).collect();
+        let mut middle = &hashes[..];
+        if self.segments.len() * MIN_MEAN_ROWS > self.len {
+            hashes.sort_unstable();
+            middle = &hashes[rows.len() * 7 / 16..rows.len() * 9 / 16];
+        }
+        let (least, greatest) =
+            middle.iter().fold((u64::MAX, 0), |(a, b), hash| (a.min(*hash), b.max(*hash)));
+        least | ((1 << (least ^ greatest).ilog2()) - 1)
+    }
+
+    /// Gives what follows `middle` in an emptied segment's range to a new segment.
+    fn split_range(&mut self, segment: u32, middle: u64) {
         let (whole, upper) = (self.segments[segment as usize], self.segments.len() as u32);
-        let middle = whole.first_hash.midpoint(whole.last_hash);
         self.segments[segment as usize] = Segment { last_hash: middle, next: upper, ..whole };
         self.segments.push(Segment { first_hash: middle + 1, ..whole });
         if self.segments.len() * 2 <= self.directory.len() {

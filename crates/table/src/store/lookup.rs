@@ -32,6 +32,28 @@ impl Whole<'_> {
         self.stores[self.stripe_of(id)].index.search(id).is_ok()
     }
 
+    /// No [crowd](crate::crowds) is larger.
+    pub(crate) fn largest_crowd(&self) -> u64 {
+        self.stores.iter().map(|store| store.crowds.largest()).max().unwrap_or(0)
+    }
+
+    /// Whether rows for these IDs, which have none, would make some crowd too large. An ID may repeat.
+    pub(crate) fn would_overcrowd(&self, ids: impl Iterator<Item = u64>) -> bool {
+        let (order, rule) = (self.stores[0].order, self.stores[0].crowds.rule);
+        let mut ids: Vec<_> = ids.collect();
+        ids.sort_unstable_by_key(|id| order.hash(*id));
+        ids.dedup();
+        ids.chunk_by(|one, next| rule.crowd(order, *one) == rule.crowd(order, *next)).any(|new| {
+            let (store, crowd) = (&self.stores[self.stripe_of(new[0])], rule.crowd(order, new[0]));
+            let Some(room) = rule.max_rows.checked_sub(new.len()) else { return true };
+            store.crowds.most_rows(crowd) > room
+                && (store.index.ordered(u64::from(crowd << rule.shift) << u32::BITS))
+                    .take_while(|slot| rule.crowd(order, slot.id) == crowd)
+                    .nth(room)
+                    .is_some()
+        })
+    }
+
     /// How many rows come of updating and assigning these IDs, which have none. An ID may repeat.
     pub(crate) fn new_rows(&self, mut updated: Vec<u64>, mut assigned: Vec<u64>) -> usize {
         let is_admitted = |pushes: &&[u64]| {

@@ -21,6 +21,7 @@ pub(crate) use self::ranges::{Span, Whole, check_encoded, encoded_row_bytes};
 use crate::admission::Counts;
 use crate::batch::Section;
 use crate::cpu::{Spot, prefetch, prefetch_near, prefetch_unaligned, unrolled};
+use crate::crowds::Crowds;
 use crate::hash::Order;
 use crate::index::{BLOCK_IDS, Index, Place};
 use crate::optimizer::regularize;
@@ -46,6 +47,7 @@ pub(crate) struct Store {
     tidy_hash: u64,
     /// If the table has admission.
     counts: Option<Counts>,
+    crowds: Crowds,
     frozen: frozen::Frozens,
 }
 
@@ -82,6 +84,7 @@ impl Store {
             records: Slab::new(record_floats(&spec)),
             holes: BTreeSet::new(),
             tidy_hash: 0,
+            crowds: Crowds::new(&spec),
             frozen: frozen::Frozens::new(),
             counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
         }
@@ -99,7 +102,7 @@ impl Store {
     /// Without the holes, which are few and are filled first.
     pub(crate) fn memory_bytes(&self) -> usize {
         let hole_bytes = self.holes.len() * self.records.width() * size_of::<f32>();
-        let count_bytes = self.counts.as_ref().map_or(0, Counts::memory_bytes);
+        let count_bytes = self.counts.as_ref().map_or(0, Counts::memory_bytes) + self.crowds.memory_bytes();
         size_of::<Self>() + self.index.memory_bytes() + self.records.memory_bytes() - hole_bytes + count_bytes
     }
 
@@ -240,7 +243,11 @@ impl Store {
     /// A new row's record is zeros when `initialize` gets it.
     #[inline(always)]
     fn find_or_insert(&mut self, id: u64, initialize: impl FnOnce(&TableSpec, &mut [f32])) -> Place {
+        if self.crowds.is_outgrown(self.len()) {
+            self.crowds.refine(self.order, self.index.ids());
+        }
         self.index.find_or_insert(id, || {
+            self.crowds.add(self.order, id);
             let hole = self.holes.pop_first().inspect(|hole| self.records.get_mut(*hole).fill(0.0));
             let record = hole.unwrap_or_else(|| self.records.push());
             initialize(&self.spec, self.records.get_mut(record));

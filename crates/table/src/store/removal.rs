@@ -35,7 +35,13 @@ impl Store {
         let before = self.len();
         for id in ids {
             self.forget_count(id);
-            self.holes.extend(self.index.remove(id));
+            if let Some(record) = self.index.remove(id) {
+                self.holes.insert(record);
+                self.crowds.remove(self.order, id);
+            }
+        }
+        if self.len() < before {
+            self.crowds.lower_bound();
         }
         let segments = (before - self.len()).div_ceil(DELETIONS_PER_TIDIED_SEGMENT);
         self.tidy(segments.min(self.index.segment_count()));

@@ -1,7 +1,7 @@
-"""What tokens, certificates and checkpoints must not be able to do. Each test asserts the right behaviour."""
+"""Requests that a token may send and no honest client would. None may stop or swell a node."""
 
-import os
 import secrets
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,12 +14,12 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
-from intruder import AS_READER, AS_TRAINER, Authority, token
-from raw import Raw, create_table, frame, ids_with_hashes, pull, push, section, text, var
-from test_security import write
+from intruder import AS_READER, AS_TRAINER, prove, token
+from raw import SESSION, Raw, create_table, frame, ids_with_hashes, mix, pull, push, section, text, var
 
 SECRET = secrets.token_hex(32)
 MIB = 1 << 20
+IDS = np.arange(3000)
 NO_IDS = np.arange(0)
 
 
@@ -27,6 +27,11 @@ def memory_mib(node: Node, field: str = "VmHWM") -> int:
     """By default the most that the process has held."""
     assert node.process is not None
     return int(Path(f"/proc/{node.process.pid}/status").read_text().split(f"{field}:")[1].split()[0]) >> 10
+
+
+def peak_mib(node: Node) -> int:
+    """The most that was resident, less the program's own pages, which the node does not count either."""
+    return memory_mib(node) - memory_mib(node, "RssFile")
 
 
 def one_node(start: StartCluster, use: pytest.MonkeyPatch, limit_mib: int, shards: int = 1) -> Cluster:
@@ -57,7 +62,6 @@ def try_push(cluster: Cluster, ids: np.ndarray, dim: int, name: str = "t", **def
         table.push(ids, np.ones((len(ids), dim), np.float32), PATIENCE_S).exception(PATIENCE_S)
 
 
-@pytest.mark.open_bug("A train token can choose IDs that make a shard impossible to rebuild", but=["control"])
 @pytest.mark.parametrize("crafted", [False, True], ids=["control", "crafted"])
 def test_ids_with_like_hashes_take_no_node_past_its_memory_limit(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, crafted: bool
@@ -75,7 +79,6 @@ def test_ids_with_like_hashes_take_no_node_past_its_memory_limit(
     assert max(peaks) <= 256, f"MiB at the push, and after a restart: {peaks}"
 
 
-@pytest.mark.open_bug("A train token can choose IDs that make a shard impossible to rebuild", but=["control"])
 @pytest.mark.parametrize("crafted", [False, True], ids=["control", "crafted"])
 def test_a_shard_can_be_rebuilt_whatever_ids_were_pushed(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, crafted: bool
@@ -93,7 +96,6 @@ def test_a_shard_can_be_rebuilt_whatever_ids_were_pushed(
     eventually(lambda: cluster.status().get("healthy"), "the rebuild", timeout=45)
 
 
-@pytest.mark.open_bug("Tiny sections in pulls and pushes take a node past its memory limit")
 def test_a_push_of_empty_sections_takes_no_node_past_its_memory_limit(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -108,9 +110,6 @@ def test_a_push_of_empty_sections_takes_no_node_past_its_memory_limit(
     assert max(peaks) <= 512, f"MiB at the push, and after a restart: {peaks}"
 
 
-@pytest.mark.open_bug(
-    "Tiny sections in pulls and pushes take a node past its memory limit", but=["control"], always=False
-)
 @pytest.mark.parametrize("ids", [1000, 0, 1], ids=["control", "none", "one"])
 def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, ids: int
@@ -136,7 +135,6 @@ def test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit(
     assert memory_mib(node) <= 512
 
 
-@pytest.mark.open_bug("A train token can write a log that takes a node past its memory limit at its start")
 def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -155,7 +153,6 @@ def test_no_log_takes_a_node_past_its_memory_limit_when_it_starts(
     assert memory_mib(node) <= 128, "at the restart"
 
 
-@pytest.mark.open_bug("A read token's idle connections can fill a node", always=False)
 def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -184,7 +181,6 @@ def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
     )
 
 
-@pytest.mark.open_bug("A read token can stop training", but=["control"], always=False)
 @pytest.mark.parametrize("op", [var(4, 0), var(5, 0, 0), var(11)], ids=["control", "map", "inspect"])
 def test_a_read_token_does_not_stop_training(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, op: bytes
@@ -232,7 +228,6 @@ def test_a_read_token_does_not_stop_training(
     assert beside >= alone / 10, f"steps in 8 s: {alone} alone, and {beside} beside the reader"
 
 
-@pytest.mark.open_bug("A read token can forge lines of the audit log")
 def test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal(
     start_cluster: StartCluster,
 ) -> None:
@@ -247,20 +242,146 @@ def test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal(
     assert (is_forged, is_escaped) == (False, False)
 
 
-@pytest.mark.open_bug("A TLS file that hangs keeps a withdrawn secret valid")
-def test_a_secret_is_withdrawn_while_a_tls_file_hangs(
-    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+@pytest.mark.parametrize("offers", [False, True], ids=["control", "offers"])
+def test_made_up_offers_do_not_stop_expiry(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, offers: bool
 ) -> None:
-    """The node's key lies on a file system that hangs, for which a pipe without a writer stands in.
-    A secret that is taken out of its own, sound file must still be withdrawn."""
-    files = Authority(tmp_path / "authority").issue(tmp_path / "node", monkeypatch)
-    kept, withdrawn = secrets.token_hex(32), secrets.token_hex(32)
-    write(tmp_path / "secrets", kept, withdrawn)
-    monkeypatch.setenv("EMBEDPS_TOKEN_FILE", str(tmp_path / "secrets"))
-    cluster = start_cluster(1, replicas=1)
-    cluster.environment.update(EMBEDPS_TOKEN_FILE="", EMBEDPS_TOKEN=withdrawn)
-    assert cluster.status()
-    os.mkfifo(files / "pipe")
-    (files / "pipe").replace(files / "node.key")
-    write(tmp_path / "secrets", kept)
-    eventually(lambda: not cluster.status(), "the secret to be withdrawn", timeout=15)
+    """A train token offers a push every 5 s, for a session that does not exist, and never sends one.
+    No push waits, so rows with `expire_after=2` must be gone long before 25 s have passed."""
+    cluster = start_cluster(1, shards=1, replicas=1, token=secrets.token_hex(32))
+    monkeypatch.setenv("EMBEDPS_TOKEN", trainer := token(cluster, "train"))
+    # No cluster, an ID and no relay. Then `Op::Offer` for shard 0, with a session, a sequence and a size.
+    head = bytes([0, 1, 0, 23, 0, 99, *b"made up!", 0, 0, 100, 0])
+    with cluster.connect() as client, cluster.nodes[0].dial() as connection:
+        assert prove(connection, trainer, AS_TRAINER)
+        table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
+        table.push(IDS, np.full((len(IDS), 1), -1, np.float32), PATIENCE_S).result(PATIENCE_S)
+        time.sleep(0.5)
+        for _ in range(5):
+            if offers:
+                connection.sendall(struct.pack("<II", 4 + len(head), len(head)) + head)
+                assert connection.recv(1 << 16)
+            time.sleep(5)
+        assert not table.pull(IDS).any()
+
+
+@pytest.mark.parametrize("admission", [False, True], ids=["one hash", "one bucket"])
+def test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, admission: bool
+) -> None:
+    """Many small calls are under way at once, so that none is too much by itself."""
+    cluster = one_node(start_cluster, monkeypatch, 1024)
+    with Raw(cluster.nodes[0], token(cluster, "train"), AS_TRAINER) as trainer:
+        hashes = np.arange(10_000, dtype=np.uint64) << np.uint64(38 if admission else 0)
+        parts = np.split(ids_with_hashes(hashes, trainer.seed()), 100)
+    lifetime = embedps.Lifetime(admit_after=2, candidates=2**14) if admission else embedps.Lifetime()
+    ones = np.ones((100, 1024), np.float32)
+    with suppress(embedps.PushError), cluster.connect() as client, ThreadPoolExecutor(8) as pool:
+        table = client.table("t", dim=1024, lifetime=lifetime)
+
+        def assign(ids: np.ndarray) -> BaseException | None:
+            with suppress(embedps.PushError), cluster.connect() as own:
+                error = own.table("t").assign(ids, ones, timeout=PATIENCE_S).exception(PATIENCE_S)
+            return error
+
+        errors = list(pool.map(assign, parts))
+        saved = [bool(table.pull(ids, PATIENCE_S).min() == 1) for ids in parts]
+        ordinary = assign(np.arange(100))
+    assert saved == [error is None for error in errors]
+    assert sum(saved) == (81 if admission else 10), "a crowd is not held to its bound"
+    assert all("like hashes" in str(error) for error in errors if error)
+    assert ordinary is None
+
+
+@pytest.mark.parametrize("threads", [1, 2], ids=["control", "stripes"])
+def test_a_read_tokens_pulls_of_empty_sections_stay_within_the_memory_limit(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int
+) -> None:
+    """A pull is counted by its bytes, so a section of 16 bytes must not take many times that."""
+    limit_mib, shards = 1024, 8
+    cluster = start_cluster(
+        1,
+        shards=shards,
+        replicas=1,
+        token=SECRET,
+        serve_arguments=["--memory-limit", f"{limit_mib}MiB"],
+        prepare=lambda node: setattr(node, "threads", threads),
+    )
+    node, read = cluster.nodes[0], token(cluster, "read")
+    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+    with cluster.connect() as client:
+        # A quarter of the limit, and large enough to be divided into stripes on every shard.
+        client.table("videos", dim=64).load(np.ones((800_000, 64), np.float32))
+    with Raw(node, read, AS_READER) as reader:
+        keys = section(reader.table_id("videos"), NO_IDS) * (15 * MIB // 16)
+
+    def ask(shard: int) -> None:
+        with suppress(OSError), Raw(node, read, AS_READER) as reader:
+            for _ in range(10):
+                reader.socket.sendall(pull(shard, keys))
+                reader.receive()
+
+    with ThreadPoolExecutor(shards) as pool:
+        list(pool.map(ask, range(shards)))
+    assert peak_mib(node) < limit_mib
+
+
+@pytest.mark.parametrize("threads", [1, 2], ids=["control", "stripes"])
+def test_a_push_of_empty_sections_takes_no_replica_past_its_memory_limit_then_or_at_a_restart(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, threads: int
+) -> None:
+    """The same headers in one push enter the log. Every replica applies them, and again at a start."""
+    limit_mib = 1024
+    cluster = start_cluster(
+        shards=1,
+        token=SECRET,
+        serve_arguments=["--memory-limit", f"{limit_mib}MiB"],
+        prepare=lambda node: setattr(node, "threads", threads),
+    )
+    leader, train = cluster.leader(0), token(cluster, "train")
+    monkeypatch.setenv("EMBEDPS_TOKEN", SECRET)
+    with cluster.connect() as client:
+        client.table("videos", dim=64).load(np.ones((800_000, 64), np.float32))
+    with Raw(leader, train, AS_TRAINER) as trainer:
+        batch = section(trainer.table_id("videos"), NO_IDS, 64) * (60 * MIB // 16)
+
+    def is_answered() -> bool:
+        with Raw(cluster.leader(0), train, AS_TRAINER) as trainer:
+            trainer.socket.sendall(frame(var(2, 0, 7)))
+            if (opened := trainer.receive()).kind != SESSION:
+                return False
+            trainer.socket.sendall(push(0, var(opened.number()) + opened.take(8), 0, batch, 0))
+            # To be saved and to be refused are both right.
+            return trainer.receive().kind is not None
+
+    eventually(is_answered, "an answer to the push")
+    cluster.verify()
+    peaks = [peak_mib(node) for node in cluster.nodes]
+    leader.restart()
+    cluster.wait_healthy()
+    cluster.verify()
+    assert max(peaks) < limit_mib and peak_mib(leader) < limit_mib, (peaks, peak_mib(leader))
+
+
+@pytest.mark.parametrize("collide", [False, True], ids=["control", "colliding"])
+def test_a_shard_is_rebuilt_whatever_ids_a_train_token_has_pushed(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, collide: bool
+) -> None:
+    """Rows whose hashes share 32 bits always go in one piece, and every token is told the hash's seed.
+    With 28,000 wide rows that piece would be larger than any message."""
+    cluster = start_cluster(shards=1, token=SECRET, serve_arguments=["--memory-limit", "2GiB"])
+    node, train = cluster.nodes[0], token(cluster, "train")
+    with Raw(node, train, AS_TRAINER) as trainer:
+        hashes = np.array([5 << 32 | mix(nth) >> 32 for nth in range(28_000)], np.uint64)
+        ids = ids_with_hashes(hashes, trainer.seed()) if collide else np.arange(28_000)
+    monkeypatch.setenv("EMBEDPS_TOKEN", train)
+    client = cluster.connect()
+    table = client.table("wide", dim=1024, optimizer=embedps.Adam(lr=0.01), wire="int8")
+    for some in ids.reshape(-1, 1000):
+        # To be saved and to be refused are both right.
+        table.push(some, np.ones((len(some), 1024), np.float32), PATIENCE_S).exception(PATIENCE_S)
+    with suppress(embedps.Error):
+        client.close(timeout=0)
+    node.wipe()
+    node.start()
+    eventually(lambda: cluster.status().get("healthy"), "the replica to be rebuilt", timeout=40)

@@ -1,0 +1,137 @@
+//! Bounds the rows that no piece can part: a crowd.
+//!
+//! Those are the rows of one cursor hash or, in a table with admission, of one bucket of counts. Ordinary IDs spread
+//! evenly, but whoever knows the seed can choose them, and a crowd that fits no message keeps its shard from being
+//! copied. So a leader refuses the push that would make one too large.
+//!
+//! To look every push up would be slow. The rows therefore keep an upper bound on their largest crowd, and a batch has
+//! one on what it adds to any. Both count many crowds in one bin. Only where their sum is too much is the truth looked up.
+
+use crate::batch::sections;
+use crate::hash::Order;
+use crate::{TableSet, TableSpec, admission, mix};
+
+/// The size of a crowd that may grow no more. Sizes are parts of this, so that those of all tables compare.
+pub const FULL_CROWD: u64 = 1 << 32;
+
+/// What a crowd may take in a piece or a page.
+const CROWD_BYTES: u64 = 4 << 20;
+/// Where a table has few buckets, each may take more, so that ordinary rows can grow to this in one shard...
+const TABLE_BYTES: u64 = 256 << 30;
+/// ...or to 32 GiB with the fewest.
+const MAX_CROWD_BYTES: u64 = 32 << 20;
+/// Narrower rows count as this much.
+const MIN_ROW_BYTES: u64 = 64;
+/// A store's bins multiply by this, twice, while it is small enough for its rows to be counted anew.
+const BINS_GROWTH: usize = 256;
+const MAX_BINS: usize = BINS_GROWTH * BINS_GROWTH;
+const MAX_BATCH_BINS: usize = 1024;
+
+/// How one table's rows crowd.
+#[derive(Clone, Copy)]
+pub(crate) struct Rule {
+    /// The trailing bits of a cursor's hash, in which the rows of a crowd may differ.
+    pub(crate) shift: u32,
+    pub(crate) max_rows: usize,
+}
+
+impl Rule {
+    /// The definition must be valid.
+    pub(crate) fn new(spec: &TableSpec) -> Self {
+        let shift = spec.admission.map_or(0, |rule| admission::shift(rule.candidates));
+        let bytes = (TABLE_BYTES >> (u32::BITS - shift)).clamp(CROWD_BYTES, MAX_CROWD_BYTES);
+        let row_bytes = (8 + 4 * u64::from(spec.whole_row_floats())).max(MIN_ROW_BYTES);
+        Self { shift, max_rows: (bytes / row_bytes) as usize }
+    }
+
+    #[inline]
+    pub(crate) fn crowd(self, order: Order, id: u64) -> u32 {
+        order.cursor_hash(id) >> self.shift
+    }
+
+    fn row_size(self) -> u64 {
+        FULL_CROWD.div_ceil(self.max_rows as u64)
+    }
+}
+
+/// The rows of one store, counted by the trailing bits of their crowds.
+pub(crate) struct Crowds {
+    pub(crate) rule: Rule,
+    /// A power of two long.
+    bins: Vec<u32>,
+    /// No bin has more.
+    most_rows: u32,
+}
+
+impl Crowds {
+    pub(crate) fn new(spec: &TableSpec) -> Self {
+        Self { rule: Rule::new(spec), bins: vec![0], most_rows: 0 }
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.bins)
+    }
+
+    /// No crowd is larger.
+    pub(crate) fn largest(&self) -> u64 {
+        u64::from(self.most_rows) * self.rule.row_size()
+    }
+
+    /// This crowd has no more.
+    pub(crate) fn most_rows(&self, crowd: u32) -> usize {
+        self.bins[self.bin(crowd)] as usize
+    }
+
+    #[inline]
+    pub(crate) fn add(&mut self, order: Order, id: u64) {
+        let bin = self.bin(self.rule.crowd(order, id));
+        self.bins[bin] += 1;
+        self.most_rows = self.most_rows.max(self.bins[bin]);
+    }
+
+    pub(crate) fn remove(&mut self, order: Order, id: u64) {
+        let bin = self.bin(self.rule.crowd(order, id));
+        self.bins[bin] -= 1;
+    }
+
+    /// After rows have been removed. A low bound is as good as a lower one.
+    pub(crate) fn lower_bound(&mut self) {
+        if self.largest() > FULL_CROWD / 2 {
+            self.most_rows = self.bins.iter().copied().max().unwrap_or(0);
+        }
+    }
+
+    /// Whether so many ordinary rows would blur the bound.
+    #[inline]
+    pub(crate) fn is_outgrown(&self, rows: usize) -> bool {
+        let most_bins = MAX_BINS.min((u32::MAX >> self.rule.shift) as usize + 1);
+        self.bins.len() < most_bins && rows > self.bins.len() * self.rule.max_rows / 8
+    }
+
+    /// Counts all of the store's IDs anew, in more bins.
+    pub(crate) fn refine(&mut self, order: Order, ids: impl Iterator<Item = u64>) {
+        (self.bins, self.most_rows) = (vec![0; self.bins.len() * BINS_GROWTH], 0);
+        ids.for_each(|id| self.add(order, id));
+    }
+
+    #[inline]
+    fn bin(&self, crowd: u32) -> usize {
+        crowd as usize & (self.bins.len() - 1)
+    }
+}
+
+/// The most that the batch can add to any one crowd, as a part of [`FULL_CROWD`]. `seed` is the cluster's.
+pub fn most_crowding(batch: &[u8], tables: &TableSet, seed: u64) -> u64 {
+    let order = Order::new(seed);
+    let mut bins = vec![0; (batch.len() / 16).next_power_of_two().min(MAX_BATCH_BINS)];
+    let mask = bins.len() - 1;
+    for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
+        let Some(table) = tables.get(section.table).filter(|it| it.spec.validate().is_ok()) else { continue };
+        let (rule, offset) = (Rule::new(&table.spec), mix(table.id.0) as u32);
+        let row_size = rule.row_size();
+        for id in section.ids {
+            bins[(rule.crowd(order, u64::from_le_bytes(*id)) ^ offset) as usize & mask] += row_size;
+        }
+    }
+    bins.into_iter().max().unwrap_or(0)
+}

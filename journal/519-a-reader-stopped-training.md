@@ -1,0 +1,11 @@
+# 519: A read token stopped training
+
+**How it showed.** With 20,000 requests a second for the map or a report, a worker made 2 to 7 steps in place of 300.
+
+**Cause.** A request paid by its own size, and the one task that runs the node built and encoded every answer.
+
+**Fix.** The CPU time for those answers is counted (`node/allowance.rs`). Read tokens get an eighth of it, and one connection a thirty-second. Beyond that they are told `Busy`. Pulls are not affected.
+
+**Cost.** Thousands of readers that start together may have to ask again for a large map. Readers that flood on many connections can keep the map from other readers.
+
+**Test.** `test_a_read_token_does_not_stop_training`, `a_flood_gets_its_share_of_the_time_and_no_more`.

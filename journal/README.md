@@ -339,3 +339,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
 - [523: Made-up offers stopped expiry](523-made-up-offers.md)
 - [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
+- [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)

@@ -41,6 +41,11 @@ impl Replica {
         self.restart_journal(cx, Origin::Copy(committed));
     }
 
+    /// Such a copy ends only with a checkpoint.
+    pub(crate) fn is_copying_to_disk(&self) -> bool {
+        self.durable && matches!(self.stage, Stage::Copying(_))
+    }
+
     pub(super) fn continue_copy(&mut self, cx: &mut Context, on_disk: Option<&CheckpointHead>) {
         let may_end = !self.spares(cx, on_disk) && self.secure_before_erasing(cx);
         let Stage::Copying(copy) = &mut self.stage else { return };

@@ -100,7 +100,8 @@ impl Node {
 
     /// The log's files are reused, so it may still be written on a disk that has no room for a checkpoint.
     pub(super) fn cannot_free_log(&self) -> bool {
-        self.replicas.values().any(|it| it.has_failed_checkpoint() && (self.cx.log_full || it.is_retiring()))
+        let needs_one = |it: &Replica| self.cx.log_full || it.is_retiring() || it.is_copying_to_disk();
+        self.replicas.values().any(|it| it.has_failed_checkpoint() && needs_one(it))
     }
 
     /// Says what the disk has room for. Until it is called, only the limits bound the log.

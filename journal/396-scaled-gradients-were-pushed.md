@@ -9,3 +9,5 @@
 **Cost.** A pass that is not scaled is refused too while any scaler of the process is between those calls. `test_a_loop_that_counts_on_step_is_warned` has lost its case of a warning after such a push, since the push no longer happens.
 
 **Test.** `test_a_scaled_gradient_is_never_pushed`, `test_a_pass_that_is_scaled_through_its_gradient_is_refused`.
+
+**Attacked.** Scalers in other threads and in code without rows were run: [555](555-scalers-of-other-code.md). `fullgraph=True` refuses a scaler with or without our wrappers. The case that the changed test has lost is covered, more strictly, by `test_a_scaled_gradient_is_never_pushed[after a first push]`.

@@ -9,3 +9,5 @@
 **Cost.** An `all_reduce` of the stand-in's gradient by hand, added noise and a replaced `.grad` are refused. Each operation on that gradient goes through Python. It rests on more of PyTorch's private names, and was run with 2.14 on a CPU alone.
 
 **Test.** `test_every_kind_of_clipping_is_right_or_refused`, `test_averaging_the_dense_gradients_does_not_scale_the_rows`, `test_a_change_that_the_rows_cannot_follow_is_refused_until_it_is_cleared`. `tests/test_torch_random_loops.py` compares random loops with plain PyTorch, in one process and in two, and accepts no refusal.
+
+**Attacked.** Hooks on the stand-in and scalings by hand were run, and two ways got past the refusal: [552](552-a-hook-on-the-stand-in.md), [553](553-a-norm-hid-a-wrong-read.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_gradients_that_were_cleared_are_never_pushed_under_ddp`, `test_gradients_that_were_cleared_are_never_pushed_in_one_process`.
+
+**Attacked.** Clearing by `detach_()` and `zero_()` was run, and the rest was read. Nothing came of it.

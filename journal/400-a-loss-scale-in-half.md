@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_model_in_half_is_unscaled_whatever_its_norm`.
+
+**Attacked.** By reading only. Nothing came of it.

@@ -9,3 +9,5 @@
 **Cost.** One more copy of the gradients for a push that has a factor.
 
 **Test.** `test_a_step_that_raises_keeps_its_gradients`, `test_a_second_try_does_not_repeat_the_push_of_another_client`, `test_a_scaled_step_that_raises_can_be_tried_again`.
+
+**Attacked.** By reading only. Nothing came of it, but see the cost of [550](550-a-step-that-was-not-innermost.md).

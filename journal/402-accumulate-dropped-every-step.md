@@ -9,3 +9,5 @@
 **Cost.** With a scaler, the block reads the dense gradients at both ends.
 
 **Test.** `test_a_scaler_backs_off_when_only_the_rows_overflow`, `test_accumulate_drops_what_the_scaler_skips`.
+
+**Attacked.** By reading only. Nothing came of it.

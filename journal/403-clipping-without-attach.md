@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_loop_without_attach_is_told_that_its_rows_are_not_clipped`, `test_accumulate_with_a_scaler_is_warned_only_of_clipping`.
+
+**Attacked.** A changed rate drew no warning with `accumulate`: [556](556-accumulate-and-a-changed-rate.md). That the warning follows the push is an open bug: [559](559-open-rows-pushed-before-clipping.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_row_takes_one_step_with_activation_checkpoints`, `test_checkpoints_within_checkpoints_make_one_push`, `test_rows_that_a_reentrant_checkpoint_takes_from_a_closure_are_refused`.
+
+**Attacked.** By reading, and by running the random loops again. Nothing came of it.

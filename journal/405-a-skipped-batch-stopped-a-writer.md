@@ -9,3 +9,5 @@
 **Cost.** One empty push for each skipped step and table. The shards that had the batch from the earlier life keep it.
 
 **Test.** `test_a_restarted_writer_gets_past_a_step_that_its_scaler_skips`, `test_a_skipped_batch_can_be_tried_again`.
+
+**Attacked.** By reading only. Nothing came of it.

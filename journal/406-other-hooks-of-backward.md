@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_backward_pushes_whatever_else_hooks_into_it`, `test_an_attached_optimizer_may_step_in_backward`.
+
+**Attacked.** Its tests were run with the hooks of [551](551-a-hook-that-clips-before-the-step.md) and [552](552-a-hook-on-the-stand-in.md). Nothing came of it.

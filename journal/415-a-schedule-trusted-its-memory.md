@@ -14,3 +14,5 @@ FTRL's weights are proportional to its rate, so a warm-up would have shrunk all 
 
 **Test.** `test_the_rows_rate_does_not_depend_on_what_was_left_in_the_catalog`, `test_a_rate_that_could_not_be_set_is_set_later`, `test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas`,
 `a_factor_scales_its_own_step_and_no_other`, `a_factor_stays_with_its_section`; planted: `factor-ignored`, `any-factor-passes`. Two tests in `test_torch_background.py` delay the push one call further down, since it no longer goes through `push_many`.
+
+**Attacked.** Three workers, one a named writer and two with `prefetch`, pushed random factors to two tables while nodes were paused, killed, and all killed at once. In three runs every row had the exact sum, and the replicas agreed. A second reader found the two changed tests as strict as before.

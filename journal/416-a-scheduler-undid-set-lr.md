@@ -9,3 +9,5 @@
 **Cost.** None beyond that.
 
 **Test.** `test_a_scheduler_changes_the_rate_that_was_set_by_its_factor`.
+
+**Attacked.** By reading only. Nothing came of it.

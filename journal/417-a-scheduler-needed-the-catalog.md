@@ -9,3 +9,5 @@
 **Cost.** None beyond that.
 
 **Test.** `test_a_worker_with_a_scheduler_goes_on_without_the_catalog`.
+
+**Attacked.** By reading only. Nothing came of it.

@@ -10,3 +10,5 @@
 
 **Test.** `test_each_push_has_the_rate_of_its_step`. `test_a_schedule_can_be_left_to_another_worker` and `test_a_schedule_is_followed_with_few_calls` asserted the bug itself.
 `test_a_schedule_that_is_resumed_moves_a_row_as_it_does_a_parameter` replaces them, and compares each step with PyTorch's.
+
+**Attacked.** Six kinds of scheduler and TorchRec's warm-up, each with a resume, agree with TorchRec in random loops. A second reader found that the two replaced tests did assert the bug, and that the new one is stricter.

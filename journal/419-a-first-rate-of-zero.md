@@ -11,3 +11,5 @@ If that rate is 0, `attach` raises and says what to do. A further key in the gro
 **Cost.** A method of PyTorch's is wrapped. A job must resume with an optimizer that is made with the same rate. For a copy of an optimizer, `initial_lr` or the rate at `attach` stands in.
 
 **Test.** `test_a_rate_that_starts_at_zero_is_followed`, `test_a_schedule_that_is_resumed_moves_a_row_as_it_does_a_parameter`.
+
+**Attacked.** A resume with another rate was run, and moved the rows 100 times too far: [558](558-resuming-with-another-rate.md).

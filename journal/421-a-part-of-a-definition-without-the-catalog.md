@@ -9,3 +9,5 @@
 **Cost.** One more round trip to create a table.
 
 **Test.** `test_without_the_catalog_a_table_opens_with_a_part_of_its_definition`.
+
+**Attacked.** By reading only. A second reader found its test as strict as before: it only cuts the wider gradients of its new file to the same width.

@@ -340,3 +340,14 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [523: Made-up offers stopped expiry](523-made-up-offers.md)
 - [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
 - [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)
+- [550: A step that went on to another pushed before it had clipped](550-a-step-that-was-not-innermost.md)
+- [551: A hook that clips before the step came after the push](551-a-hook-that-clips-before-the-step.md)
+- [552: Clipping by `register_hook` on every parameter left the rows unclipped](552-a-hook-on-the-stand-in.md)
+- [553: A norm for the log let a wrong scaling through](553-a-norm-hid-a-wrong-read.md)
+- [554: An optimizer that replaced an attached one was not attached](554-a-replaced-optimizer.md)
+- [555: Watching every `GradScaler` broke code that had nothing to do with it](555-scalers-of-other-code.md)
+- [556: A loop with `accumulate` was not told that the rows ignore its scheduler](556-accumulate-and-a-changed-rate.md)
+- [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
+- [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
+- [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
+- [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)

@@ -306,3 +306,86 @@ def test_the_schedule_in_an_old_checkpoint_counts_once(
         step(optimizer, counter)
     step(optimizer, counter)
     assert saved(client, counter) == 2 * moved
+
+
+def load_old_checkpoint(client: embedps.Client, module: Embedding, folder: Path, lr: float) -> None:
+    """One in which the table's rate is `lr`."""
+    module.table.set_lr(lr)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_checkpoint, "DENSE_PREFIX", "dense-")
+        save({"model": module}, folder, client).result(PATIENCE_S)
+    load({"model": module}, folder, client)
+
+
+@pytest.mark.filterwarnings("ignore:.*0.2.0")
+@pytest.mark.parametrize("way", ["at once", "after a step", "with a rate of the user's"])
+def test_an_old_checkpoint_that_is_saved_again_counts_its_schedule_once(
+    client: embedps.Client, counter: Embedding, tmp_path: Path, way: str
+) -> None:
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer.param_groups[0]["lr"] = 0.25
+    load_old_checkpoint(client, counter, tmp_path / "old", 0.5)
+    if way == "after a step":
+        step(optimizer, counter)
+    if way != "at once":
+        counter.table.set_lr(0.125)
+    save({"model": counter}, tmp_path / "new", client).result(PATIENCE_S)
+    load({"model": counter}, tmp_path / "new", client)
+    before = saved(client, counter)
+    step(optimizer, counter)
+    assert saved(client, counter) - before == -0.25 * (1 if way == "at once" else 0.125)
+
+
+@pytest.mark.filterwarnings("ignore:.*0.2.0")
+def test_the_first_step_judges_an_old_rate_though_it_does_not_use_the_table(
+    client: embedps.Client, counter: Embedding, tmp_path: Path
+) -> None:
+    """Its factor is 1, so the rate is the user's. A worker that comes to the table later must keep it too."""
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    load_old_checkpoint(client, counter, tmp_path, 0.5)
+    optimizer.step()
+    optimizer.param_groups[0]["lr"] = 0.25
+    step(optimizer, counter)
+    assert saved(client, counter) == -0.125
+
+
+@pytest.mark.open_bug("A rate that a schedule of 0.2.0 left in a table stays there", but=["control"])
+@pytest.mark.filterwarnings("ignore:.*0.2.0")
+@pytest.mark.parametrize("way", ["control", "a bare restore", "a warm restart"])
+def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
+    cluster: Cluster, client: embedps.Client, counter: Embedding, tmp_path: Path, way: str
+) -> None:
+    """0.2.0's schedule had come down to a hundredth. The job goes on from there, or at its full rate."""
+    load_old_checkpoint(client, counter, tmp_path, 0.01)
+    factor = 1 if way == "a warm restart" else 0.01
+    with cluster.connect() as later:
+        module = Embedding(later.table(counter.table.name))
+        later.restore(tmp_path) if way == "a bare restore" else load({"model": module}, tmp_path, later)
+        with right_or_refused(later, module, -factor):
+            optimizer = attach(SGD(module.parameters(), 1.0))
+            optimizer.param_groups[0]["lr"] = factor
+            step(optimizer, module)
+
+
+def resume(client: embedps.Client, module: Embedding, lr: float, has_scheduler: bool) -> None:
+    """The first life's optimizer was made with 0.1, and its rows had a factor of 1."""
+    optimizers = [attach(SGD(module.parameters(), it)) for it in (0.1, lr)]
+    for optimizer in optimizers if has_scheduler else []:
+        lr_scheduler.StepLR(optimizer, 100)
+    with right_or_refused(client, module, -1):
+        optimizers[1].load_state_dict(optimizers[0].state_dict())
+        step(optimizers[1], module)
+
+
+@pytest.mark.parametrize(("lr", "has_scheduler"), [(0.001, True), (0.001, False), (10.0, True)])
+def test_an_optimizer_that_is_resumed_with_another_rate_is_right_or_refused(
+    client: embedps.Client, counter: Embedding, lr: float, has_scheduler: bool
+) -> None:
+    resume(client, counter, lr, has_scheduler)
+
+
+@pytest.mark.open_bug("An optimizer that is made anew with another rate can give the rows a wrong one")
+def test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_right_or_refused(
+    client: embedps.Client, counter: Embedding
+) -> None:
+    resume(client, counter, 10.0, has_scheduler=False)

@@ -25,6 +25,14 @@ BUGS = [
         ),
     ),
     Bug(
+        "push-before-other-hooks",
+        "A step pushes before the hooks that clip have run.",
+        [Edit(f"{TORCH}/_optimizer.py", "if is_last or", "@ True or")],
+        PythonTest(
+            "tests/test_torch_optimizers.py", "test_a_hook_that_clips_before_the_step_clips_the_rows", "-35"
+        ),
+    ),
+    Bug(
         "second-try-pushes-twice",
         "A step that is tried again repeats the push that one of its clients had accepted.",
         [Edit(f"{TORCH}/_optimizer.py", "if held.stepping is not None:", "if False:")],

@@ -24,6 +24,10 @@ class Habits:
     def on_push(self) -> None:
         self._pushes += 1
 
+    def on_block(self) -> None:
+        """Whoever writes `accumulate` has chosen when the rows step, so several blocks draw no warning."""
+        self._pushes = max(self._pushes, 1)
+
     def on_any_step(self) -> None:
         """Of any optimizer, since one for the dense layers alone may follow a clipping of the whole model."""
         left, self._left = self._left, None

@@ -47,6 +47,8 @@ class Held:
         # The optimizer whose step has pushed these gradients, and has not returned.
         self.stepping: weakref.ref[Any] | None = None
         self.is_pushed = False
+        # How many innermost steps have had the module.
+        self.steps = 0
         # Whether the last gradients went to `torch.autograd.grad`, which gives nothing of use for the rows.
         self.were_diverted = False
         # Why a factor that was computed from the stand-in's gradient would be wrong, if it would.
@@ -117,3 +119,8 @@ class Held:
 
 def own_grad(parameter: Tensor) -> Tensor | None:
     return torch._C.TensorBase.grad.__get__(parameter)
+
+
+def members_of(some: weakref.WeakSet[Any]) -> list[Any]:
+    """The copy is made in one step, while iterating would raise if another thread changed the set."""
+    return [it for each in some.data.copy() if (it := each()) is not None]  # type: ignore[attr-defined]

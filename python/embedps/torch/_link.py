@@ -30,7 +30,7 @@ from embedps.torch._held import Held, own_grad
 from embedps.torch._pulling import Found, Lookup, Prefetched, pull
 from embedps.torch._pushing import Gradient, overflow_of, push, raise_failed_push
 from embedps.torch._scalers import refuse_scaled_pass
-from embedps.torch._stand_in import tie
+from embedps.torch._stand_in import tie, watch_hooks
 
 
 @dataclass
@@ -152,6 +152,7 @@ class _Rows(torch.autograd.Function):
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
         link, backward_pass = context.link, _BackwardPass.current()
         backward_pass.node = context
+        watch_hooks(context.stand_in)
         if context.outer is not None and context.outer() is not backward_pass:
             backward_pass.outer = context.outer()
         gradients = []

@@ -136,6 +136,9 @@ def accumulate(model: nn.Module, scaler: Any = None) -> Iterator[None]:
     finally:
         for link in links:
             link.accumulated = None
+    for link in links:
+        if any(gradient.table in link.tables for gradient in block.gradients):
+            link.habits.on_block()
     if block.scaler is None or not block.gradients:
         return push(block.gradients)
     if scaler.get_scale() != scale:

@@ -34,11 +34,14 @@ def is_a_share(held: Held) -> bool:
 
 
 def measure(held: Held, order: float) -> Tensor:
-    """Notes in `held.misread` whether the answer is fit to clip by."""
-    group, held.misread = group_of(held), None
+    """Notes in `held.misread` if the answer is not fit to clip by."""
+    group, is_clipping = group_of(held), _is_clipping()
+    # Any other caller may yet scale by what it has read before.
+    if is_clipping:
+        held.misread = None
     if order <= 0:
         held.misread = f"a norm of order {order} was taken; use a positive order"
-    elif is_a_share(held) and (group is None or not _is_clipping()):
+    elif is_a_share(held) and (group is None or not is_clipping):
         held.misread = (
             "the norm of this worker's share was taken; wrap the model in DistributedDataParallel, and clip "
             "with torch.nn.utils.clip_grad_norm_, which takes the norm of all workers' rows"

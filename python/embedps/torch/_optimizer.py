@@ -2,7 +2,7 @@
 
 import warnings
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, MutableMapping
 from dataclasses import replace
 from functools import cache, wraps
 from typing import Any, TypeVar
@@ -10,18 +10,51 @@ from typing import Any, TypeVar
 import torch
 from torch import nn
 from torch.nn.modules.module import register_module_module_registration_hook
-from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+from torch.optim.optimizer import (
+    _global_optimizer_pre_hooks,
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
 
 from embedps._connection import Connection
 from embedps.torch import _scalers, _wrappers
-from embedps.torch._held import Held
+from embedps.torch._held import Held, members_of
 from embedps.torch._pushing import Gradient, push, skip
-from embedps.torch._schedules import rate_factor, undo_old_schedule, watch_new_optimizers
+from embedps.torch._schedules import has_old_rates, rate_factor, undo_old_schedule, watch_new_optimizers
 from embedps.torch._stand_in import tie
 
 Optimizer = TypeVar("Optimizer", bound=torch.optim.Optimizer)
 
+# Among an optimizer's own hooks. PyTorch's keys count up from 0.
+_LAST_HOOK = -1
+
+
+class _Left:
+    """A module whose push a step has left to an inner one, which may never come."""
+
+    def __init__(self, module: Any, group: dict[str, Any]) -> None:
+        self.module, self.group, held = module, dict(group), module._link.held
+        self._steps, self._had_gradients = held.steps, bool(held.gradients)
+        self._version, self._value = module.stand_in._version, module.stand_in.detach().clone()
+
+    def is_missed(self) -> bool:
+        """Whether the step has moved the stand-in by itself. If it was skipped, so are the rows."""
+        held, stand_in = self.module._link.held, self.module.stand_in
+        if held.steps != self._steps:
+            return False
+        if stand_in._version == self._version and stand_in.allclose(self._value, 0, 0, equal_nan=True):
+            return False
+        if self._had_gradients and not held.gradients:
+            raise RuntimeError(
+                "the rows were not pushed, because the optimizer's step has cleared their gradients before "
+                "it was known to call no other; call zero_grad() after step()"
+            )
+        return True
+
+
 _modules: weakref.WeakSet[Any] = weakref.WeakSet()
+# By the optimizer, for as long as its step runs.
+_left: MutableMapping[Any, list[_Left]] = weakref.WeakKeyDictionary()
 
 
 def register(module: Any) -> None:
@@ -30,7 +63,7 @@ def register(module: Any) -> None:
 
 
 def living_modules() -> list[Any]:
-    return list(_modules)
+    return members_of(_modules)
 
 
 def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
@@ -104,8 +137,8 @@ def _tie_tables(helds: list[Held]) -> None:
 
 def _members(optimizer: Any) -> Iterator[tuple[Any, dict[str, Any]]]:
     """The modules whose stand-ins it has, each with its group of parameters."""
-    modules = {id(module.stand_in): module for module in list(_modules)}
-    for group in optimizer.param_groups:
+    modules = {id(module.stand_in): module for module in living_modules()}
+    for group in getattr(optimizer, "param_groups", ()):
         for parameter in group["params"]:
             if id(parameter) in modules:
                 yield modules[id(parameter)], group
@@ -123,8 +156,12 @@ def _install_hooks() -> None:
     @wraps(add_param_group)
     def add_and_attach(self: Any, param_group: dict[str, Any]) -> None:
         add_param_group(self, param_group)
-        if any(it is self for module in living_modules() for it in module._link.held.optimizers):
+        if any(it is self for module in living_modules() for it in members_of(module._link.held.optimizers)):
             _join(self)
+        # It may replace the one that was attached, and the next pass comes before its first step.
+        for module, _ in _members(self):
+            if module._link.held.optimizers:
+                module._link.held.optimizers.add(self)
 
     torch.optim.Optimizer.add_param_group = add_and_attach
 
@@ -144,13 +181,32 @@ def _note_skip(optimizer: Any) -> None:
 
 @torch.compiler.disable
 def _before_step(optimizer: Any, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
+    """Any hook that comes after this one may yet clip, or raise. So if there is one, the push waits."""
+    own = optimizer._optimizer_step_pre_hooks
+    own.pop(_LAST_HOOK, None)
+    is_last = not own and next(reversed(_global_optimizer_pre_hooks.values())) is _before_step
+    if is_last or not any(_members(optimizer)):
+        return _begin_step(optimizer, args, options)
+    own[_LAST_HOOK] = _begin_step
+    return None
+
+
+@torch.compiler.disable
+def _begin_step(optimizer: Any, args: tuple[Any, ...], options: dict[str, Any]) -> Any:
     """The rows go first, so that a step which raises has changed nothing, and can be tried again."""
-    members = list(_members(optimizer))
+    members = everyone = list(_members(optimizer))
     if members:
         deferred = {module for inner in _wrappers.inside(optimizer) for module, _ in _members(inner)}
         members = [(module, group) for module, group in members if module not in deferred]
-    if members and _wrappers.defer_to_parent(optimizer):
-        return None
+    if members and _wrappers.may_go_on(optimizer):
+        members = []
+    if everyone:
+        own = {module for module, _ in members}
+        _left[optimizer] = [
+            _Left(*it) for it in everyone if it[0] not in own and it[0]._link.held.is_attached
+        ]
+        if not members:
+            return None
     closure = options.get("closure", args[1] if len(args) > 1 else None)
     if not callable(closure) or not members:
         try:
@@ -181,6 +237,8 @@ def _before_step(optimizer: Any, args: tuple[Any, ...], options: dict[str, Any])
 
 @torch.compiler.disable
 def _after_step(optimizer: Any, *_: Any) -> None:
+    if any(_members(optimizer)) and (missed := [it for it in _left.pop(optimizer, []) if it.is_missed()]):
+        _step(optimizer, [(it.module, it.group) for it in missed])
     for module in living_modules():
         held = module._link.held
         if held.stepping is not None and held.stepping() is optimizer:
@@ -201,6 +259,7 @@ def _step(optimizer: Any, members: list[tuple[Any, dict[str, Any]]]) -> None:
     links = []
     for module, group in members:
         link, held = module._link, module._link.held
+        held.steps += 1
         if not held.is_attached and not held.gradients:
             link.habits.on_step(group.get("lr"))
             continue
@@ -209,13 +268,14 @@ def _step(optimizer: Any, members: list[tuple[Any, dict[str, Any]]]) -> None:
         if held.stepping is not None:
             continue
         links.append(link)
-        if not (due := held.due()) or overflow:
+        due = held.due()
+        if has_old_rates(link.connection):
+            undo_old_schedule(link, rate_factor(optimizer, link, group))
+        if not due or overflow:
             continue
         factor = (-1 if group.get("maximize") else 1) / (1 if scale is None else scale)
         rate = rate_factor(optimizer, link, group)
         gradients += (replace(gradient.times(factor), rate_factor=rate) for gradient in due)
-    for each in gradients:
-        undo_old_schedule(each.table, each.rate_factor, each.timeout)
 
     def on_accepted(connection: Connection) -> None:
         _mark_pushed(optimizer, (link.held for link in links if link.connection is connection))

@@ -14,6 +14,7 @@ from typing import Any
 import torch
 
 from embedps.torch._habits import WAY_OUT
+from embedps.torch._held import members_of
 
 _open: weakref.WeakSet[Any] = weakref.WeakSet()
 # A scaler knows its optimizers by their addresses, so this one is kept.
@@ -55,7 +56,7 @@ def refuse_scaled_pass(undone_by: Any = None) -> None:
 
     def is_scaled() -> bool:
         # One that is not enabled has no scale.
-        return any(getattr(it, "_scale", None) is not None for it in list(_open))
+        return any(getattr(it, "_scale", None) is not None for it in members_of(_open))
 
     if undone_by not in _open and is_scaled():
         gc.collect()

@@ -69,6 +69,31 @@ def untied(stand_in: Tensor) -> Iterator[None]:
             _helds[stand_in] = held
 
 
+class _WatchedHook:
+    """A hook of the user's on a stand-in. It sees none of the rows' gradients, so it must change nothing."""
+
+    def __init__(self, hook: Callable[[Tensor], Tensor | None]) -> None:
+        self.hook = hook
+
+    @torch.compiler.disable
+    def __call__(self, grad: Tensor | None) -> None:
+        version = None if grad is None else grad._version
+        new = self.hook(grad)
+        if grad is not None and ((new is not None and new is not grad) or grad._version != version):
+            raise RuntimeError(
+                "the rows got nothing from this pass, because a hook has changed the gradient of their "
+                "stand_in; leave that parameter out of register_hook, and clip with torch.nn.utils after "
+                "attach, or put the hook on the module's output"
+            )
+
+
+def watch_hooks(stand_in: Tensor) -> None:
+    hooks = stand_in._backward_hooks or {}
+    for key, hook in list(hooks.items()):
+        if not isinstance(hook, _WatchedHook):
+            hooks[key] = _WatchedHook(hook)
+
+
 def _held_of(stand_in: Tensor) -> Held | None:
     held = _helds[stand_in]() if stand_in in _helds else None
     return held if held is not None and (held.is_attached or held.gradients) else None
@@ -182,7 +207,7 @@ def _read(grad: RowsGrad, name: str, given: dict[str, Any]) -> Tensor:
     if not grad.reaches_rows or name.endswith("_like") or name.startswith("new_"):
         return grad.own
     exponent = given.get("exponent")
-    if name in _NORMS:
+    if name in _NORMS and not given.get("dim"):
         order = next((given[it] for it in ("ord", "p") if given.get(it) is not None), 2)
         value = _norms.measure(grad.held, order)
     elif name == "pow" and isinstance(exponent, int | float) and exponent == 2:

@@ -4,9 +4,11 @@ import inspect
 import sys
 import traceback
 from collections.abc import Iterator
+from contextlib import suppress
+from types import CodeType, FunctionType, MethodType
 from typing import Any
 
-import torch
+from torch.optim import Optimizer
 
 
 def inside(optimizer: Any) -> list[Any]:
@@ -14,7 +16,7 @@ def inside(optimizer: Any) -> list[Any]:
 
     def among(values: Any, depth: int) -> Iterator[Any]:
         for value in values:
-            if isinstance(value, torch.optim.Optimizer):
+            if isinstance(value, Optimizer):
                 yield value
             elif depth and type(value) in (list, tuple, dict):
                 yield from among(value.values() if isinstance(value, dict) else value, depth - 1)
@@ -25,31 +27,44 @@ def inside(optimizer: Any) -> list[Any]:
     return [it for it in kept_by(optimizer) if optimizer not in kept_by(it)]
 
 
-def _calls_its_parent(step: Any) -> bool:
-    code = getattr(inspect.unwrap(step), "__code__", None)
-    return code is not None and {"super", "step"} <= set(code.co_names)
+def _may_call_a_step(optimizer: Any, step: Any) -> bool:
+    """Whether it names a `step`, by itself or through its helpers. PyTorch's own never call another."""
+    functions = [inspect.unwrap(step)]
+    for function in functions:
+        if not isinstance(function, FunctionType) or str(function.__module__).startswith("torch."):
+            continue
+        codes, reached = [function.__code__], list[Any]()
+        for code in codes:
+            if "step" in code.co_names:
+                return True
+            codes += (it for it in code.co_consts if isinstance(it, CodeType))
+            for name in code.co_names:
+                reached += inspect.getattr_static(optimizer, name, None), function.__globals__.get(name)
+        for cell in function.__closure__ or ():
+            # A cell may be empty.
+            with suppress(ValueError):
+                reached.append(cell.cell_contents)
+        for each in reached:
+            if isinstance(each, MethodType) and each.__name__ == "step":
+                return True
+            if isinstance(each, FunctionType) and (each := inspect.unwrap(each)) not in functions:
+                functions.append(each)
+    return False
 
 
-def _parent_of(optimizer: Any, step: Any) -> Any:
-    """The class whose `step` this one calls, if there is one."""
-    kinds: list[Any] = [
-        it for it in type(optimizer).__mro__ if "step" in vars(it) and it is not torch.optim.Optimizer
-    ]
-    own = [nth for nth, it in enumerate(kinds) if inspect.unwrap(it.step) is inspect.unwrap(step)]
-    return next(iter(kinds[own[-1] + 1 :]), None) if own and _calls_its_parent(step) else None
-
-
-def defer_to_parent(optimizer: Any) -> bool:
-    """For a hook of a step. If that step goes on to a parent class's, the hook is called again there."""
-    if not _calls_its_parent(type(optimizer).step):
+def may_go_on(optimizer: Any) -> bool:
+    """For a hook of a step. If that step goes on to another, such as a parent class's, it is called again."""
+    if not _may_call_a_step(optimizer, type(optimizer).step):
         return False
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
-    calls = (it.f_locals for it in frames if it.f_globals.get("__name__") == torch.optim.Optimizer.__module__)
+    calls = (it.f_locals for it in frames if it.f_globals.get("__name__") == Optimizer.__module__)
     step = next((call["func"] for call in calls if "func" in call), None)
-    if step is None or (parent := _parent_of(optimizer, step)) is None:
+    if step is None or not _may_call_a_step(optimizer, step):
         return False
     # PyTorch does the same to a class when it makes the first optimizer of it.
-    if not getattr(parent.step, "hooked", False):
-        parent.step = torch.optim.Optimizer.profile_hook_step(parent.step)
-        parent.step.hooked = True
+    for parent in type(optimizer).__mro__:
+        is_optimizer = issubclass(parent, Optimizer) and parent is not Optimizer
+        if is_optimizer and "step" in vars(parent) and not getattr(vars(parent)["step"], "hooked", False):
+            hooked: Any = Optimizer.profile_hook_step(vars(parent)["step"])
+            hooked.hooked, parent.step = True, hooked  # type: ignore[attr-defined]
     return True

@@ -1,0 +1,249 @@
+"""What happens to a gradient on its way into an optimizer's algorithm happens to the rows, or is refused.
+
+The tables have SGD with a rate of 1, so a row is minus the sum of its gradients.
+"""
+
+import copy
+import gc
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, nullcontext
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+
+import embedps
+
+pytest.importorskip("torch")
+
+import torch
+from torch import nn
+from torch.optim import SGD, Optimizer, lr_scheduler
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from embedps.torch import Embedding, _scalers, accumulate, attach
+from test_torch_gradients import IDS, saved
+from test_torch_gradients import counter as counter
+
+
+def clip(optimizer: Any, *_: Any) -> None:
+    nn.utils.clip_grad_norm_(optimizer.param_groups[0]["params"], 1.0)
+
+
+def descend(optimizer: Any) -> None:
+    for parameter in optimizer.param_groups[0]["params"]:
+        parameter.data.sub_(parameter.grad)
+
+
+def train(optimizer: Any, module: Embedding, steps: int = 3) -> None:
+    for _ in range(steps):
+        optimizer.zero_grad()
+        (5 * module(IDS)).backward()
+        optimizer.step()
+
+
+class NamesItsParent(SGD):
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        SGD.step(self)
+
+
+class StepsInAMethod(SGD):
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        self.finish()
+
+    def finish(self) -> None:
+        super().step()
+
+
+class MayNotCallItsParent(SGD):
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        super().step(closure) if closure else descend(self)
+
+
+class Wrapper(Optimizer):
+    def __init__(self, parameters: Any) -> None:
+        inner = SGD(parameters)
+        super().__init__(inner.param_groups, {})
+        self.parts, self.go_on = SimpleNamespace(inner=inner), inner.step
+
+
+class HidesItsOptimizer(Wrapper):
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        self.parts.inner.step()
+
+
+class KeepsOnlyAStep(Wrapper):
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        self.go_on()
+
+
+class NeverStepsItsOptimizer(Wrapper):
+    def __init__(self, parameters: Any) -> None:
+        super().__init__(parameters)
+        self.spare = self.parts.inner
+
+    def step(self, closure: Any = None) -> None:
+        clip(self)
+        descend(self)
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        NamesItsParent,
+        StepsInAMethod,
+        MayNotCallItsParent,
+        HidesItsOptimizer,
+        KeepsOnlyAStep,
+        NeverStepsItsOptimizer,
+    ],
+)
+def test_a_step_around_another_clips_the_rows(client: embedps.Client, counter: Embedding, kind: Any) -> None:
+    train(attach(kind(counter.parameters())), counter)
+    assert saved(client, counter) == pytest.approx(-3)
+
+
+def test_a_step_that_a_wrapper_leaves_out_pushes_nothing(client: embedps.Client, counter: Embedding) -> None:
+    class EveryOther(Wrapper):
+        calls = 0
+
+        def step(self, closure: Any = None) -> None:
+            self.calls += 1
+            if self.calls % 2 == 0:
+                self.parts.inner.step()
+
+    train(attach(EveryOther(counter.parameters())), counter, 5)
+    assert saved(client, counter) == -10
+
+
+def test_a_step_that_has_cleared_what_it_never_pushed_raises(counter: Embedding) -> None:
+    class Clearing(MayNotCallItsParent):
+        def step(self, closure: Any = None) -> None:
+            super().step() if closure else descend(self)
+            self.zero_grad()
+
+    with pytest.raises(RuntimeError, match="zero_grad"):
+        train(attach(Clearing(counter.parameters())), counter)
+
+
+@pytest.mark.parametrize("way", ["its own", "of all optimizers", "in a compiled step"])
+def test_a_hook_that_clips_before_the_step_clips_the_rows(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    register = register_optimizer_step_pre_hook if "all" in way else optimizer.register_step_pre_hook
+    torch.compiler.reset()
+    run = torch.compile(train, backend="aot_eager", disable="compiled" not in way)
+    for _ in range(2):
+        with register(clip):
+            run(optimizer, counter)
+    run(optimizer, counter, 1)
+    assert saved(client, counter) == pytest.approx(-11)
+
+
+def test_an_optimizer_that_replaces_an_attached_one_is_attached(
+    client: embedps.Client, counter: Embedding
+) -> None:
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    optimizer = NamesItsParent(counter.parameters(), 1.0)
+    gc.collect()
+    train(optimizer, counter)
+    assert saved(client, counter) == pytest.approx(-3)
+
+
+HOOKS: dict[str, Callable[[Any], Any]] = {
+    "a new gradient": lambda grad: grad.clamp(-1, 1),
+    "in place": lambda grad: grad.clamp_(-1, 1),
+    "only looks": lambda grad: None,
+    "only returns it": lambda grad: grad,
+}
+
+
+@pytest.mark.parametrize("hook", HOOKS)
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
+    client: embedps.Client, counter: Embedding, hook: str, is_attached: bool
+) -> None:
+    optimizer, is_harmless = SGD(counter.parameters(), 1.0), hook.startswith("only")
+    if is_attached:
+        attach(optimizer)
+    with (
+        counter.stand_in.register_hook(HOOKS[hook]),
+        nullcontext() if is_harmless else pytest.raises(RuntimeError, match="register_hook"),
+    ):
+        train(optimizer, counter)
+    train(optimizer, counter, 1)
+    assert saved(client, counter) == (-20 if is_harmless else -5)
+
+
+@pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])
+def test_a_scaling_by_what_the_stand_in_cannot_tell_is_refused(counter: Embedding, way: str) -> None:
+    attach(optimizer := SGD(counter.parameters(), 1.0))
+    counter(torch.arange(100)).sum().backward()
+    grad = counter.stand_in.grad
+    divisor = grad.abs().max() if "largest" in way else grad.norm(dim=-1, keepdim=True)
+    grad.norm()
+    with pytest.raises(RuntimeError, match="stand_in"):
+        grad.div_(divisor)
+        optimizer.step()
+
+
+def test_a_loop_with_accumulate_is_told_of_its_changed_rate(counter: Embedding) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    scheduler = lr_scheduler.ExponentialLR(optimizer, 0.5)
+    with pytest.warns(UserWarning, match="learning rate"):
+        for _ in range(2):
+            with accumulate(counter):
+                counter(IDS).backward()
+            optimizer.step()
+            scheduler.step()
+
+
+def test_the_scalers_of_other_threads_do_not_break_a_pass(counter: Embedding) -> None:
+    """They are not enabled, so no pass is scaled."""
+    scalers = [torch.amp.GradScaler("cpu", enabled=False) for _ in range(50)]
+
+    def scale() -> None:
+        for _ in range(300):
+            for scaler in scalers:
+                scaler.scale(IDS)
+            for scaler in scalers:
+                scaler.update()
+
+    with ExitStack() as stack:
+        stack.callback(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(1e-5)
+        scaling = stack.enter_context(ThreadPoolExecutor()).submit(scale)
+        while not scaling.done():
+            _scalers.refuse_scaled_pass()
+        scaling.result()
+
+
+def test_a_scaler_that_has_nothing_to_do_with_rows_is_left_alone(counter: Embedding) -> None:
+    assert torch.amp.GradScaler("cpu", enabled=False).step(SimpleNamespace(step=lambda: 7)) == 7
+
+
+@pytest.mark.open_bug("Without `attach`, the rows are pushed before they can be clipped", but=["control"])
+@pytest.mark.filterwarnings("ignore:.*attach")
+@pytest.mark.parametrize("way", ["control", "no attach", "a copy"])
+def test_rows_are_never_pushed_unclipped(client: embedps.Client, counter: Embedding, way: str) -> None:
+    optimizer = SGD(counter.parameters(), 1.0)
+    if way != "no attach":
+        attach(optimizer)
+    if way == "a copy":
+        counter, optimizer = copy.deepcopy((counter, optimizer))
+    try:
+        (5 * counter(IDS)).backward()
+        clip(optimizer)
+        optimizer.step()
+    except RuntimeError:
+        assert saved(client, counter) == 0
+    else:
+        assert saved(client, counter) == pytest.approx(-1)

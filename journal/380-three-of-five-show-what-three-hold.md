@@ -19,3 +19,5 @@ it is back or a fourth votes. The same holds if a replica restarts while one is 
 
 `two_of_three_voters_of_five_acknowledge_no_push_and_change_no_table` required pulls from two voters whose third had crashed under load, which is this bug. It no longer does.
 `two_of_three_voters_of_five_show_what_all_three_hold` requires them of each of the two, after a crash at rest.
+
+**Attacked.** By reading, and by running its stories. What it did not cover is mended in [565](565-a-table-that-two-of-five-hold.md). The changed story is as strict about pushes and tables, and the pulls that it dropped were the bug.

@@ -10,3 +10,6 @@ Copying the entries to a file of their own would need room, and a disk that read
 **Cost.** One new kind of record, in a folder with such a replica only. The parked files take up to about one more `--log-limit`.
 
 **Test.** `test_other_shards_go_on_for_good_beside_an_unreadable_replica`, unchanged, the store's `tests/parking.rs`, its model, which now parks at random, and the planted bug `parked-entries-unchecked`.
+
+**Attacked.** `a_disk_that_fills_and_dies_at_any_step_of_a_parking_loses_nothing` is new, and passed. So did a node that was killed again and again with a parked shard, under load and on a full disk.
+A longer run of the model found [567](567-a-parked-clear-was-skipped.md). No test tears a write in the middle of a parking; that was only read.

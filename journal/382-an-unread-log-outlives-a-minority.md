@@ -17,3 +17,6 @@ better checkpoint ([310](310-the-first-copy-of-five.md)). While the voters are a
 - `test_of_five_an_unreadable_log_outlives_the_first_copy` waited for the copy to end, which is the bug. It now gives it three seconds, and still fails on the old program.
 - `test_recover_has_room_on_a_disk_that_an_unreadable_replica_would_have_filled` is the test of 292. That shrank the disk to what was used, and needed the erased log's room. Now the node
   gets twice its disk's size in pushes, must not fill up, and must then be recovered.
+
+**Attacked.** Five replicas with two and with four lasting errors were recovered, in both modes. The order of checkpoint and erasing was read. What it did not cover is mended in [566](566-a-shard-began-over-its-unread-rows.md).
+The first two changed tests are as strict as before. The third no longer recovers on a full disk, which is the cost above.

@@ -11,3 +11,5 @@
 **What it does not cover.** A shard that is forced, or that is silent towards the chosen node too, is started anew. The plan has then printed the loss of its rows, and that of the tables.
 
 **Test.** `test_a_refused_recover_drops_no_table_that_only_unseen_nodes_know`, and the planted bug `catalog-before-unseen-shards`.
+
+**Attacked.** By reading. Its planted bug was tried, and is caught.

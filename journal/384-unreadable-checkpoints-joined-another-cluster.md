@@ -9,3 +9,5 @@
 **Cost.** If the errors last, it stays out of its own cluster too, until its folder is emptied. Its log says so.
 
 **Test.** `test_a_node_that_cannot_read_whose_checkpoints_it_has_joins_no_cluster`, and the planted bug `joins-without-reading`.
+
+**Attacked.** By reading. Its planted bug was tried, and is caught.

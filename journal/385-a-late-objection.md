@@ -13,3 +13,5 @@ has applied its log's uncommitted end, so it cannot come back. The shard was dow
 **Cost.** None.
 
 **Test.** `a_late_objection_keeps_the_newer_pushes_and_asks_for_another_recover`, whose second `recover` must lose nothing.
+
+**Attacked.** By reading, and by running its story. Nothing was found.

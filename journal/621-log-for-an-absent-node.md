@@ -10,3 +10,6 @@ Since that is a guess on the safe side, it takes at most half of the room. The s
 **Cost.** On a tight disk checkpoints write more, and a node that was away copies its shards sooner.
 
 **Test.** `test_the_log_that_is_kept_for_an_absent_node_does_not_fill_the_other_disks_for_good`.
+
+**Attacked.** On disks of seven times the rows, pushes went on with one node down, in memory mode, with three nodes on one disk, and on disks that shrank after the start. They also went on after another file had filled every disk
+and was deleted, three times over. Nothing was found. The moved tests keep their limits and loads.

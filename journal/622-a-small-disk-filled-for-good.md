@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_small_disk_with_room_for_twice_the_rows_and_the_default_log_never_fills_for_good`.
+
+**Attacked.** Pushes of one row each to disks of 48 MiB went on, also with one node down. Nothing was found.

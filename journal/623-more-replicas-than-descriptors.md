@@ -9,3 +9,5 @@
 **Cost.** With more than 16 drafts under way, a sync for each piece.
 
 **Test.** `test_a_node_with_more_replicas_than_descriptors_does_not_exit`, which now also pushes, and `a_lack_of_descriptors_costs_only_time`.
+
+**Attacked.** By reading, and by running its tests. Nothing was found.

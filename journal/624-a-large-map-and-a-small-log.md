@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_log_stays_within_its_limit_whatever_the_size_of_the_map`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

@@ -318,6 +318,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
 - [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
 - [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
+- [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
+- [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
+- [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
 - [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
 - [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
 - [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)

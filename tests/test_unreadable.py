@@ -24,6 +24,7 @@ from test_deleting import (
     end_failing_reads,
     failing_reads,
     lose_the_source_of_a_copy,
+    overrun_the_log,
     recover_until,
     start_all_and_recover,
     values,
@@ -184,6 +185,53 @@ def test_of_five_an_unreadable_log_outlives_the_first_copy(start_cluster: StartC
 
     plan = start_all_and_recover(cluster)
     assert values(cluster) == {4}, f"pushes are lost. {plan}"
+
+
+def leave_only_an_unreadable_replica(cluster: Cluster, when: str) -> tuple[Node, list[Node]]:
+    """It is on the first node that `recover` would choose. Returns that, and the others."""
+    add(cluster, 3)
+    cluster.verify()
+    unreadable, *others = cluster.replicas(0)
+    for node in others:
+        node.wipe()
+    unreadable.kill()
+    unreadable.wrapper = failing_reads(unreadable, when)
+    unreadable.start()
+    return unreadable, others
+
+
+@pytest.mark.parametrize("is_forced", [False, True], ids=["refused", "forced"])
+@pytest.mark.parametrize("when", ["1+", "2+"], ids=["head", "piece"])
+def test_only_force_starts_a_shard_anew_over_what_its_node_cannot_read(
+    start_cluster: StartCluster, when: str, is_forced: bool
+) -> None:
+    cluster = start_cluster(shards=1, serve_arguments=SMALL_LOG)
+    # So that the checkpoint has pieces.
+    overrun_the_log(cluster, 0)
+    unreadable, _ = leave_only_an_unreadable_replica(cluster, when)
+    done = cluster.run("recover", "--yes", *["--force", "0"] * is_forced, check=False)
+    unreadable.kill()
+    unreadable.wrapper = []
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {0 if is_forced else 3}, f"pushes are lost. {plan}"
+    assert done.returncode == 0 if is_forced else "`--force` erases it" in done.stderr, done
+
+
+def test_an_empty_shard_starts_beside_the_node_that_cannot_read_it(start_cluster: StartCluster) -> None:
+    """Its disk dies before a majority of five holds the shard, and the other disk reads again."""
+    cluster = start_cluster(5, shards=1, replicas=5)
+    unreadable, others = leave_only_an_unreadable_replica(cluster, "1+")
+    others[-1].start()
+    eventually(lambda: sum(it["up"] for it in cluster.status().get("nodes", [])) == 2, "the empty node")
+    plan = cluster.run("recover", "--yes").stdout
+    assert f"start anew on {others[-1].address}, EMPTY" in plan, plan
+    others[-1].wipe()
+    unreadable.kill()
+    unreadable.wrapper = []
+
+    plan = start_all_and_recover(cluster)
+    assert values(cluster) == {3}, f"pushes are lost. {plan}"
 
 
 def test_a_node_that_cannot_read_whose_checkpoints_it_has_joins_no_cluster(

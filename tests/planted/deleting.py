@@ -42,6 +42,16 @@ BUGS = [
         PythonTest(UNREADABLE, "test_of_five_an_unreadable_log_outlives_the_first_copy", "pushes are lost"),
     ),
     Bug(
+        "begins-over-unread-rows",
+        "`recover` starts a shard anew on the node that cannot read it, and so erases it.",
+        [Edit(f"{REPLICA}/node/orders.rs", "self.would_erase_unread(&order)", "@ && false")],
+        PythonTest(
+            UNREADABLE,
+            "test_only_force_starts_a_shard_anew_over_what_its_node_cannot_read",
+            "pushes are lost",
+        ),
+    ),
+    Bug(
         "parked-entries-unchecked",
         "A restart does not notice that a file with parked entries is missing.",
         [Edit("crates/store/src/log/restart.rs", "fingerprint(&locations) != parked.checksum", "@ && false")],

@@ -58,6 +58,16 @@ BUGS = [
         story("showing", "two_of_three_voters_of_five_show_no_push_that_the_third_lacks", "a push shows"),
     ),
     Bug(
+        "opens-what-a-minority-holds",
+        "Without the catalog, a client opens a table that only two of five replicas may hold.",
+        [Edit("crates/client/src/core/tables.rs", "!may_list_unsaved_tables(cx)", "@ || true")],
+        RustTest(
+            "crates/client/src/core/tests/catalog.rs",
+            "without_a_regrowing_catalog_of_five_no_table_is_opened",
+            "a minority may hold",
+        ),
+    ),
+    Bug(
         "history-dated-from-invitation",
         "A replica that was invited before `recover` dates the new history from then, so clients push again.",
         [Edit(f"{GROUP}/members.rs", "self.in_history_since = cx.now;", "")],

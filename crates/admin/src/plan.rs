@@ -274,8 +274,9 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         Some(best) => (&best.node, best.source),
         None => {
             let active = map.nodes.iter().filter(|(_, info)| info.state == NodeState::Active);
-            let mut nodes = group.target.iter().chain(active.map(|(node, _)| node)).chain(reports.keys());
-            (nodes.find(|&node| reports.contains_key(node))?, Source::Nothing)
+            let nodes = group.target.iter().chain(active.map(|(node, _)| node)).chain(reports.keys());
+            let nodes = nodes.filter(|&node| reports.contains_key(node));
+            (nodes.min_by_key(|&node| reports[node].unreadable.contains(&group.id))?, Source::Nothing)
         }
     };
     let replicas = group.replicas.iter().map(|(_, replica)| replica.last.index.max(replica.applied));

@@ -97,7 +97,8 @@ impl TableCalls {
             let known = match (&call.what, &call.stage) {
                 (TableCall::Create(name, _) | TableCall::Open(name), Stage::Look) => named(cx, name),
                 _ => None,
-            };
+            }
+            .filter(|_| !may_list_unsaved_tables(cx));
             // Only the catalog can say that a definition conflicts: this map may be out of date.
             let opened = known.map(|table| call.what.opens(table)).filter(Result::is_ok);
             let late = || Err(Error::Unavailable(vec![cx.outage(ShardId::CATALOG)]));
@@ -207,6 +208,15 @@ fn present(cx: &Context, table: &Table) -> Result<Table, Error> {
 fn adopt(cx: &mut Context, table: Table) -> Vec<Table> {
     cx.map.own_tables_version = cx.map.own_tables_version.max(table.version);
     vec![table]
+}
+
+/// Two of three voters of five put a table into the nodes' maps, and only the catalog knows whether the third has it.
+/// A map may lag behind the catalog's growth, so fewer voters count too.
+fn may_list_unsaved_tables(cx: &Context) -> bool {
+    cx.map.current.as_ref().is_some_and(|map| {
+        let majority = map.settings.majority();
+        map.settings.is_bare_majority(majority) && map.catalog.members.voters.len() <= majority
+    })
 }
 
 fn named(cx: &Context, name: &str) -> Option<Table> {

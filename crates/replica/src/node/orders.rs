@@ -18,6 +18,8 @@ const OUTDATED_PLAN: &str = "it has been recovered since this plan was made; run
 const UNSEEN: &str = "Check that `embedps status` reaches every node that runs; `--force` overrides this";
 const OVERTAKEN: &str = "That node has just come back, and may have pushes that the plan lacks. Others may have \
     stopped by now, so run `embedps recover` again, which loses none of those";
+const UNREAD: &str = "would erase what its disk gives errors for, before any other node holds the shard. Mend that \
+    disk, or add a node if no rows are left; `--force` erases it";
 const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps recover` again";
 
 impl Node {
@@ -57,6 +59,9 @@ impl Node {
         if let Err(why) = self.check_source(&order) {
             self.cx.cover("recover refused for its source");
             return refuse(&format!("{} {why}; run `embedps recover` again", self.cx.address));
+        }
+        if !order.force && self.would_erase_unread(&order) {
+            return refuse(&format!("{} {UNREAD}", self.cx.address));
         }
         match self.call_the_roll(&order) {
             Verdict::Pending => return Err(Decline::Behind),
@@ -107,6 +112,13 @@ impl Node {
             Source::Relic(position) | Source::Replica(position) if relic.position == position => Ok(()),
             _ => Err(CHANGED),
         }
+    }
+
+    /// The first replica of a history takes the place of what this node has. That may read again, and be better.
+    fn would_erase_unread(&self, order: &Order) -> bool {
+        matches!(order.source, Source::Nothing | Source::DamagedRelic(_))
+            && self.cx.majority() > 1
+            && self.cx.given_up.failed_reads().any(|shard| shard == order.shard)
     }
 
     /// The shard's checkpoint, unless nothing can be started from it.

@@ -104,9 +104,9 @@ fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
         for (record, location) in records(batch)? {
             match record {
                 Record::Parked(_) => continue,
-                Record::Entry(shard, _) | Record::Clear(shard)
-                    if state.index.parking.covers(shard, location.file) =>
-                {
+                Record::Entry(shard, _) if state.index.parking.covers(shard, location.file) => continue,
+                Record::Clear(shard) if state.index.parking.covers(shard, location.file) => {
+                    state.index.metas.remove(&shard);
                     continue;
                 }
                 _ => state.index.apply(&record, location),

@@ -87,3 +87,22 @@ fn without_the_catalog_a_table_can_be_opened_but_not_declared_missing() {
     story.wait_ms(5000);
     assert!(matches!(story.tables(), Err(Error::Unavailable(_))));
 }
+
+#[test]
+fn without_a_regrowing_catalog_of_five_no_table_is_opened() {
+    for voters in 2..=4 {
+        let mut story = Story::new(1, Limits::default());
+        (story.map.version, story.map.settings.replicas) = (2, 5);
+        let members = &mut story.map.catalog.members;
+        members.voters.push(Member { id: ReplicaId(4), node: "d".into() });
+        members.voters.truncate(voters);
+        story.ask(TableCall::List);
+        let [look] = story.expect();
+        story.reply(&look, Ok(story.whole_map()));
+        story.tables().unwrap();
+
+        story.ask(TableCall::Open("t1".into()));
+        story.wait_ms(5000);
+        assert_eq!(story.tables().is_ok(), voters == 4, "a table that a minority may hold is opened");
+    }
+}

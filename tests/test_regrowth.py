@@ -10,7 +10,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
-from test_bugs_promises import assert_holds
+from scenario import assert_holds
 from test_recover_plans import recovering
 
 IDS = np.arange(1000)

@@ -5,6 +5,8 @@
 **Cause.** A request paid by its own size, and the one task that runs the node built and encoded every answer.
 
 **Fix.** The CPU time for those answers is counted (`node/allowance.rs`). Read tokens get an eighth of it, and one connection a thirty-second. Beyond that they are told `Busy`. Pulls are not affected.
+That alone failed on an overloaded machine, where even the declines queued up ahead of the worker: it kept 1 to 13 steps of about 60. So a reader's connection is also read no faster than about
+150 such requests a second, or 1,500 for a leader, and only a few at once.
 
 **Cost.** Thousands of readers that start together may have to ask again for a large map. Readers that flood on many connections can keep the map from other readers.
 

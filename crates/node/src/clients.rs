@@ -4,9 +4,10 @@
 use std::net::SocketAddr;
 
 use embedps_net::{Error, Reader, Writer, keep_pulsing};
-use embedps_protocol::{Answer, Refusal, Response};
+use embedps_protocol::{Answer, Refusal, Response, Role};
 use embedps_replica::ConnectionId;
 
+use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::inbox::Inbox;
 use crate::intake::LARGE_BYTES;
@@ -47,7 +48,7 @@ pub(crate) async fn serve(
 }
 
 async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> Result<(), Error> {
-    let mut let_in_bytes = 0;
+    let (mut let_in_bytes, mut pace) = (0, Allowance::pace());
     loop {
         open.outlet.outbox.drained_until(|| open.outlet.may_ask()).await;
         let length = reader.announced_bytes().await?;
@@ -60,7 +61,14 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
                 }
                 let_in_bytes -= bytes;
             }
-            read_request(open, guest, reader, length >= LARGE_BYTES).await
+            if let Some(time) = read_request(open, guest, reader, length >= LARGE_BYTES).await? {
+                let now = embedps_net::now();
+                pace.charge(now, time);
+                if pace.is_spent(now) {
+                    tokio::time::sleep(pace.wait(now)).await;
+                }
+            }
+            Ok::<_, Error>(())
         };
         // The client's probes wait behind this request, so only pulses can tell it that the connection works.
         tokio::select! {
@@ -71,12 +79,13 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
     }
 }
 
+/// Returns what the request counts for, if it is one that is [paced](crate::allowance).
 async fn read_request(
     open: &Open<'_>,
     guest: &Guest,
     reader: &mut Reader,
     is_large: bool,
-) -> Result<(), Error> {
+) -> Result<Option<std::time::Duration>, Error> {
     let (read, turn) = if is_large {
         let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
         (read, Some(turn))
@@ -87,6 +96,7 @@ async fn read_request(
     let room = open.inbox.room_for_request(&arrival.bytes).await;
     let request = arrival.decode()?;
     let needed = request.op.needs();
+    let time = least_time(&request.op).filter(|_| guest.role == Role::Read);
     if guest.role >= needed {
         open.inbox.request(open.id, request, (room, turn));
     } else {
@@ -97,5 +107,5 @@ async fn read_request(
         let result = Ok(Answer::Refused(Refusal::Invalid(why)));
         let _ = open.outlet.outbox.send(Response::bare(request.id, result));
     }
-    Ok(())
+    Ok(time)
 }

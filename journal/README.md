@@ -354,3 +354,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
 - [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
 - [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
+- [627: A follower with less room than its leader never caught up under load](627-a-follower-with-less-room.md)

@@ -13,7 +13,6 @@ BUGS = [
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
         ["one-copied-mark"],
     ),
-    ("A node with less memory than its leaders does not catch up under load", [15], ["unequal-memory"]),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

@@ -369,6 +369,8 @@ pub struct Status {
     pub room: Room,
     /// From a leader, for a push that needs more.
     pub want: Option<Want>,
+    /// The entries that the sender keeps waiting for its disk and its rows. It drops appends beyond that.
+    pub backlog_bytes: u32,
 }
 
 /// The memory that a replica gives its leader for new rows.

@@ -7,10 +7,9 @@
 //! The minority is one of the voters. If a sound node was away beyond the grace period, and has yet to become a voter again, the
 //! same faults may strike half of those that are left. Nothing is promised then until they end, so the watch ends.
 //!
-//! Two kinds of fault are left out, because the README's known issues list them as open bugs:
+//! One kind of fault is left out, because the README's known issues list it:
 //! - A node reboots beside the minority only if that can still tell it all it has, or is no voter any more ("If a node reboots
 //!   before a dead one is given up", "If one node can send nothing large").
-//! - The nodes' memory is unequal, but ample ("A follower with less room than its leader").
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
 //! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.

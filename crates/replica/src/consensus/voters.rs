@@ -107,6 +107,14 @@ impl Voters {
         self.is_far_above(id, |health| health.recent)
     }
 
+    /// Whether the voter's own CPU or disk is what holds it up, and not the entries on their way to it.
+    pub(crate) fn is_slow_by_itself(&self, id: ReplicaId) -> bool {
+        let least = self.without(Some(id)).map(|health| health.local).min();
+        let lags =
+            self.get(id).zip(least).is_some_and(|(it, least)| it.local > least * SLOW_FACTOR + self.margin);
+        lags || self.is_starved(id)
+    }
+
     fn is_far_above(&self, id: ReplicaId, delay: impl Fn(&Health) -> Duration) -> bool {
         let delay = self.get(id).map(|health| delay(health) + health.least_round_trip);
         let least = self.without(Some(id)).map(|health| health.usual + health.round_trip).min();

@@ -2,7 +2,8 @@
 //!
 //! **It waits only while its own node is congested and the straggler gains.** Otherwise the straggler itself is slow, and
 //! one slow node must not slow the workers. But when a node's link is the limit, TCP gives most of it to the followers that
-//! already keep up, and the others would stay behind for as long as the load lasts.
+//! already keep up, and the others would stay behind for as long as the load lasts. So would one with less
+//! room for entries than this node, however fast it is, and while that is behind the node counts as congested too.
 //!
 //! To wait, all the node's leaders fill their logs' room at once, and then rest for as long as that took, once for each
 //! follower. The pace may have been that of one follower with the link to itself, so this feeds all, and leaves a share to gain with.
@@ -18,6 +19,8 @@ const LATE_PERIODS: u32 = 2;
 const CALM_SHARE: usize = 16;
 /// An attempt to let stragglers catch up ends with a calm period, or after this many.
 const ATTEMPT_PERIODS: u32 = 15;
+/// For a straggler with little room, a node rests up to so many times as long as it works.
+const MAX_RESTS: u32 = 16;
 /// A straggler that has not gained in this many periods in a row is not waited for.
 pub(crate) const PERIODS_TO_GAIN: u32 = 2;
 
@@ -28,6 +31,8 @@ pub(crate) struct Need {
     pub(crate) is_urgent: bool,
     /// One is behind, and has not yet failed to gain.
     pub(crate) is_hopeful: bool,
+    /// If one that is behind has less room for entries than this node: how many times less, rounded up.
+    pub(crate) times_less_room: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,6 +55,8 @@ pub(crate) struct Congestion {
     /// Of the entries answered in this period.
     answered_bytes: usize,
     late_bytes: usize,
+    /// Whether a straggler was short of room in this period.
+    is_cramped: bool,
     was_calm: bool,
     late_periods: u32,
     attempt_began: Option<Time>,
@@ -68,14 +75,22 @@ impl Congestion {
             return;
         }
         let (bytes, late_bytes) = (take(&mut self.answered_bytes), take(&mut self.late_bytes));
+        let is_cramped = take(&mut self.is_cramped);
+        let (bytes, late_bytes) = if is_cramped { (1, 1) } else { (bytes, late_bytes) };
         (self.period_began, self.was_calm) = (now, late_bytes < bytes / CALM_SHARE);
         let is_late = late_bytes > bytes / 2 && self.attempt_began.is_none();
         self.late_periods = if is_late { self.late_periods.saturating_add(1) } else { 0 };
-        self.attempt_began.take_if(|began| self.was_calm || now - *began >= period * ATTEMPT_PERIODS);
+        let ended = self.attempt_began.take_if(|at| self.was_calm || now - *at >= period * ATTEMPT_PERIODS);
+        // Between two attempts, such a straggler would lose what it has gained.
+        if is_cramped && ended.is_some() {
+            self.attempt_began = Some(now);
+        }
     }
 
     /// Follows each tick. `is_busy` says whether any leader has entries under way. Returns whether an attempt begins.
     pub(crate) fn decide(&mut self, now: Time, need: &Need, is_busy: bool, followers: u32) -> bool {
+        self.is_cramped |= need.times_less_room > 0;
+        let rests = followers.max(need.times_less_room.saturating_mul(2).min(MAX_RESTS));
         let begins = need.is_urgent && self.late_periods >= LATE_PERIODS;
         if begins {
             (self.attempt_began, self.late_periods) = (Some(now), 0);
@@ -85,7 +100,7 @@ impl Congestion {
             Gate::Open if is_busy => Gate::Draining { since: now },
             // A shard that has lost its majority never drains.
             Gate::Draining { since } if !is_busy || now - since >= self.period / 2 => {
-                Gate::Resting { until: now + (now - since) * followers }
+                Gate::Resting { until: now + ((now - since) * rests).min(self.period / 2 * followers) }
             }
             Gate::Resting { until } if now >= until => Gate::Open,
             gate => gate,
@@ -158,6 +173,7 @@ impl Straggler {
         Need {
             is_urgent: is_excused && is_urgent,
             is_hopeful: is_excused && may_gain && lag_entries.is_some(),
+            ..Need::default()
         }
     }
 }

@@ -335,7 +335,11 @@ impl Replica {
             let append_bytes = newest_bytes.max(if lags { max_append_bytes(&cx.limits) } else { 0 });
             let window = (cx.replication_bytes() / append_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT) * windows;
             let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
-            has_sent |= self.engine.send_entries(follower, window.min(syncing));
+            // What is beyond its backlog it drops, and each drop idles it for two turns.
+            let backlog_bytes = self.peers.get(follower).and_then(|peer| peer.backlog_bytes);
+            let fitting = backlog_bytes.filter(|bytes| *bytes < cx.backlog_bytes());
+            let fitting = fitting.map_or(window, |bytes| (bytes / append_bytes).max(1));
+            has_sent |= self.engine.send_entries(follower, window.min(syncing).min(fitting));
         }
         self.absorb(cx, Vec::new());
         has_sent

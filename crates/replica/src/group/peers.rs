@@ -32,6 +32,8 @@ pub(super) struct Peer {
     pub(super) map_version: u64,
     pub(super) prospects: Prospects,
     pub(super) room: Room,
+    /// Of entries, as it last said.
+    pub(super) backlog_bytes: Option<usize>,
     /// Whether it has asked for a status since the last one.
     pub(super) awaits_status: bool,
     /// The term of its heartbeat that the next status is to answer.
@@ -135,6 +137,7 @@ impl Peers {
             map_version: 0,
             prospects: Prospects::default(),
             room: Room::default(),
+            backlog_bytes: None,
             awaits_status: false,
             unanswered_beat: None,
             append_round: None,

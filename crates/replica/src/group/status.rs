@@ -41,6 +41,7 @@ impl Replica {
             prospects: self.prospects(cx),
             room: self.promise.room(),
             want: self.want_of(to),
+            backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }
     }
 
@@ -70,6 +71,7 @@ impl Replica {
         peer.knows = peer.knows.max(status.knows);
         peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));
         (peer.prospects, peer.room) = (status.prospects, status.room);
+        peer.backlog_bytes = Some(status.backlog_bytes as usize);
         if status.trusted {
             peer.note_progress(committed.index, cx.now);
             if let Some(round) = round.filter(|_| status.checked) {

@@ -1,7 +1,7 @@
 //! Which replicas are behind, and whether that holds pushes back.
 //!
 //! As a rule it does not. There is one exception, without which a shard could run for ever with no replica to spare:
-//! a node whose link is the limit ([`crate::grants::Congestion`]).
+//! a node whose link is the limit, or that has more room than the replica ([`crate::grants::Congestion`]).
 
 use super::Replica;
 use super::peers::{Peer, Standing};
@@ -24,7 +24,8 @@ impl Replica {
         };
         // With even the majority far away, the word of each is old. Only falling behind the best then counts.
         let best = self.state.members.members().filter_map(|it| Some(self.peers.get(it.id)?.progress)).max();
-        let round_trip = self.voters(cx).round_trip(None);
+        let voters = self.voters(cx);
+        let round_trip = voters.round_trip(None);
         let is_far = round_trip > cx.election_timeout() / 2;
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
@@ -40,6 +41,14 @@ impl Replica {
             let own = peer.straggler.tick(cx.now, &cx.congestion, (peer.progress, lag_entries), is_urgent);
             need.is_urgent |= own.is_urgent;
             need.is_hopeful |= own.is_hopeful;
+            let is_smaller = |bytes: &usize| *bytes < cx.backlog_bytes() / 4 * 3;
+            if let Some(bytes) = peer.backlog_bytes.filter(is_smaller)
+                && is_behind
+                && !voters.is_slow_by_itself(member.id)
+            {
+                let times = cx.backlog_bytes().div_ceil(bytes.max(1)).try_into().unwrap_or(u32::MAX);
+                need.times_less_room = need.times_less_room.max(times);
+            }
         }
     }
 }

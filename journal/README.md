@@ -251,6 +251,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
 - [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
 - [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
+- [535: A snapshot of many tables took memory for good](535-a-cut-of-many-tables.md)
+- [536: A snapshot had pushes refused](536-a-snapshot-had-pushes-refused.md)
+- [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
+- [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
+- [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
+- [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
 - [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
 - [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)
 - [462: A copy that was once full never followed again](462-a-full-copy-never-followed-again.md)

@@ -202,13 +202,28 @@ BUGS = [
     ),
     Bug(
         "restore-fills-a-node",
-        "A restore is begun though its rows do not fit, so everybody's pushes are refused.",
-        [Edit(RESTORE, "staged.tables().map(bytes)", "@.take(0)")],
+        "What a restore has loaded makes a node full, so everybody's pushes are refused.",
+        [Edit(f"{REPLICA}/node/upkeep.rs", "memory_bytes.saturating_sub(staged_bytes)", "memory_bytes")],
         PythonTest(
-            "tests/test_snapshots.py",
-            "test_a_restore_that_would_fill_a_node_is_not_begun",
-            "Actual message: .*memory limit|DID NOT RAISE",  # Its last rows may come before the refusals.
-            native=True,
+            "tests/test_snapshot_room.py",
+            "test_a_restore_that_outgrows_its_estimate_fails_and_others_go_on_adding_rows",
+            "at (the|its) memory limit",
+        ),
+    ),
+    Bug(
+        "cut-outgrows-its-room",
+        "Old rows are put aside whether there is room or not.",
+        [Edit("crates/table/src/cut.rs", "room.0.bound_bytes.load(Relaxed)", "@.saturating_mul(2)")],
+        RustTest(
+            "crates/table/tests/frozen.rs", "a_cut_is_lost_before_it_outgrows_its_room", "the cuts take"
+        ),
+    ),
+    Bug(
+        "held-name-forgotten",
+        "A writer is forgotten with its tables, though a process holds its name.",
+        [Edit(WRITERS, "self.holder.is_none() && ", "")],
+        RustTest(
+            WRITERS, "only_names_that_nobody_holds_and_whose_tables_are_gone_are_strays", "passes for a stray"
         ),
     ),
 ]

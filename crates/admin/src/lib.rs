@@ -40,7 +40,7 @@ pub use lately::{EventStatus, HotIdStatus};
 pub use outliers::Times;
 pub use plan::{Force, RecoveryPlan, Restart};
 pub use remains::Remains;
-pub use restore::{RENEWAL_PERIOD, Staged};
+pub use restore::{MAKE_ROOM, RENEWAL_PERIOD, Staged};
 pub use scan::{CutLease, Scan};
 pub use status::{GroupStatus, NodeStatus, ReplicaStatus, Status, TableStatus};
 use survey::Silences;

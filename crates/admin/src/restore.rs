@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_protocol::{ClusterMap, MAX_STALENESS, Op, RestoreStep, ShardId, WriterOp, WriterState};
+use embedps_protocol::{
+    ClusterMap, MAX_STALENESS, NodeState, Op, RestoreStep, ShardId, WriterOp, WriterState, max_push_bytes,
+};
 use embedps_table::{Table, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::ask::SLOW;
 use crate::caller::Caller;
@@ -15,6 +17,9 @@ use crate::{Admin, Error, Histories, MIN_PATIENCE, PARALLEL_REQUESTS, Survey};
 
 /// Several fit into the shortest [lease](embedps_protocol::Settings::lease).
 pub const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+
+/// What helps a restore that does not fit.
+pub const MAKE_ROOM: &str = "drop the old tables first, add nodes or raise --memory-limit";
 
 /// Within this, the rows of a dropped table are usually freed.
 const DROP_TIME: Duration = Duration::from_secs(3);
@@ -62,7 +67,7 @@ impl Staged<'_> {
         self.map.tables.staged_by(self.key)
     }
 
-    /// Fails if so many more bytes of rows would fill a node, which would then refuse everybody's pushes.
+    /// Fails if so many more bytes of rows would fill a node.
     pub async fn check_room(&self, bytes: u64) -> Result<(), Error> {
         if self.check_room_now(bytes).await.is_ok() {
             return Ok(());
@@ -78,16 +83,25 @@ impl Staged<'_> {
             let shards = report.replicas.iter().filter(|replica| replica.shard != ShardId::CATALOG).count();
             let needed_bytes = (bytes / map.shards.len() as u64).saturating_mul(shards as u64);
             let free_bytes = report.memory_limit_bytes.saturating_sub(report.row_bytes);
-            if needed_bytes > free_bytes {
+            if shards > 0 && free_bytes == 0 {
                 return Err(Error::Invalid(format!(
-                    "{node} needs {} MiB for the snapshot's rows beside its own, and has {} MiB free; drop the old \
-                     tables first, add nodes or raise --memory-limit",
+                    "{node} has no room for the snapshot's tables beside its own; {MAKE_ROOM}"
+                )));
+            } else if needed_bytes > free_bytes {
+                return Err(Error::Invalid(format!(
+                    "{node} needs at least {} MiB for the snapshot's rows beside its own, and has {} MiB free; {MAKE_ROOM}",
                     needed_bytes.div_ceil(1 << 20),
                     free_bytes >> 20
                 )));
             }
         }
         Ok(())
+    }
+
+    /// The most memory that the rows which are under way may take, so that on any node they leave others some room.
+    pub fn flight_bytes(&self) -> u64 {
+        let living = self.map.nodes.values().filter(|info| info.state != NodeState::Dead);
+        living.map(|info| max_push_bytes(info.limit_bytes) / 2).min().unwrap_or(u64::MAX)
     }
 
     /// Gives each shard its writers' positions in the tables.
@@ -124,7 +138,13 @@ impl Staged<'_> {
     /// Drops the tables. If this fails, the catalog does so after the lease.
     pub async fn abandon(mut self) {
         self.patience = MIN_PATIENCE;
-        let _ = self.tell(Some(RestoreStep::Abandon { key: self.key })).await;
+        let abandoning = async {
+            self.tell(Some(RestoreStep::Abandon { key: self.key })).await?;
+            let map = self.admin.latest_map_within(self.map.clone(), self.patience).await?;
+            // So that whoever hears of the failure finds none of its writers.
+            self.await_version(map.tables.version).await
+        };
+        let _ = timeout(MIN_PATIENCE, abandoning).await;
     }
 
     /// Puts the tables in place. Returns them, or `None` if they have been given up. After an error it is not known
@@ -151,14 +171,17 @@ impl Staged<'_> {
 
     /// Waits until no shard takes a push for the tables that these have replaced, and no replica serves a pull of them.
     pub async fn await_shards(&self, placed: &[Table]) -> Result<(), Error> {
-        let tables_version = placed.iter().map(|table| table.version).max().unwrap_or(0);
+        self.await_version(placed.iter().map(|table| table.version).max().unwrap_or(0)).await?;
+        sleep(MAX_STALENESS).await;
+        Ok(())
+    }
+
+    async fn await_version(&self, tables_version: u64) -> Result<(), Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
             let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
             caller.insist(Op::AwaitTables { shard, tables_version }, saved).await.map(drop)
         });
-        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect::<()>().await?;
-        sleep(MAX_STALENESS).await;
-        Ok(())
+        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
     }
 
     async fn tell(&self, step: Option<RestoreStep>) -> Result<(), Error> {

@@ -120,9 +120,14 @@ impl Reader {
     }
 
     /// Hands over the rows a few megabytes at a time. A state of width 0 is not read.
-    pub(crate) fn read(&self, widths: Widths, mut take: impl FnMut(Columns) -> Result<()>) -> Result<()> {
+    pub(crate) fn read(
+        &self,
+        widths: Widths,
+        max_rows: usize,
+        mut take: impl FnMut(Columns) -> Result<()>,
+    ) -> Result<()> {
         // An ID takes as much as two floats.
-        let chunk_rows = CHUNK_FLOATS / (2 + widths.vector + widths.state);
+        let chunk_rows = (CHUNK_FLOATS / (2 + widths.vector + widths.state)).min(max_rows).max(1);
         for group in 0..self.0.num_row_groups() {
             let group = self.0.get_row_group(group)?;
             let (mut ids, mut vectors) = (Column::find(&*group, "id")?, Column::find(&*group, "vector")?);

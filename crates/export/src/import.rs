@@ -71,7 +71,7 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
     let widths = Widths { vector: spec.dim as usize, state: state as usize };
     let loading = async {
         let histories = job.admin.histories(job.client.map(), job.patience).await?;
-        load(job, &folder, &sources, &table, widths, rows).await?;
+        load(job, &folder, &sources, &table, widths, rows, usize::MAX).await?;
         histories.check(job.admin, job.patience).await?;
         let is_there = open_if_present(job, name).await?.is_some_and(|now| now.id == table.id);
         ensure!(
@@ -139,7 +139,7 @@ async fn check(folder: &Folder, sources: &[Source], spec: Option<TableSpec>, is_
         let reader = open(folder, source).await?;
         let rows = reader.rows();
         if let Some(widths) = widths {
-            let reading = spawn_blocking(move || reader.read(widths, finite)).await?;
+            let reading = spawn_blocking(move || reader.read(widths, usize::MAX, finite)).await?;
             reading.with_context(|| format!("cannot import {}", source.name))?;
         }
         bar.inc(source.bytes);
@@ -165,6 +165,7 @@ async fn open(folder: &Folder, Source { name, sha256: expected, .. }: &Source) -
     Ok(reader)
 }
 
+/// At most `flight_rows` are under way at once.
 pub(crate) async fn load(
     job: &Job<'_>,
     folder: &Folder,
@@ -172,11 +173,14 @@ pub(crate) async fn load(
     table: &Table,
     widths: Widths,
     rows: u64,
+    flight_rows: usize,
 ) -> Result<()> {
     let bar = progress_bar("Importing", rows);
     let loads = stream::iter(sources).map(async |source| {
         let (reader, (sender, mut chunks)) = (open(folder, source).await?, mpsc::channel(1));
-        let reading = spawn_blocking(move || reader.read(widths, |chunk| Ok(sender.blocking_send(chunk)?)));
+        let reading = spawn_blocking(move || {
+            reader.read(widths, flight_rows / PARALLEL_FILES, |chunk| Ok(sender.blocking_send(chunk)?))
+        });
         let assigning = async {
             while let Some(chunk) = chunks.recv().await {
                 let whole_rows = (widths.state > 0).then(|| chunk.whole_rows(widths));

@@ -5,9 +5,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use embedps_admin::Staged;
-use embedps_protocol::{ShardId, WriterState};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use embedps_admin::{MAKE_ROOM, Staged};
+use embedps_client::{Error, Outcome};
+use embedps_protocol::{Refusal, ShardId, WriterState};
 use embedps_table::Table;
 use futures_util::future::{Either, select};
 use tokio::time::sleep;
@@ -25,6 +26,8 @@ use crate::snapshot::Snapshot;
 pub const NOTHING_RESTORED: &str = "nothing was restored";
 const IN_DOUBT: &str = "the tables may or may not be restored; run it again";
 const SHARD_WATCH_PERIOD: Duration = Duration::from_millis(200);
+/// A few of a node's ticks, at each of which it measures its rows.
+const MEASURING_TIME: Duration = Duration::from_millis(100);
 
 /// What a restore has done.
 pub struct Restored {
@@ -70,9 +73,7 @@ pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
     };
     let placed = staged.finish().await.context(IN_DOUBT)?;
     let Some(tables) = placed else {
-        bail!(
-            "{NOTHING_RESTORED}: another restore has begun, or the catalog did not hear from this one for too long"
-        );
+        bail!("{NOTHING_RESTORED}: {}", given_up());
     };
     let waiting = staged.await_shards(&tables).await;
     waiting.context("the tables are restored, but a shard has yet to hear of that")?;
@@ -116,23 +117,53 @@ async fn load_all(
 ) -> Result<u64> {
     let bytes = |table: &Table| {
         let rows = files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
-        rows.saturating_mul(table.spec.row_memory_bytes())
+        rows.saturating_mul(table.spec.least_row_memory_bytes())
     };
     // Each shard keeps all writers.
     let writer_bytes = WriterState::room_bytes_of(&positions.of(ShardId(0), staged.tables()))
         * job.client.map().shards.len();
-    // Only now, because staging has freed what an earlier restore had loaded.
+    // Only now, because staging has freed what an earlier restore had loaded. It refuses only what cannot fit.
     check_room(staged, staged.tables().map(bytes).fold(writer_bytes as u64, u64::saturating_add)).await?;
     staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
     let mut all_rows = 0;
     for table in staged.tables() {
         let sources: Vec<_> = files_of(parts, &table.name).map(Source::listed).collect();
         let rows = files_of(parts, &table.name).map(|file| file.rows).sum();
-        load(job, folder, &sources, table, Widths::whole(&table.spec), rows).await?;
+        let flight_rows = (staged.flight_bytes() / table.spec.row_memory_bytes()) as usize;
+        load(job, folder, &sources, table, Widths::whole(&table.spec), rows, flight_rows)
+            .await
+            .map_err(explain)?;
         all_rows += rows;
     }
+    // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
+    sleep(MEASURING_TIME).await;
+    check_room(staged, 0).await?;
     staged.check_histories().await?;
     Ok(all_rows)
+}
+
+/// A push's own error would not say what has happened to the restore, or what to do.
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    let refusals: Vec<_> = match error.downcast_ref() {
+        Some(Error::Push(reports)) => {
+            reports.iter().flat_map(|it| &it.shards).map(|(_, outcome)| outcome).collect()
+        }
+        Some(Error::TableDropped(_)) => return error.context(given_up()),
+        _ => return error,
+    };
+    if refusals.contains(&&Outcome::Refused(Refusal::OutOfMemory)) {
+        anyhow!("a node has no room for the snapshot's rows beside its own; {MAKE_ROOM}")
+    } else if refusals.iter().any(|it| matches!(it, Outcome::Refused(Refusal::TableDropped(_)))) {
+        error.context(given_up())
+    } else {
+        error
+    }
+}
+
+fn given_up() -> String {
+    format!(
+        "another restore has begun, the catalog did not hear from this one for too long, or a node needed the memory (then {MAKE_ROOM})"
+    )
 }
 
 /// That waits for nodes that hang. The shards are asked meanwhile, so that the wait counts towards their timeout.

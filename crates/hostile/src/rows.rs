@@ -87,7 +87,7 @@ pub fn attack_rows(input: &[u8]) {
             11 => forge(dice).into_iter().for_each(|from| _ = (source.digest(from), source.cut(from, 0, 0))),
             16 => {
                 frozen_at = index - 1;
-                source.freeze(frozen_at, &[table]);
+                source.freeze(frozen_at, &[table], Default::default());
             }
             17 => source.thaw(frozen_at, if dice.one_in(4) { forge(dice).unwrap_or(place) } else { place }),
             18 | 19 => drop(source.scan_frozen(frozen_at, place, dice.below(256))),

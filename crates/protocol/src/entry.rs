@@ -122,6 +122,8 @@ pub enum Command {
     AddTables(Box<Change>),
     /// Any row may have been in a push whose IDs were too many to read. So none expires for a whole lifetime from here.
     KeepAll,
+    /// Forgets the writers that a restore has brought, that nobody has taken, and whose tables are all gone.
+    ForgetStrays,
 }
 
 /// One entry of a log.

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use embedps_protocol::peer::{Frame, Lane};
 use embedps_protocol::{Address, Response, ShardId, SignedClaim};
-use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Piece, Sweep, TableChanges, TableId, TableSet};
+use embedps_table::{
+    ChangePage, ChangeQuery, Cursor, CutRoom, Digest, Piece, Sweep, TableChanges, TableId, TableSet,
+};
 
 use crate::disk::{CheckpointOp, LogOp, MarkedLife, Ticket};
 
@@ -75,6 +77,7 @@ pub enum RowJob {
     Freeze {
         index: u64,
         tables: Vec<TableId>,
+        room: CutRoom,
     },
     Thaw {
         index: u64,
@@ -127,10 +130,14 @@ pub enum RowResult {
     Digest(Digest),
     Measured {
         bytes: u64,
+        staged_bytes: u64,
         largest_crowd: u64,
         change_bytes: u64,
         rows: Vec<(TableId, u64)>,
         frozen_bytes: Vec<(u64, u64)>,
+        lost_cuts: Vec<u64>,
     },
     Weighed(embedps_table::Growth),
+    /// The answer to a scan of a cut that is among [`embedps_table::Rows::lost_cuts`].
+    CutLost,
 }

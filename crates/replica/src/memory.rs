@@ -7,15 +7,22 @@
 //!
 //! A replica that was absent or slow has given no room. It asks [`Memory::has_room`] before each entry and each piece,
 //! as every replica does, and stays behind if there is none.
+//!
+//! Snapshots and restores give way to pushes. A cut takes only what is free, and is given up when that shrinks. What a restore
+//! has staged makes no node full. It makes it **crowded**: the restore's rows are refused, the catalog drops its tables, and
+//! a want that only they are in the way of waits for that.
 
 use std::collections::VecDeque;
 
 use embedps_protocol::peer::{Room, Want};
+use embedps_table::CutRoom;
 
 use crate::Limits;
 
 /// A leader tells the charges of so many ticks apart. Older ones count together.
 const MAX_CHARGE_TICKS: usize = 64;
+/// A want waits so many ticks for a restore to be dropped, which takes a catalog that works.
+const MAX_WAITED_TICKS: u32 = 200;
 
 /// The node's account.
 #[derive(Default)]
@@ -24,8 +31,13 @@ pub(crate) struct Memory {
     counted_bytes: u64,
     /// The most that has been handed to the rows since they were measured.
     unmeasured_bytes: u64,
-    /// What the process may still take, by the kernel's measure.
-    process_free_bytes: u64,
+    /// What the process may still take, by the kernel's measure, if there is one.
+    process_free_bytes: Option<u64>,
+    /// What old rows took at that look.
+    seen_cut_bytes: u64,
+    pub(crate) cut_room: CutRoom,
+    /// The key of the restore that is in the way.
+    pub(crate) crowded_by: Option<u64>,
 }
 
 impl Memory {
@@ -33,8 +45,25 @@ impl Memory {
         (self.counted_bytes, self.unmeasured_bytes) = (counted_bytes, unmeasured_bytes);
     }
 
-    pub(crate) fn note_process(&mut self, free_bytes: u64) {
-        self.process_free_bytes = free_bytes;
+    /// Returns whether the process is full, and would be without its cuts. Those may have been thawed just after the look.
+    pub(crate) fn note_process(&mut self, free_bytes: u64) -> bool {
+        self.process_free_bytes = Some(free_bytes);
+        let earlier_bytes = std::mem::replace(&mut self.seen_cut_bytes, self.cut_room.taken_bytes());
+        free_bytes == 0 && earlier_bytes == 0 && self.seen_cut_bytes == 0
+    }
+
+    /// Whether the process is so near to refusing pushes that snapshots and restores must go.
+    pub(crate) fn is_process_tight(&self, limits: &Limits) -> bool {
+        self.process_free_bytes.is_some_and(|bytes| bytes <= limits.overdraft_bytes / 2)
+    }
+
+    /// What cuts may take in all before it is.
+    pub(crate) fn process_cut_bytes(&self, limits: &Limits) -> u64 {
+        let bytes = |free_bytes: u64| match self.is_process_tight(limits) {
+            true => 0,
+            false => self.seen_cut_bytes.saturating_add(free_bytes - limits.overdraft_bytes / 2),
+        };
+        self.process_free_bytes.map_or(u64::MAX, bytes)
     }
 
     /// What pushes may still add.
@@ -51,7 +80,8 @@ impl Memory {
             .row_bytes
             .saturating_add(limits.overdraft_bytes)
             .saturating_add(limits.overdraft_bytes / 2);
-        let room_bytes = most_bytes.saturating_sub(self.counted_bytes).max(self.process_free_bytes);
+        let room_bytes =
+            most_bytes.saturating_sub(self.counted_bytes).max(self.process_free_bytes.unwrap_or(0));
         bytes <= room_bytes.saturating_sub(self.unmeasured_bytes)
     }
 
@@ -65,11 +95,29 @@ pub(crate) struct Allotment {
     share_bytes: u64,
     /// For promises beyond the shares.
     pool_bytes: u64,
+    /// The most that dropping a restore would add to them.
+    staged_bytes: u64,
+    /// Whether a want waits for that.
+    is_awaited: bool,
 }
 
 impl Allotment {
     pub(crate) fn new(free_bytes: u64, shards: usize) -> Self {
-        Self { share_bytes: free_bytes / 2 / shards.max(1) as u64, pool_bytes: free_bytes / 2 }
+        Self {
+            share_bytes: free_bytes / 2 / shards.max(1) as u64,
+            pool_bytes: free_bytes / 2,
+            staged_bytes: 0,
+            is_awaited: false,
+        }
+    }
+
+    /// A restore has taken so much of what would be free.
+    pub(crate) fn beside_restore(self, staged_bytes: u64) -> Self {
+        Self { staged_bytes, ..self }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 
     /// Takes off what was promised earlier, and is still to come.
@@ -88,13 +136,14 @@ pub(crate) struct Promise {
     want: Option<Want>,
     /// The size that the rows may reach. So the promise is used up as they grow, and nothing counts twice.
     row_bytes: u64,
+    waited_ticks: u32,
     room: Room,
 }
 
 impl Promise {
     pub(crate) fn hear(&mut self, want: Option<Want>) {
         if want != self.want {
-            (self.want, self.row_bytes, self.room.answer) = (want, 0, None);
+            (self.want, self.row_bytes, self.waited_ticks, self.room.answer) = (want, 0, 0, None);
         }
     }
 
@@ -109,6 +158,13 @@ impl Promise {
             return false;
         };
         let fits = allotment.covers(want.bytes);
+        if !fits
+            && self.waited_ticks < MAX_WAITED_TICKS
+            && allotment.covers(want.bytes.saturating_sub(allotment.staged_bytes))
+        {
+            (self.waited_ticks, allotment.is_awaited) = (self.waited_ticks + 1, true);
+            return false;
+        }
         if fits {
             allotment.keep(want.bytes);
             self.row_bytes = row_bytes.saturating_add(want.bytes);
@@ -164,7 +220,7 @@ mod tests {
     fn a_share_must_hold_all_that_came_after_its_measure() {
         let mut charges = Charges::default();
         (1..=200).for_each(|index| charges.add(index / 2, index, 10));
-        let fits = |index, bytes| charges.fit(Room { index, bytes, answer: None }, 5);
+        let fits = |index, bytes| charges.fit(Room { index, bytes, ..Room::default() }, 5);
         assert!(fits(200, 5) && !fits(200, 4));
         assert!(fits(195, 55) && !fits(195, 54));
         assert!(fits(0, 2005) && !fits(0, 2004));
@@ -181,6 +237,25 @@ mod tests {
             (promise.room().answer.unwrap().1, promise.owed_bytes(150))
         });
         assert_eq!(answers, [(true, 200), (false, 0), (true, 200), (true, 0)]);
+    }
+
+    #[test]
+    fn a_want_waits_a_while_for_a_restore_that_is_in_its_way() {
+        let answer = |bytes, ticks| {
+            let mut promise = Promise::default();
+            promise.hear(Some(Want { id: 1, after: 0, bytes }));
+            let mut allotment = Allotment::new(0, 1);
+            for _ in 0..ticks {
+                allotment = Allotment::new(800, 4).beside_restore(100);
+                promise.renew(0, 0, &mut allotment);
+            }
+            (promise.room().answer.map(|(_, fits)| fits), allotment.is_awaited())
+        };
+        assert_eq!(
+            [500, 600, 601].map(|it| answer(it, 1)),
+            [(Some(true), false), (None, true), (Some(false), false)]
+        );
+        assert_eq!(answer(600, MAX_WAITED_TICKS + 1), (Some(false), false));
     }
 
     #[test]

@@ -115,11 +115,14 @@ impl RowWorker {
                 rows.limit_changes(max_bytes);
                 None
             }
+            RowJob::Scan { ticket, frozen_at: Some(index), .. } if rows.lost_cuts().contains(&index) => {
+                Some((ticket, RowResult::CutLost))
+            }
             RowJob::Scan { ticket, from, frozen_at: Some(index), max_bytes } => {
                 Some((ticket, RowResult::Gathered(rows.scan_frozen(index, from, max_bytes))))
             }
-            RowJob::Freeze { index, tables } => {
-                rows.freeze(index, &tables);
+            RowJob::Freeze { index, tables, room } => {
+                rows.freeze(index, &tables, room);
                 None
             }
             RowJob::Thaw { index, to } => {
@@ -141,9 +144,11 @@ impl RowWorker {
                     RowResult::Measured {
                         bytes,
                         largest_crowd: rows.largest_crowd(),
+                        staged_bytes: rows.staged_bytes(),
                         change_bytes,
                         rows: rows.row_counts(),
                         frozen_bytes: rows.frozen_bytes(),
+                        lost_cuts: rows.lost_cuts(),
                     },
                 ))
             }

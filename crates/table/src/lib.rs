@@ -15,6 +15,7 @@ pub mod batch;
 mod changes;
 pub mod cpu;
 mod crowds;
+mod cut;
 mod expiry;
 mod floats;
 mod hash;
@@ -33,6 +34,7 @@ mod wire;
 
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
 pub use crowds::{FULL_CROWD, most_crowding};
+pub use cut::CutRoom;
 pub use expiry::Sweep;
 pub use hash::mix;
 pub use init::initial_row;

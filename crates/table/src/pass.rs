@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use crate::TableId;
 use crate::batch::{Action, Section, sections};
+use crate::cut::Unread;
 use crate::hash::{Order, stripe_of};
 use crate::store::{Moment, Store};
 use crate::stripes::{Stripes, Striping};
@@ -21,7 +22,7 @@ pub struct Pass<B> {
     batch: B,
     /// Of a push.
     at: Option<Moment>,
-    tables: BTreeMap<TableId, Stripes>,
+    tables: BTreeMap<TableId, (Stripes, Vec<Unread>)>,
     parts: Vec<Part>,
     /// Of the IDs in their sections: part after part, and in each stripe after stripe. Within one they keep their order.
     positions: Vec<u32>,
@@ -61,7 +62,14 @@ impl<B: AsRef<[u8]>> Pass<B> {
     }
 
     /// Takes on a section, or with `below_hash` only its IDs that come before that. An undivided table is done at once.
-    pub(crate) fn add(&mut self, table: &Stripes, order: Order, place: Place, below_hash: Option<u32>) {
+    pub(crate) fn add(
+        &mut self,
+        table: &Stripes,
+        order: Order,
+        place: Place,
+        below_hash: Option<u32>,
+        cuts: Vec<Unread>,
+    ) {
         let Some(section) = section_at(&self.batch, place.batch_bytes) else { return };
         let hash = |position: u32| order.cursor_hash(u64::from_le_bytes(section.ids[position as usize]));
         let mut positions: Vec<u32> = (0..section.ids.len() as u32).collect();
@@ -76,7 +84,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
                 &mut table.store(0),
                 &section,
                 &positions,
-                self.at,
+                (self.at, &cuts),
                 &mut self.rows[place.row_bytes..],
             );
         }
@@ -93,7 +101,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
             self.positions[next[stripe]] = *position;
             next[stripe] += 1;
         }
-        self.tables.entry(section.table).or_insert_with(|| table.clone());
+        self.tables.entry(section.table).or_insert_with(|| (table.clone(), cuts));
         let Place { batch_bytes, row_bytes } = place;
         self.parts.push(Part { row_bytes, batch_bytes: batch_bytes as u32, ids: positions.len() as u32 });
     }
@@ -116,8 +124,15 @@ impl<B: AsRef<[u8]>> Pass<B> {
             if from < to
                 && let Some(section) = section_at(&self.batch, part.batch_bytes as usize)
             {
-                let store = &mut self.tables[&section.table].store(stripe);
-                act(store, &section, &self.positions[from..to], self.at, &mut self.rows[part.row_bytes..]);
+                let (table, cuts) = &self.tables[&section.table];
+                let store = &mut table.store(stripe);
+                act(
+                    store,
+                    &section,
+                    &self.positions[from..to],
+                    (self.at, cuts),
+                    &mut self.rows[part.row_bytes..],
+                );
             }
         }
     }
@@ -135,11 +150,17 @@ fn section_at(batch: &impl AsRef<[u8]>, batch_bytes: usize) -> Option<Section<'_
     sections(&batch.as_ref()[batch_bytes..]).next()?.ok()
 }
 
-fn act(store: &mut Store, section: &Section, positions: &[u32], at: Option<Moment>, rows: &mut [u8]) {
+fn act(
+    store: &mut Store,
+    section: &Section,
+    positions: &[u32],
+    (at, cuts): (Option<Moment>, &[Unread]),
+    rows: &mut [u8],
+) {
     let Some(at) = at else { return store.gather(section.ids, positions, rows) };
     let id = |position: &u32| u64::from_le_bytes(section.ids[*position as usize]);
     if section.action != Action::Keep {
-        store.preserve(positions.iter().map(id));
+        store.preserve(positions.iter().map(id), cuts);
     }
     match section.action {
         Action::Update => store.update(section, positions, at),

@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use crate::batch::{Action, located_sections, sections};
 use crate::changes::{ChangeLog, ChangePage, ChangeQuery};
+use crate::cut::{Cut, CutRoom, Unread};
 use crate::hash::Order;
 use crate::pass::{Pass, Place};
 use crate::store::{Moment, Span, check_encoded, encoded_row_bytes};
@@ -30,8 +31,10 @@ pub struct Rows {
     tables: BTreeMap<TableId, Stripes>,
     /// Of the last [`TableSet`].
     tables_version: u64,
-    /// The indexes at which some tables are frozen.
-    frozen: BTreeSet<u64>,
+    /// Those that a restore is loading.
+    staged: BTreeSet<TableId>,
+    /// By the index at which some tables are frozen.
+    frozen: BTreeMap<u64, Cut>,
     /// Where the next piece must start.
     installed_to: Cursor,
     /// Entries are applied to the rows before this.
@@ -75,7 +78,8 @@ impl Rows {
             striping: Striping::NONE,
             tables: BTreeMap::new(),
             tables_version: 0,
-            frozen: BTreeSet::new(),
+            staged: BTreeSet::new(),
+            frozen: BTreeMap::new(),
             installed_to: Cursor::START,
             live_to: Cursor::START,
             ahead: VecDeque::new(),
@@ -111,10 +115,20 @@ impl Rows {
         self.changes.retain_tables(|id| self.tables.contains_key(id));
     }
 
+    /// Comes after any drops.
     fn define(&mut self, tables: &[Table]) {
+        self.frozen.values_mut().for_each(|cut| cut.retain_tables(|id| self.tables.contains_key(id)));
+        self.staged.retain(|id| self.tables.contains_key(id));
         let specs = tables.iter().map(|table| (table.id, table.present_spec()));
         for (id, spec) in specs.filter(|(_, spec)| spec.validate().is_ok()) {
             self.tables.entry(id).or_insert_with(|| Stripes::new(spec, self.order)).redefine(spec);
+        }
+        for table in tables {
+            if table.staged.is_some() {
+                self.staged.insert(table.id)
+            } else {
+                self.staged.remove(&table.id)
+            };
         }
     }
 
@@ -144,7 +158,13 @@ impl Rows {
                 self.changes.note(index, section.table, section.ids);
             }
             let below_hash = (section.table == self.live_to.table).then_some(self.live_to.hash);
-            pass.add(table, self.order, Place { batch_bytes, row_bytes: 0 }, below_hash);
+            pass.add(
+                table,
+                self.order,
+                Place { batch_bytes, row_bytes: 0 },
+                below_hash,
+                unread(&self.frozen, section.table),
+            );
         }
         pass
     }
@@ -188,7 +208,7 @@ impl Rows {
             if *table == self.live_to.table {
                 hashes.end = hashes.end.min(self.live_to.hash.into());
             }
-            let expired = store.whole().expire(sweep, after_s, hashes);
+            let expired = store.whole().expire(sweep, after_s, hashes, &unread(&self.frozen, *table));
             self.changes.note(index, *table, &expired);
         }
     }
@@ -199,20 +219,31 @@ impl Rows {
     }
 
     /// Keeps these tables readable as they are now, after the entry at `index`. That takes memory for each row that
-    /// changes, until it is [thawed](Self::thaw).
-    pub fn freeze(&mut self, index: u64, tables: &[TableId]) {
-        self.frozen.insert(index);
-        tables.iter().filter_map(|id| self.tables.get(id)).for_each(|store| store.whole().freeze(index));
+    /// changes, until it is [thawed](Self::thaw). If `room` has none, the cut is [lost](Self::lost_cuts).
+    pub fn freeze(&mut self, index: u64, tables: &[TableId], room: CutRoom) {
+        if self.frozen.contains_key(&index) {
+            self.thaw(index, Cursor::END);
+        }
+        let mut cut = Cut::new(index, tables.to_vec(), room);
+        cut.retain_tables(|id| self.tables.contains_key(id));
+        self.frozen.insert(index, cut);
     }
 
     /// Lets go of the rows before `to` that were frozen at `index`.
     pub fn thaw(&mut self, index: u64, to: Cursor) {
+        let Some(cut) = self.frozen.get_mut(&index) else { return };
+        cut.advance(to);
         for (table, store) in self.tables.range(..=to.table) {
-            store.whole().thaw(index, (*table == to.table).then_some(to.hash));
+            store.whole().thaw(index, (*table == to.table && to < Cursor::END).then_some(to.hash));
         }
         if to >= Cursor::END {
             self.frozen.remove(&index);
         }
+    }
+
+    /// The indexes at which rows were frozen, and have changed when there was no room for them. They need thawing.
+    pub fn lost_cuts(&self) -> Vec<u64> {
+        self.frozen.iter().filter(|(_, cut)| cut.is_lost()).map(|(index, _)| *index).collect()
     }
 
     /// As [`Rows::scan`], of the rows that were frozen at `index`. Empty if these are not frozen.
@@ -222,15 +253,17 @@ impl Rows {
 
     /// Each index at which rows are frozen, and the memory that this takes besides [`Rows::memory_bytes`].
     pub fn frozen_bytes(&self) -> Vec<(u64, u64)> {
-        let bytes = |index| self.tables.values().map(|store| store.whole().frozen_bytes(index) as u64).sum();
-        self.frozen.iter().map(|index| (*index, bytes(*index))).collect()
+        self.frozen.iter().map(|(index, cut)| (*index, cut.memory_bytes())).collect()
     }
 
     fn page(&self, frozen_at: Option<u64>, from: Cursor, max_bytes: usize) -> Option<Bytes> {
         let store = self.tables.get(&from.table)?;
         let (whole, max_rows) = (store.whole(), max_bytes / encoded_row_bytes(store.spec()));
         let (rows, next_hash) = match frozen_at {
-            Some(index) => whole.frozen_rows(index, from.hash, max_rows)?,
+            Some(index) => {
+                self.frozen.get(&index)?.unread(from.table).filter(|it| it.from_hash <= from.hash)?;
+                whole.frozen_rows(index, from.hash, max_rows)
+            }
             None => whole.first_rows(from.hash, max_rows),
         };
         let mut out = next_hash.map_or(u64::MAX, u64::from).to_le_bytes().to_vec();
@@ -276,7 +309,7 @@ impl Rows {
         };
         let (mut pass, mut row_bytes) = (Pass::pull(keys.clone(), known().map(|(.., bytes)| bytes).sum()), 0);
         for (table, batch_bytes, bytes) in known() {
-            pass.add(table, self.order, Place { batch_bytes, row_bytes }, None);
+            pass.add(table, self.order, Place { batch_bytes, row_bytes }, None, Vec::new());
             row_bytes += bytes;
         }
         pass
@@ -332,6 +365,11 @@ impl Rows {
         self.tables.values().map(|store| store.memory_bytes() as u64).sum()
     }
 
+    /// The part of that which is in the tables that a restore is loading.
+    pub fn staged_bytes(&self) -> u64 {
+        self.staged.iter().filter_map(|id| self.tables.get(id)).map(|store| store.memory_bytes() as u64).sum()
+    }
+
     /// How many rows there are, for each table in order.
     pub fn row_counts(&self) -> Vec<(TableId, u64)> {
         self.tables.iter().map(|(id, store)| (*id, store.len() as u64)).collect()
@@ -374,6 +412,10 @@ impl Rows {
         });
         Some(Range { table, store, span, to })
     }
+}
+
+fn unread(cuts: &BTreeMap<u64, Cut>, table: TableId) -> Vec<Unread> {
+    cuts.values().filter_map(|cut| cut.unread(table)).collect()
 }
 
 impl std::fmt::Debug for Rows {

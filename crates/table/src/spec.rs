@@ -175,9 +175,18 @@ impl TableSpec {
 
     /// About the most memory that a row of a large table takes, with its share of the index.
     pub fn row_memory_bytes(&self) -> u64 {
+        self.record_bytes() + 40
+    }
+
+    /// The least, when the index is as full as it gets.
+    pub fn least_row_memory_bytes(&self) -> u64 {
+        self.record_bytes() + 19
+    }
+
+    fn record_bytes(&self) -> u64 {
         let words =
             self.weight_words() + self.column_state_floats() + usize::from(self.expire_after_s.is_some());
-        4 * words as u64 + 40
+        4 * words as u64
     }
 
     /// Of the state that the optimizer keeps for the weights.

@@ -59,7 +59,7 @@ fn frozen_rows_are_read_as_they_were() {
                 3 => {
                     let mut expected = Model::new();
                     read(&rows.scan(Cursor { table: TABLE, hash: 0 }, usize::MAX), &mut expected);
-                    rows.freeze(index, &[TABLE]);
+                    rows.freeze(index, &[TABLE], CutRoom::default());
                     readers.push(Reader { index, expected, found: Model::new(), next_hash: Some(0) });
                 }
                 _ => rows.apply(index, &section(Action::Update, 3, &ids, index as f32)),
@@ -91,7 +91,7 @@ fn only_unread_rows_that_change_take_memory() {
     let whole = rows.memory_bytes();
     let percent = |rows: &Rows| rows.frozen_bytes().iter().map(|(_, bytes)| bytes * 100 / whole).sum::<u64>();
 
-    rows.freeze(1, &[TABLE]);
+    rows.freeze(1, &[TABLE], CutRoom::default());
     assert_eq!(percent(&rows), 0);
     (2..5).for_each(|index| rows.apply(index, &section(Action::Update, 64, &ids[..1000], 1.0)));
     assert!((8..13).contains(&percent(&rows)), "{}", percent(&rows));
@@ -100,4 +100,37 @@ fn only_unread_rows_that_change_take_memory() {
     assert!(percent(&rows) < 13);
     rows.thaw(1, Cursor::END);
     assert!(rows.frozen_bytes().is_empty() && rows.memory_bytes() == whole);
+}
+
+#[test]
+fn a_cut_is_lost_before_it_outgrows_its_room() {
+    const BOUND_BYTES: u64 = 500_000;
+    let (room, ids) = (CutRoom::default(), Vec::from_iter(0..10_000));
+    room.limit(BOUND_BYTES);
+    let from = Cursor { table: TABLE, hash: 0 };
+    let mut shards = [Striping::NONE, Striping { stripes: 4, min_rows: 50 }].map(|striping| {
+        let mut rows = rows_of(TableSpec::new(64, ADAGRAD, Init::Zeros, 0), striping);
+        rows.apply(1, &section(Action::Update, 64, &ids, 1.0));
+        rows.freeze(1, &[TABLE], room.clone());
+        rows
+    });
+    assert_eq!(room.taken_bytes(), 0);
+    // Each would fit by itself.
+    shards.iter_mut().for_each(|rows| rows.apply(2, &section(Action::Update, 64, &ids[..1000], 1.0)));
+    assert!(room.taken_bytes() <= BOUND_BYTES, "the cuts take {} bytes", room.taken_bytes());
+    assert_eq!(shards.each_ref().map(Rows::lost_cuts), [vec![], vec![1]]);
+    assert_eq!(shards.each_ref().map(|rows| rows.scan_frozen(1, from, 1000).is_empty()), [false, true]);
+
+    shards.iter_mut().for_each(|rows| rows.thaw(1, Cursor::END));
+    assert_eq!(room.taken_bytes(), 0);
+}
+
+#[test]
+fn a_table_that_comes_back_is_not_served_as_frozen() {
+    let spec = TableSpec::new(1, ADAGRAD, Init::Zeros, 0);
+    let mut rows = rows_of(spec, Striping::NONE);
+    rows.freeze(1, &[TABLE], CutRoom::default());
+    rows.set_tables(&TableSet { version: 2, tables: Vec::new() });
+    rows.set_tables(&TableSet { version: 3, tables: vec![Table::new(TABLE, "t".into(), spec)] });
+    assert!(rows.scan_frozen(1, Cursor { table: TABLE, hash: 0 }, 1000).is_empty());
 }

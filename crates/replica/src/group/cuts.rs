@@ -1,12 +1,13 @@
 //! Has the rows follow the [cuts](crate::read::Cuts) that snapshots take.
 
-use embedps_protocol::{Answer, CutStep, Decline, Position};
+use embedps_protocol::{Answer, CutFate, CutStep, Decline, Position};
 use embedps_table::Cursor;
 
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::asker::Asker;
 use crate::context::Context;
+use crate::disk::Ticket;
 use crate::push::Outcome;
 
 impl Replica {
@@ -24,7 +25,8 @@ impl Replica {
                 if let Some(ended) = self.cuts.take(cx.now, key, position, writers) {
                     self.thaw(cx, ended, Cursor::END);
                 }
-                cx.rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone() });
+                let room = cx.memory.cut_room.clone();
+                cx.rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
                 self.row_work.note_changed_rows();
             }
             CutStep::Take { .. } => {}
@@ -70,8 +72,17 @@ impl Replica {
     }
 
     pub(crate) fn end_cut_for_room(&mut self, cx: &mut Context, index: u64) {
-        self.cuts.end_for_room(index);
-        self.thaw(cx, index, Cursor::END);
+        if self.cuts.end_for_room(index) {
+            tracing::warn!(shard = %self.shard, "giving up a snapshot, whose old rows take too much memory");
+            self.thaw(cx, index, Cursor::END);
+        }
+    }
+
+    /// The rows have lost the cut since they were last measured.
+    pub(super) fn handle_lost_scan(&mut self, cx: &mut Context, ticket: Ticket) {
+        if let Some((asker, _room)) = self.pulls.finish_gathering(ticket) {
+            self.respond(cx, asker, Err(Decline::NoCut(CutFate::OutOfRoom)));
+        }
     }
 
     fn thaw(&mut self, cx: &mut Context, index: u64, to: Cursor) {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use embedps_protocol::peer::Want;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
-    ShardId, SignedClaim, Time,
+    ShardId, SignedClaim, Time, WriterOp,
 };
 
 use super::Replica;
@@ -80,6 +80,8 @@ pub(super) struct Leader {
     pub(super) checked: Option<Claim>,
     /// Whether it has proposed to halt the group.
     pub(super) is_halting: bool,
+    /// Whether any of the [writers](crate::push::writers) may have become a stray since it last looked.
+    pub(super) may_have_strays: bool,
 }
 
 impl Leader {
@@ -107,6 +109,7 @@ impl Leader {
             declined_for_tables: None,
             checked: None,
             is_halting: false,
+            may_have_strays: true,
         }
     }
 
@@ -117,6 +120,11 @@ impl Leader {
         {
             self.next_sequences.remove(&tag.session);
         }
+        self.may_have_strays |= match command {
+            Command::TablesOf(_, changes) => !changes.dropped.is_empty(),
+            Command::Writers { op, .. } => matches!(**op, WriterOp::Raise { .. }),
+            _ => false,
+        };
         self.unanswered.handle_applied(index, outcome);
     }
 
@@ -315,6 +323,7 @@ impl Replica {
             return false;
         }
         self.propose_tables(cx);
+        self.forget_strays(cx);
         while self.has_admissible(cx)
             && let Some(mut next) = self.leader_mut().take_next(cx.now)
         {

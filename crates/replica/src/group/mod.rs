@@ -261,11 +261,27 @@ impl Replica {
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
             RowResult::Weighed(growth) => self.handle_weighed(ticket, growth),
-            RowResult::Measured { bytes, largest_crowd, change_bytes, rows, frozen_bytes } => {
-                self.row_work.handle_measured(ticket, bytes, largest_crowd, change_bytes, rows);
+            RowResult::Measured {
+                bytes,
+                staged_bytes,
+                largest_crowd,
+                change_bytes,
+                rows,
+                frozen_bytes,
+                lost_cuts,
+            } => {
+                self.row_work.handle_measured(
+                    ticket,
+                    (bytes, staged_bytes),
+                    largest_crowd,
+                    change_bytes,
+                    rows,
+                );
                 self.abandon_bloated_checkpoint(cx);
                 self.cuts.handle_measured(&frozen_bytes);
+                lost_cuts.into_iter().for_each(|index| self.end_cut_for_room(cx, index));
             }
+            RowResult::CutLost => self.handle_lost_scan(cx, ticket),
         }
     }
 

@@ -6,7 +6,7 @@ use embedps_protocol::peer::Want;
 use embedps_protocol::{
     ClusterMap, Command, Entry, NodeState, Position, Refusal, ReplicaId, ShardId, Time, max_push_bytes,
 };
-use embedps_table::{FULL_CROWD, Growth, batch, most_crowding};
+use embedps_table::{FULL_CROWD, Growth, TableId, batch, most_crowding};
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -74,7 +74,7 @@ impl Replica {
         if bytes == 0 {
             return Some(Fit::Fits(0));
         }
-        if self.has_full_voter(cx) {
+        if self.has_full_voter(cx) || (self.has_crowded_voter(cx) && self.is_of_a_restore(batch)) {
             return Some(Fit::TooMuch);
         }
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
@@ -138,6 +138,28 @@ impl Replica {
         let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
         cx.out_of_memory
             || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
+    }
+
+    fn has_crowded_voter(&self, cx: &Context) -> bool {
+        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
+        cx.memory.crowded_by.is_some()
+            || voters
+                .any(|it| it.room.is_crowded && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
+    }
+
+    fn is_of_a_restore(&self, batch: &[u8]) -> bool {
+        let is_staged = |id| self.tables_at_end().get(id).is_some_and(|table| table.staged.is_some());
+        batch::sections(batch).flatten().any(|section| is_staged(section.table))
+    }
+
+    /// The last table that a restore has staged here, and its key.
+    pub(crate) fn restore(&self) -> Option<(TableId, u64)> {
+        self.state.tables.tables.iter().rev().find_map(|table| Some((table.id, table.staged?)))
+    }
+
+    /// What dropping the staged tables would free.
+    pub(crate) fn staged_bytes(&self) -> u64 {
+        self.row_work.staged_bytes()
     }
 
     /// The next request has left the line. `logged` is its index and its charge, if it is an entry that may add rows.

@@ -25,6 +25,8 @@ pub(super) struct RowWork {
     /// The most that the jobs since the last measure began can add.
     charged_bytes: u64,
     bytes: u64,
+    /// The part of them that a restore is loading.
+    staged_bytes: u64,
     largest_crowd: u64,
     change_bytes: u64,
     /// What the state's tables take, unless they have changed since they were measured.
@@ -104,13 +106,13 @@ impl RowWork {
     pub(super) fn handle_measured(
         &mut self,
         ticket: Ticket,
-        bytes: u64,
+        (bytes, staged_bytes): (u64, u64),
         largest_crowd: u64,
         change_bytes: u64,
         counts: Vec<(TableId, u64)>,
     ) {
         if let Some(measuring) = self.measuring.take_if(|ours| ours.ticket == ticket) {
-            self.measured_index = measuring.index;
+            (self.measured_index, self.staged_bytes) = (measuring.index, staged_bytes);
             self.largest_crowd = largest_crowd;
             (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
         }
@@ -123,6 +125,10 @@ impl RowWork {
     /// See [`embedps_table::Rows::largest_crowd`].
     pub(super) fn largest_crowd(&self) -> u64 {
         self.largest_crowd
+    }
+
+    pub(super) fn staged_bytes(&self) -> u64 {
+        self.staged_bytes
     }
 
     pub(super) fn change_bytes(&self) -> u64 {

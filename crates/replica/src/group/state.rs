@@ -137,6 +137,7 @@ impl Replica {
                 let page = self.state.writers.apply(index, op, *max_bytes);
                 return Outcome::Other(page.map_or_else(Answer::Refused, Answer::Writers));
             }
+            Command::ForgetStrays => self.state.writers.forget_strays(&self.state.tables),
             Command::Tables(changes) => self.apply_tables(cx, entry, changes, None),
             Command::TablesOf(claim, changes) => self.apply_tables(cx, entry, changes, Some(**claim)),
             Command::Members { .. } => self.apply_members(cx),

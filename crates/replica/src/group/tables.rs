@@ -39,6 +39,15 @@ impl Replica {
         }
     }
 
+    /// That is an entry of its own, because those that drop tables must be replayed as earlier releases applied them.
+    pub(super) fn forget_strays(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.leader_mut().may_have_strays)
+            && self.state.writers.has_strays(&self.state.tables)
+        {
+            self.propose(cx, Command::ForgetStrays, Bytes::new());
+        }
+    }
+
     fn may_follow(&self, map: &ClusterMap, claim: Claim) -> bool {
         match map.judge(&claim) {
             Verdict::Held | Verdict::Replaced => true,

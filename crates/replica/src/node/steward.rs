@@ -102,13 +102,17 @@ impl Steward {
         self.new_counts.admit((cx.now, cx.down_after(map.nodes.len())), map, spec, used_bytes)
     }
 
-    /// Frees what an interrupted restore has loaded.
+    /// Frees what a restore has loaded, if it was interrupted or is in the way of pushes.
     fn judge_the_restore(&self, cx: &Context, map: &ClusterMap) -> Option<Change> {
         let key = map.tables.tables.iter().find_map(|table| table.staged)?;
-        (cx.now - self.restore_heard.max(self.since) > map.settings.lease()).then(|| {
+        if let Some((node, _)) = self.heard.iter().find(|(_, heard)| heard.said.crowded_by == Some(key)) {
+            tracing::warn!(%node, "a node has no memory for a restore; dropping what it has loaded");
+        } else if cx.now - self.restore_heard.max(self.since) > map.settings.lease() {
             tracing::warn!("a restore has fallen silent; dropping what it has loaded");
-            Change::Restore(RestoreStep::Abandon { key })
-        })
+        } else {
+            return None;
+        }
+        Some(Change::Restore(RestoreStep::Abandon { key }))
     }
 
     pub(super) fn shortfall(&self) -> Option<Shortfall> {

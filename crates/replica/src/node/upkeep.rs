@@ -19,7 +19,7 @@ const MIN_LOG_BOUND_BYTES: u64 = 16 << 20;
 /// writes, and a restart reads at most this much.
 const LOG_PER_ROW_BYTE: u64 = 5;
 
-/// Snapshots may take this part of what the rows do. It is short of a fifth by what a tick or two may add.
+/// Snapshots may take this part of what the rows do.
 const ROW_BYTES_PER_CUT_BYTE: u64 = 6;
 /// Or this, if it is more. Training touches all of a small table at once.
 const MIN_CUT_BYTES: u64 = 64 << 20;
@@ -53,8 +53,10 @@ impl Node {
 
     /// Says how much more the whole process may take. With nothing, the node does as if its rows were at their limit.
     pub fn note_process_room(&mut self, free_bytes: u64) {
-        let is_full = free_bytes == 0;
-        self.cx.memory.note_process(free_bytes);
+        let is_full = self.cx.memory.note_process(free_bytes);
+        if self.cx.memory.is_process_tight(&self.cx.limits) {
+            self.cx.memory.cut_room.limit(0);
+        }
         self.cx.process_is_full = is_full;
         // Many pushes can come before the next tick.
         if is_full && !std::mem::replace(&mut self.cx.out_of_memory, true) {
@@ -66,13 +68,28 @@ impl Node {
     }
 
     /// See [`crate::memory`].
-    fn give_room(&mut self, memory_bytes: u64) {
+    fn give_room(&mut self, memory_bytes: u64, staged_bytes: u64) {
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);
         cx.memory.tick(memory_bytes, replicas.values().map(Replica::unmeasured_bytes).sum());
         let shards = replicas.len() - usize::from(replicas.contains_key(&ShardId::CATALOG));
-        let mut allotment = Allotment::new(cx.memory.free_bytes(&cx.limits), shards);
+        // Half of it would go to the pool, and a little to the share.
+        let freed_bytes = staged_bytes / 2 + staged_bytes / 2 / shards.max(1) as u64;
+        let mut allotment =
+            Allotment::new(cx.memory.free_bytes(&cx.limits), shards).beside_restore(freed_bytes);
         replicas.values_mut().for_each(|replica| allotment.keep(replica.review_promise()));
         replicas.values_mut().for_each(|replica| replica.give_room(cx, &mut allotment));
+
+        let is_crowded = memory_bytes >= cx.limits.row_bytes
+            || cx.memory.is_process_tight(&cx.limits)
+            || allotment.is_awaited();
+        // Keys are drawn at random, so only the newest tables tell which restore is the present one.
+        let restores =
+            replicas.values().filter(|_| is_crowded && staged_bytes > 0).filter_map(Replica::restore);
+        let key = restores.max().map(|(_, key)| key);
+        if key.is_some() && key != cx.memory.crowded_by {
+            tracing::warn!(staged_bytes, "giving up a restore, for which there is too little memory");
+        }
+        cx.memory.crowded_by = key;
     }
 
     fn row_bytes(&self) -> u64 {
@@ -86,10 +103,11 @@ impl Node {
     /// Snapshots have only what the memory limit leaves, and give way to the rows. So they never have a push refused.
     fn keep_cuts_within(&mut self, row_bytes: u64, free_bytes: u64) {
         let bound_bytes = (row_bytes / ROW_BYTES_PER_CUT_BYTE).max(MIN_CUT_BYTES).min(free_bytes);
+        let bound_bytes = bound_bytes.min(self.cx.memory.process_cut_bytes(&self.cx.limits));
+        self.cx.memory.cut_room.limit(bound_bytes);
         while self.cut_bytes() > bound_bytes {
             let cuts = self.replicas.iter().flat_map(|(shard, it)| it.cut_sizes().map(|size| (size, *shard)));
             let ((_, index), shard) = cuts.max().expect("some cut has these bytes");
-            tracing::warn!(%shard, bound_bytes, "giving up a snapshot, whose old rows take too much memory");
             self.replicas.get_mut(&shard).expect("it was just seen").end_cut_for_room(&mut self.cx, index);
         }
     }
@@ -162,7 +180,8 @@ impl Node {
         let room_bytes = self.log_room_bytes(bound_bytes).min(room_bytes);
         let (row_bytes, limits) = (self.row_bytes(), &self.cx.limits);
         let memory_bytes = self.memory_bytes();
-        let out_of_memory = memory_bytes >= limits.row_bytes
+        let staged_bytes = self.replicas.values().map(Replica::staged_bytes).sum();
+        let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
             || self.cx.process_is_full
             || self.replicas.values().any(|replica| replica.lacks_room(&self.cx));
         if out_of_memory != self.cx.out_of_memory {
@@ -188,7 +207,7 @@ impl Node {
         }
         self.count_large_entries();
         self.cx.out_of_memory = out_of_memory;
-        self.give_room(memory_bytes);
+        self.give_room(memory_bytes, staged_bytes);
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();

@@ -4,7 +4,8 @@
 //! process that last took a name may push under it, and no answer gives its key away.
 //!
 //! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
-//! So when their room is full, new names are refused. What a restore brings is let in beyond that room.
+//! So when their room is full, new names are refused. What a restore brings is let in beyond that room. A name that it has
+//! brought is a *stray* if nobody has taken it by the time that its tables are gone. That has no batch to guard, and goes too.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -48,6 +49,10 @@ struct Writer {
 impl Writer {
     fn position(&self, table: TableId) -> Option<u64> {
         self.positions.binary_search_by_key(&table, |(table, _)| *table).ok().map(|at| self.positions[at].1)
+    }
+
+    fn is_stray(&self, tables: &TableSet) -> bool {
+        self.holder.is_none() && self.positions.iter().all(|(table, _)| tables.has_dropped(*table))
     }
 
     fn bytes(&self, name: &str) -> usize {
@@ -195,6 +200,17 @@ impl Writers {
             let dropped = writer.positions.extract_if(.., |(table, _)| tables.has_dropped(*table)).count();
             writer.positions.shrink_to_fit();
             self.bytes = self.bytes.saturating_sub(dropped * POSITION_BYTES);
+        }
+    }
+
+    pub(crate) fn has_strays(&self, tables: &TableSet) -> bool {
+        self.by_name.values().any(|writer| writer.is_stray(tables))
+    }
+
+    /// Their `taken` is at most `forgotten`, which stands in for it from here on.
+    pub(crate) fn forget_strays(&mut self, tables: &TableSet) {
+        for (name, writer) in self.by_name.extract_if(.., |_, writer| writer.is_stray(tables)) {
+            self.bytes = self.bytes.saturating_sub(writer.bytes(&name));
         }
     }
 
@@ -351,6 +367,25 @@ mod tests {
             }
         }
         assert!(listed.len() == count && pages > 1, "{} of {count} in {pages} pages", listed.len());
+    }
+
+    #[test]
+    fn only_names_that_nobody_holds_and_whose_tables_are_gone_are_strays() {
+        let (writers, tables) = (&mut Writers::default(), TableSet { version: USERS.0, tables: Vec::new() });
+        let state = |(name, table): (&str, _)| WriterState {
+            name: name.into(),
+            holder: None,
+            positions: vec![(table, 5)],
+        };
+        let raise = |states: &[_]| WriterOp::Raise { writers: states.iter().copied().map(state).collect() };
+        writers.apply(1, &raise(&[("w", USERS), ("both", USERS), ("both", VIDEOS)]), ROOM_BYTES).unwrap();
+        take(writers, 3, 7, 2);
+        let before = writers.clone();
+        assert!(!writers.has_strays(&tables), "a writer passes for a stray");
+        writers.apply(4, &raise(&[("stray", USERS)]), ROOM_BYTES).unwrap();
+        assert!(writers.has_strays(&tables));
+        writers.forget_strays(&tables);
+        assert_eq!(*writers, before);
     }
 
     #[test]

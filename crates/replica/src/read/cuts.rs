@@ -72,12 +72,10 @@ impl Cuts {
         self.0.extract_if(.., |cut| now - cut.heard > lease).map(|cut| cut.position.index).collect()
     }
 
-    /// It is remembered, so that its reader learns why.
-    pub(crate) fn end_for_room(&mut self, index: u64) {
-        self.0
-            .iter_mut()
-            .filter(|cut| cut.position.index == index)
-            .for_each(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new()));
+    /// It is remembered, so that its reader learns why. Returns whether it was held until now.
+    pub(crate) fn end_for_room(&mut self, index: u64) -> bool {
+        let held = self.0.iter_mut().find(|cut| cut.position.index == index && !cut.is_out_of_room);
+        held.map(|cut| (cut.is_out_of_room, cut.writers) = (true, Vec::new())).is_some()
     }
 
     pub(crate) fn handle_measured(&mut self, sizes: &[(u64, u64)]) {

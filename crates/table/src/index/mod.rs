@@ -111,6 +111,11 @@ impl Index {
         }
     }
 
+    /// For the same stripe.
+    pub(crate) fn empty_like(&self) -> Self {
+        Self::new(self.order.order, self.order.stripe_bits)
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.len
     }

@@ -3,10 +3,11 @@
 //! Freezing copies nothing. A row is put aside just before its first change, and an ID that had no row is noted just
 //! before it may get one. So the table at that index is what was put aside, and the live rows of all other IDs.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{Store, Whole};
 use crate::cpu::{Spot, prefetch};
+use crate::cut::{Account, Charge, Unread};
 use crate::hash::stripe_of;
 use crate::index::{BLOCK_IDS, Index, Slot};
 
@@ -14,11 +15,14 @@ use crate::index::{BLOCK_IDS, Index, Slot};
 const NO_ROW: usize = 0;
 /// Only the first chunk grows by steps.
 const CHUNK_RECORDS: usize = 128;
+/// The most that an ID takes in a large index.
+const SLOT_BYTES: usize = 40;
+/// What the allocator adds to the few small blocks that even one old row needs.
+const OVERHEAD_BYTES: usize = 256;
 
 /// One stripe's old rows.
 pub(super) struct Frozen {
-    /// Rows with a lesser cursor hash have been read, and are no longer put aside.
-    from_hash: u32,
+    charge: Charge,
     index: Index,
     /// Of a record.
     floats: usize,
@@ -26,8 +30,20 @@ pub(super) struct Frozen {
     chunks: Vec<Vec<f32>>,
 }
 
-/// By the index in the log. It is empty unless a snapshot is being written.
-pub(super) type Frozens = BTreeMap<u64, Frozen>;
+/// One for each cut since which a row has changed. Every table of every replica has them, so none take no memory.
+#[derive(Default)]
+pub(super) struct Frozens(Vec<Frozen>);
+
+impl Frozens {
+    fn get(&self, index: u64) -> Option<&Frozen> {
+        self.0.iter().find(|frozen| frozen.charge.account.index == index)
+    }
+
+    fn remove(&mut self, index: u64) {
+        self.0.retain(|frozen| frozen.charge.account.index != index);
+        self.0.shrink_to_fit();
+    }
+}
 
 impl Frozen {
     /// The first state of an ID holds.
@@ -60,6 +76,7 @@ impl Frozen {
     fn memory_bytes(&self) -> usize {
         let chunk_floats = self.chunks.last().map_or(0, Vec::capacity);
         size_of::<Self>()
+            + OVERHEAD_BYTES
             + self.index.memory_bytes()
             + self.chunks.len() * (size_of::<Vec<f32>>() + chunk_floats * size_of::<f32>())
     }
@@ -68,99 +85,99 @@ impl Frozen {
 impl Store {
     /// Must come before any change to the rows of these IDs.
     #[inline(always)]
-    pub(crate) fn preserve(&mut self, ids: impl Iterator<Item = u64>) {
-        if !self.frozen.is_empty() {
-            self.put_aside(&ids.collect::<Vec<_>>());
+    pub(crate) fn preserve(&mut self, ids: impl Iterator<Item = u64>, cuts: &[Unread]) {
+        if !cuts.is_empty() {
+            let ids: Vec<_> = ids.collect();
+            cuts.iter().for_each(|cut| self.put_aside(ids.clone(), cut));
         }
     }
 
-    fn put_aside(&mut self, ids: &[u64]) {
-        for frozen in self.frozen.values_mut() {
-            let mut unread = ids.to_vec();
-            unread.retain(|id| self.order.cursor_hash(*id) >= frozen.from_hash);
-            for block in unread.chunks(BLOCK_IDS) {
-                let mut is_known = [false; BLOCK_IDS];
-                frozen.index.search_block::<BLOCK_IDS>(block, |at, _, _| is_known[at] = true);
-                let new: Vec<_> = (0..block.len()).filter(|at| !is_known[*at]).map(|at| block[at]).collect();
-                // The change that follows would miss these slots and records anyway, and now finds them cached.
-                let (mut places, mut spots) = ([None; BLOCK_IDS], [Spot::NOWHERE; BLOCK_IDS]);
-                self.index.search_block::<BLOCK_IDS>(&new, |at, place, row| {
-                    (places[at], spots[at]) = (Some(place), Spot::of(self.records.get(row), 0));
-                });
-                prefetch(&spots[..new.len()], self.records.width() * size_of::<f32>());
-                for (id, place) in new.into_iter().zip(places) {
-                    let slot = place.map(|place| *self.index.slot_mut(place));
-                    frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))));
-                }
-            }
+    fn put_aside(&mut self, mut ids: Vec<u64>, Unread { account, from_hash }: &Unread) {
+        ids.retain(|id| self.order.cursor_hash(*id) >= *from_hash);
+        if ids.is_empty() {
+            return;
         }
+        let (at, row_bytes) = (self.place_of(account), self.records.width() * size_of::<f32>());
+        let frozen = &mut self.frozen.0[at];
+        for block in ids.chunks(BLOCK_IDS) {
+            let mut is_known = [false; BLOCK_IDS];
+            frozen.index.search_block::<BLOCK_IDS>(block, |at, _, _| is_known[at] = true);
+            let new: Vec<_> = (0..block.len()).filter(|at| !is_known[*at]).map(|at| block[at]).collect();
+            if new.is_empty() {
+                continue;
+            }
+            // The change that follows would miss these slots and records anyway, and now finds them cached.
+            let (mut places, mut spots) = ([None; BLOCK_IDS], [Spot::NOWHERE; BLOCK_IDS]);
+            self.index.search_block::<BLOCK_IDS>(&new, |at, place, row| {
+                (places[at], spots[at]) = (Some(place), Spot::of(self.records.get(row), 0));
+            });
+            if !frozen.charge.ask(places.iter().flatten().count() * row_bytes + new.len() * SLOT_BYTES) {
+                return self.frozen.remove(account.index);
+            }
+            prefetch(&spots[..new.len()], row_bytes);
+            for (id, place) in new.into_iter().zip(places) {
+                let slot = place.map(|place| *self.index.slot_mut(place));
+                frozen.put_aside(id, slot.map(|slot| (slot.state, self.records.get(slot.row()))));
+            }
+            frozen.charge.settle(frozen.memory_bytes());
+        }
+    }
+
+    /// Where this cut's old rows are among the others'. It makes the place if there is none.
+    fn place_of(&mut self, account: &Arc<Account>) -> usize {
+        let all = &mut self.frozen.0;
+        all.iter().position(|frozen| frozen.charge.account.index == account.index).unwrap_or_else(|| {
+            all.reserve_exact(1);
+            all.push(Frozen {
+                charge: Charge::new(account.clone()),
+                index: self.index.empty_like(),
+                floats: self.records.width(),
+                chunks: Vec::new(),
+            });
+            all.len() - 1
+        })
     }
 }
 
 impl Whole<'_> {
-    /// Keeps the rows as they are now, under this index.
-    pub(crate) fn freeze(&mut self, index: u64) {
-        let stripe_bits = self.stores.len().ilog2();
-        for store in &mut self.stores {
-            let floats = store.records.width();
-            let frozen = Frozen {
-                from_hash: 0,
-                index: Index::new(store.order, stripe_bits),
-                floats,
-                chunks: Vec::new(),
-            };
-            store.frozen.insert(index, frozen);
-        }
-    }
-
-    /// Lets go of the rows before a cursor's hash, or without one of all.
+    /// Lets go of the stripes before a cursor's hash, or without one of all.
     pub(crate) fn thaw(&mut self, index: u64, to_hash: Option<u32>) {
         let read_stripes = to_hash.map_or(usize::MAX, |hash| stripe_of(hash, self.stores.len()));
-        for (stripe, store) in self.stores.iter_mut().enumerate() {
-            if stripe < read_stripes {
-                store.frozen.remove(&index);
-            } else if let Some((frozen, to_hash)) = store.frozen.get_mut(&index).zip(to_hash) {
-                frozen.from_hash = frozen.from_hash.max(to_hash);
-            }
-        }
+        self.stores.iter_mut().take(read_stripes).for_each(|store| store.frozen.remove(index));
     }
 
     /// Takes on what the same table has put aside while it was one store.
     pub(crate) fn inherit_frozen(&mut self, undivided: &Store) {
-        for (index, old) in &undivided.frozen {
-            self.freeze(*index);
+        for old in &undivided.frozen.0 {
             for slot in old.index.ordered(0) {
                 let stripe = self.stripe_of(slot.id);
-                let new = self.stores[stripe].frozen.get_mut(index).expect("it was just frozen");
-                new.put_aside(slot.id, old.row(&slot));
+                let at = self.stores[stripe].place_of(&old.charge.account);
+                self.stores[stripe].frozen.0[at].put_aside(slot.id, old.row(&slot));
             }
-            self.thaw(*index, Some(old.from_hash));
+        }
+        for new in self.stores.iter_mut().flat_map(|store| &mut store.frozen.0) {
+            new.charge.settle(new.memory_bytes());
         }
     }
 
-    pub(crate) fn frozen_bytes(&self, index: u64) -> usize {
-        self.stores.iter().filter_map(|store| store.frozen.get(&index)).map(Frozen::memory_bytes).sum()
-    }
-
     /// As [`Self::first_slots`], at the index, and with the rows' records. A page ends with its stripe, and may be
-    /// empty. `None` if those rows have been thawed, or were never frozen.
-    #[allow(clippy::type_complexity)]
+    /// empty. Those rows must be frozen, and unread.
     pub(crate) fn frozen_rows(
         &self,
         index: u64,
         from_hash: u32,
         max_rows: usize,
-    ) -> Option<(Vec<(Slot, &[f32])>, Option<u32>)> {
+    ) -> (Vec<(Slot, &[f32])>, Option<u32>) {
         let stripe = stripe_of(from_hash, self.stores.len());
         let store = &*self.stores[stripe];
-        let frozen = store.frozen.get(&index).filter(|frozen| frozen.from_hash <= from_hash)?;
+        let frozen = store.frozen.get(index);
         let hash = |slot: &Slot| u64::from(store.order.cursor_hash(slot.id));
 
         // Each of the two gives at most half of the page.
         let mut to_hash = ((stripe as u64 + 1) << u32::BITS) / self.stores.len() as u64;
-        let [live, old] = [&store.index, &frozen.index].map(|index| {
+        let [live, old] = [Some(&store.index), frozen.map(|it| &it.index)].map(|index| {
             let mut slots: Vec<Slot> = Vec::new();
-            for slot in index.ordered(u64::from(from_hash) << 32) {
+            for slot in index.into_iter().flat_map(|index| index.ordered(u64::from(from_hash) << 32)) {
                 let is_full = slots.len() >= max_rows / 2;
                 if hash(&slot) >= to_hash
                     || (is_full && slots.last().is_some_and(|it| hash(it) < hash(&slot)))
@@ -172,10 +189,10 @@ impl Whole<'_> {
             }
             slots
         });
-        let unchanged = live.iter().filter(|slot| frozen.index.search(slot.id).is_err());
+        let unchanged = live.iter().filter(|slot| frozen.is_none_or(|it| it.index.search(slot.id).is_err()));
         let unchanged = unchanged.map(|slot| (*slot, store.records.get(slot.row())));
-        let old = old.iter().filter_map(|slot| Some((*slot, frozen.row(slot)?.1)));
+        let old = old.iter().filter_map(|slot| Some((*slot, frozen?.row(slot)?.1)));
         let rows = unchanged.chain(old).filter(|(slot, _)| hash(slot) < to_hash).collect();
-        Some((rows, to_hash.try_into().ok()))
+        (rows, to_hash.try_into().ok())
     }
 }

@@ -85,7 +85,7 @@ impl Store {
             holes: BTreeSet::new(),
             tidy_hash: 0,
             crowds: Crowds::new(&spec),
-            frozen: frozen::Frozens::new(),
+            frozen: frozen::Frozens::default(),
             counts: spec.admission.map(|rule| Counts::new(rule.candidates, stripe_bits, stripe)),
         }
     }

@@ -8,13 +8,20 @@ use std::ops::Range;
 
 use super::{Store, Whole};
 use crate::Sweep;
+use crate::cut::Unread;
 
 /// A segment has some hundreds of rows, so tidying comes round once for each 1 to 3% of them that are deleted.
 const DELETIONS_PER_TIDIED_SEGMENT: usize = 8;
 
 impl Whole<'_> {
     /// Deletes the rows with these cursor hashes that have gone without a push for too long, and returns their IDs.
-    pub(crate) fn expire(&mut self, sweep: &Sweep, after_s: u32, hashes: Range<u64>) -> Vec<[u8; 8]> {
+    pub(crate) fn expire(
+        &mut self,
+        sweep: &Sweep,
+        after_s: u32,
+        hashes: Range<u64>,
+        cuts: &[Unread],
+    ) -> Vec<[u8; 8]> {
         let Ok(from_hash) = u32::try_from(hashes.start) else { return Vec::new() };
         let slots = self.slots_between(from_hash, u32::try_from(hashes.end).ok());
         let is_stale =
@@ -22,7 +29,7 @@ impl Whole<'_> {
         let stale = self.with_records(&slots).filter(|(_, record)| is_stale(record));
         let stale: Vec<_> = stale.map(|(slot, _)| (self.stripe_of(slot.id), slot.id)).collect();
         for run in stale.chunk_by(|(one, _), (next, _)| one == next) {
-            self.stores[run[0].0].preserve(run.iter().map(|(_, id)| *id));
+            self.stores[run[0].0].preserve(run.iter().map(|(_, id)| *id), cuts);
             self.stores[run[0].0].delete(run.iter().map(|(_, id)| *id));
         }
         stale.iter().map(|(_, id)| id.to_le_bytes()).collect()

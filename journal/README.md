@@ -256,6 +256,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
 - [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
 - [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
+- [540: A part that died after its claim kept the folder](540-a-dead-parts-claim.md)
 - [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
 - [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
 - [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)

@@ -205,7 +205,7 @@ def test_a_snapshot_may_hang_at_any_request_and_its_folder_takes_a_later_one(
 def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a_later_step(
     s3: S3, name: str, start_cluster: StartCluster
 ) -> None:
-    """Only one that has all its files in place may keep the folder, and a later step then fails at once."""
+    """Once it has made the claim, the other parts of a later step must wait for that step's run of it."""
     cluster = start_cluster(1, shards=2, replicas=1)
     with cluster.connect() as client:
         count(client.table("t", 1)).result(PATIENCE_S)
@@ -223,8 +223,50 @@ def test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a
                 client.snapshot(location, 2, part=(rank, 2)).result(PATIENCE_S)
             assert client.restore(location) == 2 and len(s3.digests(prefix)) == 4
         assert len(s3.digests(prefix)) == 2, "a file, and the claim"
-        with pytest.raises(embedps.SnapshotError, match="different metadata"):
-            client.snapshot(location, 2, part=(1, 2))
+        with pytest.raises(embedps.SnapshotError, match=r"different metadata.*or part 0/2 before this one"):
+            client.snapshot(location, 2, part=(1, 2), timeout=3).result(PATIENCE_S)
+        assert len(s3.digests(prefix)) == 2
+        early = client.snapshot(location, 2, part=(1, 2))
+        eventually(lambda: any(it.startswith("rows-1") for it in s3.digests(prefix)), "part 1 to wait")
+        client.snapshot(location, 2, part=(0, 2)).result(PATIENCE_S)
+        early.result(PATIENCE_S)
+        assert client.restore(location) == 2 and len(s3.digests(prefix)) == 4
+
+
+@pytest.mark.parametrize("way", ["control", "claimed"])
+def test_the_folder_of_a_part_that_died_before_its_manifest_can_be_used_again(
+    s3: S3, remote: str, start_cluster: StartCluster, way: str
+) -> None:
+    """Part 0/2 is killed when it has made the claim. No part is finished, so a later step must succeed."""
+    cluster = start_cluster(1, shards=2, replicas=1)
+    with cluster.connect() as client:
+        count(client.table("t", 1)).result(PATIENCE_S)
+        s3.hang_at("/_claim.json", after=0 if way == "control" else 1)
+        command = [PROGRAM, "snapshot", remote, "--metadata", "1", "--part", "0/2"]
+        with subprocess.Popen(command, env=cluster.environment) as killed:
+            assert s3.hangs.wait(PATIENCE_S)
+            killed.kill()
+        s3.let_pass(sys.maxsize)
+        for rank in range(2):
+            client.snapshot(remote, 2, part=(rank, 2)).result(PATIENCE_S)
+        assert client.restore(remote) == 2
+
+
+def test_a_part_finishes_the_one_of_its_step_that_died_after_its_claim(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(1, shards=2, replicas=1)
+    with cluster.connect() as client:
+        count(table := client.table("t", 1)).result(PATIENCE_S)
+        s3.hang_at("/_claim.json", after=1)
+        command = [PROGRAM, "snapshot", remote, "--metadata", "1", "--part", "0/2"]
+        with subprocess.Popen(command, env=cluster.environment) as killed:
+            assert s3.hangs.wait(PATIENCE_S)
+            killed.kill()
+        s3.let_pass(sys.maxsize)
+        client.snapshot(remote, 1, part=(1, 2)).result(PATIENCE_S)
+        count(table).result(PATIENCE_S)
+        assert client.restore(remote) == 1 and (table.pull(IDS, PATIENCE_S) == 1).all()
 
 
 def test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored(

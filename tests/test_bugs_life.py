@@ -3,8 +3,6 @@
 # ruff: noqa: E501
 
 import contextlib
-import subprocess
-import sys
 from pathlib import Path
 from typing import Any
 
@@ -12,8 +10,7 @@ import numpy as np
 import pytest
 
 import embedps
-from bucket import S3
-from cluster import PATIENCE_S, PROGRAM, StartCluster
+from cluster import PATIENCE_S, StartCluster
 from intruder import AS_OWNER
 from raw import REFUSED, Raw, frame, text, var
 from test_follow import follow as follow
@@ -51,28 +48,6 @@ def test_a_retry_that_is_noticed_late_does_not_mix_two_steps(
         with contextlib.suppress(embedps.SnapshotError):
             client.restore(tmp_path)
         assert len(np.unique(table.pull(IDS, PATIENCE_S))) == 1
-
-
-@pytest.mark.open_bug(
-    "One of several parts that dies just before its manifest keeps the folder", but=["control"]
-)
-@pytest.mark.parametrize("way", ["control", "claimed"])
-def test_the_folder_of_a_part_that_died_before_its_manifest_can_be_used_again(
-    s3: S3, remote: str, start_cluster: StartCluster, way: str
-) -> None:
-    """Part 0/2 is killed when it has made the claim. No part is finished, so a later step must succeed."""
-    cluster = start_cluster(1, shards=2, replicas=1)
-    with cluster.connect() as client:
-        count(client.table("t", 1)).result(PATIENCE_S)
-        s3.hang_at("/_claim.json", after=0 if way == "control" else 1)
-        command = [PROGRAM, "snapshot", remote, "--metadata", "1", "--part", "0/2"]
-        with subprocess.Popen(command, env=cluster.environment) as killed:
-            assert s3.hangs.wait(PATIENCE_S)
-            killed.kill()
-        s3.let_pass(sys.maxsize)
-        for rank in range(2):
-            client.snapshot(remote, 2, part=(rank, 2)).result(PATIENCE_S)
-        assert client.restore(remote) == 2
 
 
 # Writers.

@@ -6,12 +6,16 @@
 //!
 //! The claim is deleted only once a manifest is there. So a claim that is read before all manifests are found missing is
 //! the first one.
+//!
+//! A snapshot's claim must not keep the folder for a run that has died. So it settles only *which part* is finished first.
+//! Runs of that part race for its manifest, whatever their step, and all other parts must agree with the winner.
 
 use std::io::BufReader;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::Part;
 use crate::folder::Folder;
 use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest, Subject};
 use crate::notes::Notes;
@@ -26,6 +30,17 @@ pub(crate) struct Claim {
     pub(crate) parts: u32,
     /// The source and the notes. A part that is the whole need agree with no other, and may be tried again with others.
     shared: Option<(String, Option<Notes>)>,
+    /// Only while no part is finished.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first: Option<First>,
+}
+
+/// The part of a snapshot that must be finished before any other.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct First {
+    pub(crate) part: Part,
+    /// The claimant's, whose files are all in place. So parts of its step need not wait for it.
+    pub(crate) manifest: String,
 }
 
 impl Claim {
@@ -34,7 +49,23 @@ impl Claim {
     }
 
     pub(crate) fn new<T: Subject>(parts: u32, source: &str, notes: Option<&Notes>) -> Self {
-        Self { noun: T::NOUN.into(), parts, shared: (parts > 1).then(|| (source.into(), notes.cloned())) }
+        Self {
+            noun: T::NOUN.into(),
+            parts,
+            shared: (parts > 1).then(|| (source.into(), notes.cloned())),
+            first: None,
+        }
+    }
+
+    /// That of a run which asks for its part to be the first.
+    pub(crate) fn to_be_first<T: Subject>(manifest: &Manifest<T>) -> Result<Self> {
+        let first = First { part: manifest.part, manifest: String::from_utf8(manifest.encode()?.into())? };
+        Ok(Self { first: Some(first), ..Self::of(manifest) })
+    }
+
+    /// Unless the folder is for another number of parts.
+    pub(crate) fn first_of(&self, parts: u32) -> Option<&First> {
+        self.first.as_ref().filter(|_| self.parts == parts)
     }
 
     /// Makes this claim. Returns the one that holds in the folder, for good.
@@ -61,7 +92,7 @@ impl Claim {
 
     /// Says how the claim that holds differs from this one.
     pub(crate) fn check(&self, holding: &Self) -> Result<()> {
-        let Self { noun, parts, shared } = holding;
+        let Self { noun, parts, shared, .. } = holding;
         ensure!(self.noun == *noun, "it was begun by `embedps {noun}`");
         ensure!(self.parts == *parts, "it was begun with another number of parts, {parts}");
         let Some(((source, notes), (our_source, our_notes))) = shared.as_ref().zip(self.shared.as_ref())

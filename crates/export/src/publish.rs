@@ -8,21 +8,26 @@
 //! The choice is deleted only once the manifest is there. So a choice that is read before the manifest is found
 //! missing is the first one.
 //!
-//! Only a manifest that agrees with the folder's [claim](crate::claim) is offered or created.
+//! Only a manifest that the folder's [claim](crate::claim) allows is offered or created.
 //!
 //! A snapshot is of its own step, so it cannot take an earlier run's choice for its own, and makes none. Its runs *race*:
 //! each gives its rows names that no other run has, and the first to create the manifest wins.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 
 use crate::claim::Claim;
 use crate::folder::Folder;
 use crate::manifest::{CLAIM_NAME, Listed, Manifest, Subject, sha256};
 use crate::{PARALLEL_FILES, Part};
+
+/// Between the listings of a part that waits for another.
+const LOOK_PERIOD: Duration = Duration::from_millis(500);
 
 /// One part's files in a folder.
 pub(crate) struct Publisher<'a> {
@@ -66,17 +71,65 @@ impl Publisher<'_> {
 
     /// Fails unless a part with this claim belongs with all others that are or ever will be in the folder.
     pub(crate) async fn join<T: Subject>(&self, ours: &Claim) -> Result<()> {
-        let Self { folder, part } = self;
+        self.agree::<T>(ours, ours.make::<T>(self.folder).await?).await
+    }
+
+    /// Fails if a snapshot with this claim can never belong in the folder, which has a claim or a manifest already.
+    pub(crate) async fn check_claim<T: Subject>(&self, ours: &Claim) -> Result<()> {
+        let holding = ours.make::<T>(self.folder).await?;
+        if holding.first_of(self.part.count).is_some() {
+            Ok(())
+        } else {
+            self.agree::<T>(ours, holding).await
+        }
+    }
+
+    /// The claim that this manifest must agree with: that of the first part's manifest, or its own if it may be that one.
+    async fn settle<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<Claim> {
+        let (Self { folder, part }, ours) = (self, Claim::to_be_first(manifest)?);
         let holding = ours.make::<T>(folder).await?;
+        let Some(first) = holding.first_of(part.count) else { return Ok(holding) };
+        if first.part == *part {
+            return Ok(ours);
+        }
+        let name = first.part.manifest_name();
+        if ours.check(&holding).is_ok() {
+            folder.create(&name, first.manifest.clone().into()).await?;
+        } else if !self.await_file(&name, patience).await? {
+            return Ok(holding);
+        }
+        Ok(Claim::of(&Manifest::<T>::read_part(folder, &name).await?))
+    }
+
+    /// Says whether it has come. It waits for as long as anybody writes to the folder.
+    async fn await_file(&self, name: &str, patience: Duration) -> Result<bool> {
+        let (mut present, mut changed_at) = (BTreeMap::new(), Instant::now());
+        loop {
+            let earlier = std::mem::replace(&mut present, self.folder.list().await?);
+            if earlier != present {
+                changed_at = Instant::now();
+            }
+            if present.contains_key(name) || changed_at.elapsed() >= patience {
+                return Ok(present.contains_key(name));
+            }
+            sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    async fn agree<T: Subject>(&self, ours: &Claim, holding: Claim) -> Result<()> {
+        let Self { folder, part } = self;
         // Otherwise the drafts may also be those of a run that does belong here.
         if holding.parts != part.count {
             let _ = folder.delete_all(|name| name.starts_with(&part.draft_prefix())).await;
         }
         ours.check(&holding).map_err(|why| {
+            let or =
+                holding.first_of(part.count).map(|first| format!(", or part {} before this one", first.part));
             anyhow!(
-                "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder",
+                "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder{}",
                 T::NOUN,
-                folder.location
+                folder.location,
+                or.unwrap_or_default()
             )
         })
     }
@@ -95,6 +148,7 @@ impl Publisher<'_> {
         &self,
         manifest: &Manifest<T>,
         last_check: impl Future<Output = Result<()>>,
+        patience: Duration,
     ) -> Result<Manifest<T>> {
         fn names<T>(manifest: &Manifest<T>) -> BTreeSet<&str> {
             manifest.files.iter().map(|file| &*file.name).collect()
@@ -103,11 +157,14 @@ impl Publisher<'_> {
         let publishing = async {
             let preparing = async {
                 self.rename_drafts(manifest).await?;
-                last_check.await?;
-                // It comes last, because it keeps the folder for this step though the run should die.
-                self.join::<T>(&Claim::of(manifest)).await
+                last_check.await
             };
-            if let Err(error) = preparing.await {
+            let verdict = match preparing.await {
+                // If the storage fails here, the claim may be ours. Others may then publish these files, so they stay.
+                Ok(()) => self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await,
+                failed => failed,
+            };
+            if let Err(error) = verdict {
                 let ours = names(manifest);
                 let _ = folder.delete_all(|name| ours.contains(name)).await;
                 return Err(error);
@@ -231,12 +288,44 @@ mod tests {
             later.files[0].name = Part::WHOLE.own_rows_prefix() + "0";
             publisher.draft(&later.files[0], "first".into()).await.unwrap();
             let meanwhile = async { if chosen_wins { publisher.publish(&chosen).await } else { Ok(()) } };
-            let finished = publisher.race(&later, meanwhile).await.unwrap();
+            let finished = publisher.race(&later, meanwhile, Duration::ZERO).await.unwrap();
             // It has looked for the manifest too early, and goes on.
             let _ = publisher.publish(&chosen).await;
             assert!(finished == if chosen_wins { chosen } else { later });
             let present = folder.list().await.unwrap();
             assert!(Manifest::read_all(&folder, &present).await.unwrap() == [finished] && present.len() == 2);
+        }
+    }
+
+    #[tokio::test]
+    async fn runs_of_two_steps_that_wake_in_any_order_finish_parts_of_one() {
+        const RUNS: [(&str, &str); 4] = [("0/2", "old"), ("1/2", "old"), ("0/2", "new"), ("1/2", "new")];
+        // Each run takes two turns: up to its manifest, and from there. The claimant sleeps through all the others'.
+        for order in 0..3usize.pow(6) {
+            let others = (0..6).map(|nth| 1 + order / 3usize.pow(nth) % 3);
+            let turns: Vec<_> = [0].into_iter().chain(others).chain([0]).collect();
+            if (0..4).any(|run| turns.iter().filter(|it| **it == run).count() != 2) {
+                continue;
+            }
+            let path = tempfile::tempdir().unwrap();
+            let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
+            let mut cleared: [Option<Manifest<Described>>; 4] = Default::default();
+            for (at, run) in turns.iter().copied().enumerate() {
+                let publisher = Publisher { folder: &folder, part: RUNS[run].0.parse().unwrap() };
+                if !turns[..at].contains(&run) {
+                    let manifest = draft(&publisher, RUNS[run].1, "rows").await;
+                    let holding = publisher.settle(&manifest, Duration::ZERO).await.unwrap();
+                    cleared[run] = Claim::of(&manifest).check(&holding).ok().map(|()| manifest);
+                } else if let Some(manifest) = &cleared[run] {
+                    folder.create(&publisher.part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
+                    publisher.tidy().await.unwrap();
+                }
+            }
+            let mut steps = BTreeSet::new();
+            for name in folder.list().await.unwrap().keys().filter(|name| name.starts_with("_manifest")) {
+                steps.insert(Manifest::<Described>::read_part(&folder, name).await.unwrap().source);
+            }
+            assert_eq!(steps.len(), 1, "parts of two steps are finished after {turns:?}");
         }
     }
 

@@ -78,7 +78,7 @@ pub async fn snapshot(
     ensure!(part.count == 1 || !notes.is_empty(), NoStep);
     // The folder is spoken for, so a part that does not belong need not write its rows to learn that.
     if finished_parts > 0 || present.contains_key(CLAIM_NAME) {
-        publisher.join::<Snapshot>(&claim).await?;
+        publisher.check_claim::<Snapshot>(&claim).await?;
     }
     // A run that began before any part was finished is not of a second attempt.
     let check_attempt = async || {
@@ -94,7 +94,7 @@ pub async fn snapshot(
     let (files, writers) = cut_and_draft(job, &publisher, &tables, on_cut).await?;
     let about = Snapshot { notes, tables: tables.iter().map(Described::new).collect(), writers };
     let ours = Manifest::new(source, about, job.part, files);
-    let finished = publisher.race(&ours, check_attempt()).await?;
+    let finished = publisher.race(&ours, check_attempt(), job.patience).await?;
     ensure!(
         finished == ours,
         "{location} already holds part {part} of a snapshot, which another run has written"

@@ -8,9 +8,12 @@
 leaders refuse the restore's rows, and the catalog drops its tables, also if its process has died. A push that only they are in the way of makes the node crowded too, and waits for the drop.
 The restore keeps little enough under way to leave others room, and looks at the nodes once more before it puts its tables in place.
 
-**Cost.** Protocol 8: a status and an announcement have a byte more. A restore that does not fit may learn so only near its end. Each takes 100 ms and a survey more, which waits for a node that hangs, and sends smaller
+**Cost.** Protocol 8: a crowded node sends a new kind of note. A restore that does not fit may learn so only near its end. Each takes 100 ms and a survey more, which waits for a node that hangs, and sends smaller
 pushes to small nodes. A push can wait about a second for the drop, with those behind it, and is refused after 5 s if the catalog does not work.
 
 **Test.** `test_a_restore_that_does_not_fit_has_no_push_refused`, `test_a_snapshot_fits_the_emptied_cluster_that_it_was_taken_of`, `test_a_snapshot_of_a_nearly_full_cluster_fits_it_once_it_is_emptied`,
 `test_a_restore_that_outgrows_its_estimate_fails_and_others_go_on_adding_rows`, `test_a_restore_that_has_stopped_gives_its_memory_to_pushes`.
 The planted `restore-fills-a-node` took the first check out, which now does no harm. It has staged tables make a node full instead.
+
+**Seen on the way.** A first version said so in every status and announcement. With that byte more, `more_workers_than_sessions_are_all_served` served one worker of eight nothing in its 5 s, on one seed.
+A note of its own costs nothing without a restore, and leaves that story as it was. Why the worker starved was not found.

@@ -163,6 +163,8 @@ pub enum Note {
     },
     /// From the catalog's leader to its members: for how long these nodes have been silent.
     Silences(Vec<(Address, Duration)>),
+    /// The tables of the restore with this key take memory that pushes need on the sender.
+    Crowded(u64),
 }
 
 /// What the catalog needs to know of a node to place replicas.
@@ -188,8 +190,6 @@ pub struct Announcement {
     pub led: Vec<ShardId>,
     /// What the last [`Note::Silences`] has told it.
     pub silences: Vec<(Address, Duration)>,
-    /// The key of a restore whose tables take memory that pushes need.
-    pub crowded_by: Option<u64>,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.
@@ -384,8 +384,6 @@ pub struct Room {
     pub bytes: u64,
     /// The ID of the leader's [`Want`], and whether that is promised.
     pub answer: Option<(u64, bool)>,
-    /// Whether its node has none for more rows of a restore.
-    pub is_crowded: bool,
 }
 
 /// The memory that a leader asks for, for one push.

@@ -36,8 +36,8 @@ pub(crate) struct Memory {
     /// What old rows took at that look.
     seen_cut_bytes: u64,
     pub(crate) cut_room: CutRoom,
-    /// The key of the restore that is in the way.
-    pub(crate) crowded_by: Option<u64>,
+    /// The key of the last restore that has crowded this node, or another that has said so.
+    pub(crate) unfit_restore: Option<u64>,
 }
 
 impl Memory {
@@ -220,7 +220,7 @@ mod tests {
     fn a_share_must_hold_all_that_came_after_its_measure() {
         let mut charges = Charges::default();
         (1..=200).for_each(|index| charges.add(index / 2, index, 10));
-        let fits = |index, bytes| charges.fit(Room { index, bytes, ..Room::default() }, 5);
+        let fits = |index, bytes| charges.fit(Room { index, bytes, answer: None }, 5);
         assert!(fits(200, 5) && !fits(200, 4));
         assert!(fits(195, 55) && !fits(195, 54));
         assert!(fits(0, 2005) && !fits(0, 2004));

@@ -74,7 +74,9 @@ impl Replica {
         if bytes == 0 {
             return Some(Fit::Fits(0));
         }
-        if self.has_full_voter(cx) || (self.has_crowded_voter(cx) && self.is_of_a_restore(batch)) {
+        if self.has_full_voter(cx)
+            || cx.memory.unfit_restore.is_some_and(|key| self.is_of_restore(batch, key))
+        {
             return Some(Fit::TooMuch);
         }
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
@@ -140,15 +142,8 @@ impl Replica {
             || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
     }
 
-    fn has_crowded_voter(&self, cx: &Context) -> bool {
-        let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
-        cx.memory.crowded_by.is_some()
-            || voters
-                .any(|it| it.room.is_crowded && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
-    }
-
-    fn is_of_a_restore(&self, batch: &[u8]) -> bool {
-        let is_staged = |id| self.tables_at_end().get(id).is_some_and(|table| table.staged.is_some());
+    fn is_of_restore(&self, batch: &[u8], key: u64) -> bool {
+        let is_staged = |id| self.tables_at_end().get(id).is_some_and(|table| table.staged == Some(key));
         batch::sections(batch).flatten().any(|section| is_staged(section.table))
     }
 

@@ -3,7 +3,7 @@
 //! It is written as its frame leaves, so it is later than the round that the frame echoes. It says how things are
 //! and not what has changed, so the next one makes up for any that is lost.
 
-use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Room, Status};
+use embedps_protocol::peer::{Beat, Body, RaftKind, RaftMessage, Status};
 use embedps_protocol::{Position, ReplicaId};
 
 use super::Replica;
@@ -39,7 +39,7 @@ impl Replica {
             checked: self.probation == Probation::Over,
             fit: self.proofs.cover(cx.now) && self.is_able(cx),
             prospects: self.prospects(cx),
-            room: Room { is_crowded: cx.memory.crowded_by.is_some(), ..self.promise.room() },
+            room: self.promise.room(),
             want: self.want_of(to),
             backlog_bytes: cx.backlog_bytes().try_into().unwrap_or(u32::MAX),
         }

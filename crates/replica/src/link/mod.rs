@@ -311,6 +311,7 @@ fn waits_for_turn(note: &Note) -> bool {
         Note::Announce { .. }
         | Note::Welcome { .. }
         | Note::Silences(_)
+        | Note::Crowded(_)
         | Note::Report { .. }
         | Note::Recorded { .. } => true,
         _ => false,

@@ -129,8 +129,7 @@ impl Node {
         let is_eager = cx.map.is_none() && discovery.announcements < EAGER_ANNOUNCEMENTS.into();
         let has_waited = |span| discovery.last_announcement.is_none_or(|last| cx.now - last >= span);
         let grown_bytes = memory_bytes.saturating_sub(discovery.announced_bytes);
-        let has_grown = (grown_bytes > cx.limits.row_bytes / u64::from(ANNOUNCED_PARTS)
-            || cx.memory.crowded_by.is_some())
+        let has_grown = grown_bytes > cx.limits.row_bytes / u64::from(ANNOUNCED_PARTS)
             && has_waited(cx.limits.announce / ANNOUNCED_PARTS);
         if !has_grown && !has_waited(cx.limits.announce / if is_eager { EAGER_ANNOUNCEMENTS } else { 1 }) {
             return false;
@@ -181,7 +180,6 @@ impl Node {
             zone: self.zone.clone(),
             limit_bytes: self.cx.limits.row_bytes,
             used_bytes: self.memory_bytes(),
-            crowded_by: self.cx.memory.crowded_by,
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             silences: self.discovery.silences.clone(),
             ..Announcement::default()

@@ -105,8 +105,8 @@ impl Steward {
     /// Frees what a restore has loaded, if it was interrupted or is in the way of pushes.
     fn judge_the_restore(&self, cx: &Context, map: &ClusterMap) -> Option<Change> {
         let key = map.tables.tables.iter().find_map(|table| table.staged)?;
-        if let Some((node, _)) = self.heard.iter().find(|(_, heard)| heard.said.crowded_by == Some(key)) {
-            tracing::warn!(%node, "a node has no memory for a restore; dropping what it has loaded");
+        if cx.memory.unfit_restore == Some(key) {
+            tracing::warn!("a node has no memory for a restore; dropping what it has loaded");
         } else if cx.now - self.restore_heard.max(self.since) > map.settings.lease() {
             tracing::warn!("a restore has fallen silent; dropping what it has loaded");
         } else {

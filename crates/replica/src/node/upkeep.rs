@@ -1,9 +1,11 @@
 //! Keeps the node's memory and its log on disk within their bounds, however long training runs.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use embedps_protocol::ShardId;
 use embedps_protocol::disk::DiskRoom;
+use embedps_protocol::peer::Note;
 
 use super::Node;
 use crate::grants::Need;
@@ -85,11 +87,20 @@ impl Node {
         // Keys are drawn at random, so only the newest tables tell which restore is the present one.
         let restores =
             replicas.values().filter(|_| is_crowded && staged_bytes > 0).filter_map(Replica::restore);
-        let key = restores.max().map(|(_, key)| key);
-        if key.is_some() && key != cx.memory.crowded_by {
-            tracing::warn!(staged_bytes, "giving up a restore, for which there is too little memory");
+        if let Some((_, key)) = restores.max() {
+            self.give_up_restore(key);
         }
-        cx.memory.crowded_by = key;
+    }
+
+    /// Tells the catalog and the leaders of this node's shards, at each tick until the tables are gone.
+    fn give_up_restore(&mut self, key: u64) {
+        if self.cx.memory.unfit_restore.replace(key) != Some(key) {
+            tracing::warn!("giving up a restore, for which there is too little memory");
+        }
+        let shards = self.replicas.keys().copied().chain([ShardId::CATALOG]);
+        let members = shards.filter_map(|shard| self.cx.placement(shard)).flat_map(|it| it.members.members());
+        let nodes: BTreeSet<_> = members.map(|member| member.node.clone()).collect();
+        nodes.iter().for_each(|node| self.cx.send(node, Note::Crowded(key)));
     }
 
     fn row_bytes(&self) -> u64 {

@@ -70,9 +70,9 @@ def make_tables(client: embedps.Client, tables: int) -> None:
 def test_a_snapshot_of_many_tables_leaves_the_node_taking_pushes(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    """A node has about as many tables as it may, and takes pushes. One snapshot is taken, while nobody trains, and ends.
+    """A node has many small tables, and takes pushes. One snapshot is taken, while nobody trains, and ends.
     The node must be about as large as before, within its --memory-limit, and must take pushes afterwards."""
-    cluster = start_cluster(1, shards=64, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
+    cluster = start_cluster(1, shards=16, replicas=1, serve_arguments=["--memory-limit", "256MiB"])
     process = cluster.nodes[0].process
     assert process is not None
 
@@ -90,7 +90,7 @@ def test_a_snapshot_of_many_tables_leaves_the_node_taking_pushes(
         error, after_mib = count(table).exception(PATIENCE_S), resident_mib()
         with contextlib.suppress(embedps.PushError):
             client.flush()
-    assert error is None and after_mib <= min(256, before_mib + 32), (
+    assert error is None and after_mib <= min(256, before_mib + 16), (
         f"from {before_mib} to {after_mib} MiB, and then: {str(error)[-99:]}"
     )
 

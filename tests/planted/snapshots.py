@@ -72,7 +72,7 @@ BUGS = [
     Bug(
         "stranger-part-published",
         "A part is published though it does not belong with the others in its folder.",
-        [Edit(PUBLISH, "ours.check(&holding)", "ours.check(&ours)")],
+        [Edit(PUBLISH, "ours.check(&holding).map_err", "ours.check(&ours).map_err")],
         RustTest(PUBLISH, "only_parts_that_agree_with_the_first_offer_are_offered", "a stranger is let in"),
     ),
     Bug(

@@ -9,3 +9,5 @@
 **Cost.** One request a second. While the destination is down, the lag is infinite where it used to rise.
 
 **Test.** `test_the_lag_counts_what_the_destination_has_lost`, `test_the_lag_is_infinite_while_the_destination_is_not_heard`, the scenario `follow-lag`, and the planted `lag-of-an-unheard-copy`.
+
+**Attacked.** Only read, and its tests run. Nothing was found.

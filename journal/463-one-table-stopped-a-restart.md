@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_table_that_has_changed_at_the_source_does_not_stop_the_others_at_a_restart`.
+
+**Attacked.** Only read, and its test run. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_follower_goes_on_or_exits_when_the_destination_is_made_anew`.
+
+**Attacked.** Run with a source made anew, with other shards and rows: the follower exits, and its successor becomes equal. That is now `test_a_follower_exits_when_the_source_is_made_anew_and_its_successor_starts_over`.

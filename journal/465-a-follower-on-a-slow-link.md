@@ -9,3 +9,5 @@
 **Cost.** A first copy takes up to six rounds more.
 
 **Test.** `test_a_follower_gets_on_over_a_slow_link`.
+
+**Attacked.** `changes` was run over a slow link, and never got a row: see [651](651-changes-on-a-slow-link.md).

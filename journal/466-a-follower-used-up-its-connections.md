@@ -9,3 +9,5 @@
 **Cost.** Tables share the client's windows. A new table's first search may wait for those of four large ones.
 
 **Test.** `test_a_follower_with_a_train_token_follows_all_of_many_tables`.
+
+**Attacked.** The limit of eight requests to a node made `changes` of 512 shards several times slower: see [652](652-changes-of-many-shards-on-a-busy-machine.md).

@@ -9,3 +9,5 @@
 **Cost.** Only two tables at a time are copied at full speed.
 
 **Test.** `test_a_followers_memory_does_not_grow_with_the_number_of_tables`.
+
+**Attacked.** Only read, for turns that are never given back, and its test run. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** With a timeout under half a second, all shards share one second, where each had its own.
 
 **Test.** `test_changes_keeps_its_timeout_while_one_node_of_three_is_silent`, `test_an_old_cursor_starts_over_while_one_node_of_three_is_silent`.
+
+**Attacked.** `Feed::read` was read for endless loops and pages that go back, and run under random pauses with one node hidden. Nothing was found there. Its first test failed on a busy machine: see [652](652-changes-of-many-shards-on-a-busy-machine.md).

@@ -362,3 +362,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
 - [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
 - [627: A follower with less room than its leader never caught up under load](627-a-follower-with-less-room.md)
+- [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
+- [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
+- [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)

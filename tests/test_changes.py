@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -10,7 +11,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, StartCluster, eventually
-from network import Network
+from network import Network, shell
 
 IDS = np.arange(3000)
 
@@ -194,3 +195,38 @@ def test_a_worker_that_cannot_reach_one_leader_reads_changes_and_takes_snapshots
             assert len(table.changes(timeout=20).ids) == len(IDS)
         else:
             client.snapshot(tmp_path, timeout=20).result(PATIENCE_S)
+
+
+@pytest.mark.isolated
+def test_changes_gets_on_over_a_slow_link(start_cluster: StartCluster) -> None:
+    """The link carries 0.25 MB a second, and the table has 5 MB. No call has time for pages of full size."""
+    cluster = start_cluster(1, replicas=1, prepare=Network().attach)
+    with cluster.connect() as client:
+        table = client.table("t", 64)
+        table.load(np.random.default_rng(0).random((20_000, 64), np.float32))
+        shell("tc qdisc add dev eth0 root tbf rate 2mbit burst 32kb latency 100ms", cluster.nodes[0].wrapper)
+
+        def read() -> int:
+            with contextlib.suppress(embedps.ShardUnavailable):
+                return len(table.changes(timeout=2).ids)
+            return 0
+
+        eventually(read, "the first row")
+
+
+def test_changes_keeps_what_it_has_read_while_it_waits_for_other_shards(start_cluster: StartCluster) -> None:
+    """Every shard serves during the call, but not all within one of its attempts, as on a busy machine."""
+    cluster = start_cluster(shards=3, replicas=1)
+    catalog = cluster.catalog_leader()
+    early, late = (node for node in cluster.nodes if node is not catalog)
+    with cluster.connect() as client, ThreadPoolExecutor(1) as thread:
+        table = client.table("t", 4)
+        count(table).result(PATIENCE_S)
+        late.pause()
+        changes = thread.submit(table.changes, timeout=45)
+        time.sleep(7)
+        early.pause()
+        time.sleep(8)
+        late.resume()
+        assert len(changes.result().ids) == len(IDS)
+        early.resume()

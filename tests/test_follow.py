@@ -232,7 +232,7 @@ def test_its_place_is_saved_after_the_rows_and_what_it_has_seen_before(
     follower.wait_until_level()
     with destination.connect() as client:
         copy = client.table("t")
-        (with_record,) = copy.shard_of(list(contents(destination, "_follow")))
+        (with_record,) = set(copy.shard_of(list(contents(destination, "_follow"))))
         nodes = [destination.leader(shard) for shard in (with_record, 1 - with_record)]
         near, far = IDS[copy.shard_of(IDS) == with_record], IDS[copy.shard_of(IDS) != with_record]
         assert nodes[0] is not nodes[1]
@@ -347,7 +347,7 @@ def test_it_starts_over_when_a_shard_of_the_copy_is_lost(start_cluster: StartClu
     follower = follow(source, destination)
     follower.wait_until_level()
     with destination.connect() as client:
-        (with_record,) = client.table("t").shard_of(list(contents(destination, "_follow")))
+        (with_record,) = set(client.table("t").shard_of(list(contents(destination, "_follow"))))
     keep = {destination.leader(with_record), destination.catalog_leader()}
     follower.kill()
     lost = next(node for node in destination.nodes if node not in keep)

@@ -16,7 +16,7 @@ from cluster import PATIENCE_S, Cluster, StartCluster, eventually
 from intruder import token
 from network import Network, shell
 from test_changes import count
-from test_follow import Follow, contents
+from test_follow import Follow, assert_level, contents
 from test_follow import follow as follow
 
 
@@ -332,3 +332,85 @@ def test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source(
     follower.wait_until_level()
     assert len(contents(source)) == len(expected)
     assert len(contents(destination)) == len(expected), "the copy differs from its source"
+
+
+def test_rows_that_were_deleted_for_room_return_with_the_follower_of_their_source(
+    start_cluster: StartCluster, follow: Follow
+) -> None:
+    """A standby's follower takes over a full copy, so it cannot save that the copy is now its own.
+    The first source has had no change since its bookmark."""
+    source, standby = start_cluster(1, replicas=1), start_cluster(1, shards=2, replicas=1)
+    destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    for cluster, ids in (source, np.arange(3000)), (standby, np.arange(100, 3000)):
+        with cluster.connect() as trainer:
+            count(trainer.table("t", 4), ids).result(PATIENCE_S)
+    first = follow(source, destination, "t")
+    first.wait_until_level()
+    server = destination.connect()
+    with contextlib.suppress(embedps.PushError):
+        fill(server.table("ballast", 256), 200_000)
+    eventually(lambda: is_full(destination) and "memory limit" in first.log.read_text(), "a full copy")
+    first.kill()
+    second = follow(standby, destination, "t")
+    eventually(lambda: len(contents(destination)) == 2900, "the deletions for room")
+    second.kill()
+    server.drop_table("ballast")
+    with contextlib.suppress(embedps.PushError):
+        server.close()
+    assert_level(follow(source, destination, "t"), source, destination)
+
+
+def test_a_follower_exits_when_the_source_is_made_anew_and_its_successor_starts_over(
+    start_cluster: StartCluster, follow: Follow
+) -> None:
+    source, destination = start_cluster(1, replicas=1), start_cluster(1, replicas=1)
+    with source.connect() as trainer:
+        count(trainer.table("t", 4)).result(PATIENCE_S)
+    follower = follow(source, destination)
+    follower.wait_until_level()
+    source.nodes[0].wipe()
+    source.start()
+    source.init(shards=3, replicas=1)
+    with source.connect() as trainer:
+        count(trainer.table("t", 4), np.arange(2000, 4000)).result(PATIENCE_S)
+    assert "--from now leads to another cluster" in follower.error()
+    assert_level(follow(source, destination), source, destination)
+
+
+@pytest.mark.isolated
+def test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_shows(
+    start_cluster: StartCluster, follow: Follow
+) -> None:
+    """Two replicas go back to before a deletion. The third never had it, and still knows the bookmark."""
+    network = Network()
+    source = start_cluster(shards=1, prepare=network.attach)
+    destination = start_cluster(1, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    with source.connect() as trainer:
+        count(trainer.table("t", 4)).result(PATIENCE_S)
+    follower = follow(source, destination)
+    follower.wait_until_level()
+    expected, (survivor, *lost) = contents(source), source.nodes
+    server = destination.connect()
+    with contextlib.suppress(embedps.PushError):
+        fill(server.table("ballast", 256), 200_000)
+    eventually(lambda: is_full(destination) and "memory limit" in follower.log.read_text(), "a full copy")
+    network.cut([survivor])
+    disks = [node.save_disk() for node in lost]
+    for node in lost:
+        node.start()
+    with source.connect() as trainer:
+        trainer.table("t").delete(np.arange(100)).result(PATIENCE_S)
+    eventually(lambda: len(contents(destination)) == len(expected) - 100, "the deletion to arrive")
+    follower.kill()
+    for node, disk in zip(lost, disks, strict=True):
+        node.restore_disk(disk)
+        node.power_off()
+    network.heal()
+    for node in lost:
+        node.start()
+    source.wait_healthy()
+    server.drop_table("ballast")
+    with contextlib.suppress(embedps.PushError):
+        server.close()
+    assert len(contents(source)) == len(expected)
+    assert_level(follow(source, destination), source, destination)

@@ -100,7 +100,7 @@ BUGS = [
     Bug(
         "bookmark-outlives-recover",
         "A follower goes on from its bookmark though `recover` has undone deletions that it made for room.",
-        [Edit(COPY, "history(feed) != history(shard.feed)", "@ && false")],
+        [Edit("crates/follow/src/room.rs", "!changes.deleted.is_empty()", "@ && false")],
         setback("test_rows_that_were_deleted_for_room_return_with_a_recover_of_the_source", DIFFERS),
     ),
     Bug(

@@ -18,6 +18,9 @@ pub(crate) const SLOW: Duration = Duration::from_secs(5);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 /// For [`Links::ask_in_turn`]. Each takes a connection, of which a node allows a read token few.
 const MAX_TURNS_PER_NODE: usize = 8;
+/// Requests with small answers have more, of their own. They wait for a round of the node's, which costs it time for each
+/// of its shards and serves all that wait.
+const MAX_SMALL_TURNS_PER_NODE: usize = 48;
 /// How often a request looks whether any bytes have come.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -35,6 +38,7 @@ pub(crate) struct Links {
 /// What the requests to one node share.
 struct Peer {
     turns: Semaphore,
+    small_turns: Semaphore,
     /// Of all its connections.
     pulse: Pulse,
     /// When a request was made that it has left unanswered, unless it has been heard since.
@@ -111,7 +115,10 @@ impl Links {
             *lock(&peer.silent_since) = None;
         };
         let asking = async {
-            let mut waiting = pin!(peer.turns.acquire());
+            let is_large =
+                matches!(&op, Op::Changes { query, .. } if query.max_bytes > 0 || !query.to_check.is_empty());
+            let turns = if is_large { &peer.turns } else { &peer.small_turns };
+            let mut waiting = pin!(turns.acquire());
             let _turn = loop {
                 let turn = timeout(LOOK_PERIOD, &mut waiting).await;
                 pulse.beat(peer.pulse.last());
@@ -146,8 +153,9 @@ impl Links {
     }
 
     fn peer(&self, node: &Address) -> Arc<Peer> {
-        let (turns, silent_since) = (Semaphore::new(MAX_TURNS_PER_NODE), Mutex::default());
-        let new = || Arc::new(Peer { turns, pulse: Pulse::new(), silent_since });
+        let [turns, small_turns] = [MAX_TURNS_PER_NODE, MAX_SMALL_TURNS_PER_NODE].map(Semaphore::new);
+        let new =
+            || Arc::new(Peer { turns, small_turns, pulse: Pulse::new(), silent_since: Mutex::default() });
         lock(&self.peers).entry(node.clone()).or_insert_with(new).clone()
     }
 

@@ -11,7 +11,10 @@ use embedps_admin::{Admin, Feed, FeedPage, FeedRequest};
 use embedps_net::Credentials;
 use embedps_protocol::{Answer, Claim, ClaimFate, Decline, Op, SignedClaim};
 use embedps_table::*;
+use futures_util::future::join_all;
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 const TABLE: TableId = TableId(1);
 
@@ -82,4 +85,29 @@ async fn it_starts_over_only_if_no_voter_reaches_back() {
 #[tokio::test]
 async fn it_starts_over_when_what_it_has_seen_is_lost() {
     assert!(read([Voter::Recovered; 3]).await.begins, "the rows of a lost history stay");
+}
+
+/// A node serves all barriers that wait with one round, so a reader that sends few at a time makes it do many.
+#[tokio::test]
+async fn many_barriers_wait_at_a_node_together() {
+    const FEEDS: usize = 32;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let map = Arc::new(fixtures::map([&name, "127.0.0.1:1", "127.0.0.1:2"]));
+    let admin = Arc::new(Admin::new(Vec::new(), Credentials::default()));
+    let (shard, wire, to_check) = (fixtures::SHARD, Wire::Float32, Default::default());
+    let request = FeedRequest { shard, table: TABLE, wire, max_bytes: 0, to_check, is_exact: true };
+    let read = |_| Feed::default().read(&admin, || map.clone(), &request, Duration::from_secs(60));
+    let all_wait = async {
+        let mut open = JoinSet::new();
+        while open.len() < FEEDS {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            open.spawn(async move { socket.read_to_end(&mut Vec::new()).await });
+            while open.try_join_next().is_some() {}
+        }
+    };
+    tokio::select! {
+        () = all_wait => {}
+        _ = join_all((0..FEEDS).map(read)) => panic!("the barriers were sent a few at a time"),
+    }
 }

@@ -96,7 +96,9 @@ impl<'a> Copy<'a> {
         let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
 
         let source = ends.source.map();
-        let ids: Vec<_> = (0..source.settings.shards).map(|shard| Record::id(name, shard)).collect();
+        let seal_id = Record::seal_id(name, &client.map());
+        let ids = (0..source.settings.shards).map(|shard| Record::id(name, shard));
+        let ids: Vec<_> = ids.chain([seal_id]).collect();
         let rows = client.pull_many(&[Keys { table: &records, ids: &ids }], PATIENCE).await?.to_vec(0);
         let found: Vec<_> = rows.chunks(record::FLOATS).map(Record::decode).collect();
         let blank = Record {
@@ -120,7 +122,11 @@ impl<'a> Copy<'a> {
         let destination = client.map();
         let basis = Basis::new(table.id, &destination);
         let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };
-        let usable = record::usable(&found, blank);
+        let mut usable = record::usable(&found, blank);
+        let seal = usable.pop().expect("it was pulled last");
+        if found.last() != Some(&Some(seal)) {
+            save(client, &records, &[seal_id], Edit::Weights(&seal.encode()), meter).await?;
+        }
         let shard = |record: &Record| Shard {
             feed: Feed::at(record.seen, record.bookmark),
             saved: None,
@@ -263,12 +269,6 @@ impl<'a> Copy<'a> {
                     continue;
                 }
             };
-            // A `recover` may have lost deletions that were made for room, and of which no saved claim tells.
-            let history = |feed: Feed| feed.seen.map(|it| it.claim.history);
-            if !begins && history(feed) != history(shard.feed) {
-                (shard.feed, shard.has_more) = (Feed::at(feed.seen, None), true);
-                continue;
-            }
             changes.extend(&page, self.original.spec.dim, self.ends.options.wire)?;
             self.meter.count_page(page.batch.len(), begins);
             (shard.feed.seen, shard.has_more, shard.has_begun) = (feed.seen, page.more, true);

@@ -1,7 +1,8 @@
 //! A table's changes for a program with a store of its own. All that a reader remembers is in the cursor that it hands out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use embedps_admin::{Admin, Feed, FeedPage, FeedRequest, MIN_PATIENCE};
@@ -20,6 +21,9 @@ const PARALLEL_SHARDS: usize = 64;
 const ATTEMPT: Duration = Duration::from_secs(10);
 /// Beyond the timeout, for the voters to say why they do not serve.
 const LAST_WORD_TIME: Duration = Duration::from_millis(500);
+/// After a call that had no time for some page, pages are halved so many times. Each quick call doubles them again.
+const HALVINGS_PER_TIMEOUT: u32 = 4;
+const MAX_HALVINGS: u32 = 12;
 /// Cursors outlive releases, in their readers' stores.
 const CURSOR_FORMAT: [u8; 4] = *b"epc1";
 
@@ -27,7 +31,12 @@ const CURSOR_FORMAT: [u8; 4] = *b"epc1";
 pub struct Reader {
     client: Client,
     admin: Arc<Admin>,
+    /// Of the pages' size, since the link may be slow.
+    halvings: AtomicU32,
 }
+
+/// What a call has read so far, through all its attempts.
+type Pages = BTreeMap<(TableId, ShardId), FeedPage>;
 
 /// The changes since a cursor, or the first of them.
 #[derive(Default)]
@@ -59,7 +68,8 @@ impl Reader {
     pub fn new(client: Client, config: &Config) -> Result<Self, Error> {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
-        Ok(Self { client, admin: Arc::new(Admin::new(config.addresses.clone(), credentials)) })
+        let admin = Arc::new(Admin::new(config.addresses.clone(), credentials));
+        Ok(Self { client, admin, halvings: AtomicU32::new(0) })
     }
 
     /// Unless it says that there is more, it holds every push to the table of this name that was acknowledged before the call.
@@ -72,16 +82,23 @@ impl Reader {
     ) -> Result<Batch, Error> {
         let (cursor, began) = (cursor.map(Cursor::decode).transpose()?, Instant::now());
         let left = || timeout.saturating_sub(began.elapsed());
-        let limit =
-            || timeout.saturating_add(LAST_WORD_TIME).max(MIN_PATIENCE).saturating_sub(began.elapsed());
-        loop {
+        let whole = timeout.saturating_add(LAST_WORD_TIME).max(MIN_PATIENCE);
+        let (limit, mut pages) = (|| whole.saturating_sub(began.elapsed()), Pages::new());
+        let result = loop {
             let table = self.client.open_table(name, left()).await?;
-            match self.read_table(&table, cursor.as_ref(), wire, left, limit).await {
+            match self.read_table(&table, cursor.as_ref(), wire, &mut pages, left, limit).await {
                 // A restore may have put another table in its place.
                 Err(Error::Unavailable(_) | Error::TableDropped(_)) if !left().is_zero() => {}
-                result => return result,
+                result => break result,
             }
-        }
+        };
+        let halvings = match self.halvings.load(Ordering::Relaxed) {
+            before if limit().is_zero() => MAX_HALVINGS.min(before + HALVINGS_PER_TIMEOUT),
+            before if result.is_ok() && began.elapsed() < whole / 4 => before.saturating_sub(1),
+            before => before,
+        };
+        self.halvings.store(halvings, Ordering::Relaxed);
+        result
     }
 
     /// Nodes are tried again while some time is `left`, and awaited up to the `limit`. Both are the whole call's.
@@ -90,48 +107,45 @@ impl Reader {
         table: &Table,
         cursor: Option<&Cursor>,
         wire: Wire,
+        pages: &mut Pages,
         left: impl Fn() -> Duration,
         limit: impl Fn() -> Duration,
     ) -> Result<Batch, Error> {
         let (map, began) = (self.client.map(), Instant::now());
         let shards = map.settings.shards;
-        let feeds = match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
-            Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
-            _ => vec![Feed::default(); shards as usize],
-        };
+        let mut feeds =
+            match cursor.filter(|it| it.cluster == map.cluster && it.feeds.len() == shards as usize) {
+                Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
+                _ => vec![Feed::default(); shards as usize],
+            };
+        let max_bytes = page_bytes(shards) >> self.halvings.load(Ordering::Relaxed);
         // Once the call has failed and its time is up, no further shard is waited for.
         let is_given_up = AtomicBool::new(false);
         let read = async |(shard, feed): (ShardId, Feed)| {
             if is_given_up.load(Ordering::Relaxed) {
                 return None;
             }
-            let (max_bytes, to_check) = (page_bytes(shards), Default::default());
+            let to_check = Default::default();
             let request = FeedRequest { shard, table: table.id, wire, max_bytes, to_check, is_exact: true };
             let patience = left().min(ATTEMPT.saturating_sub(began.elapsed()));
             // A page that is under way may outlast the attempt, since the link may be slow, but not the call.
             let reading = feed.read(&self.admin, || self.client.map(), &request, patience);
             let result = tokio::time::timeout(limit(), reading).await.unwrap_or_else(|_| {
-                let why = format!("shard {shard} does not serve (some of its nodes do not respond)");
+                let why = format!(
+                    "shard {shard} does not serve (some of its nodes do not respond, or the link is slow)"
+                );
                 Err(embedps_admin::Error::TimedOut { what: "changes", why })
             });
-            Some((shard, feed, result))
+            Some((shard, result))
         };
-        let reads: Vec<_> = (0..).map(ShardId).zip(feeds).map(read).collect();
-        let mut reads = stream::iter(reads).buffered(PARALLEL_SHARDS);
-
-        let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
-        let (mut feeds, mut outages) = (Vec::new(), Vec::new());
-        while let Some((shard, before, result)) = reads.next().await.flatten() {
+        pages.retain(|(id, _), _| *id == table.id);
+        let unread = (0..).map(ShardId).zip(feeds.iter().copied());
+        let unread = unread.filter(|(shard, _)| !pages.contains_key(&(table.id, *shard)));
+        let mut reads = stream::iter(unread.map(read).collect::<Vec<_>>()).buffered(PARALLEL_SHARDS);
+        let mut outages = Vec::new();
+        while let Some((shard, result)) = reads.next().await.flatten() {
             match result {
-                Ok(FeedPage { page, begins, feed }) => {
-                    let added = batch.changes.extend(&page, batch.dim, wire);
-                    added.map_err(|error| Error::Refused(Refusal::Invalid(error.to_string())))?;
-                    let was_scanning = begins || before.bookmark.is_some_and(|it| it.is_scanning());
-                    batch.begun.extend(begins.then_some(shard.0));
-                    batch.finished.extend((was_scanning && !page.next.is_scanning()).then_some(shard.0));
-                    batch.more |= page.more;
-                    feeds.push(feed);
-                }
+                Ok(page) => drop(pages.insert((table.id, shard), page)),
                 Err(embedps_admin::Error::Refused(Refusal::TableDropped(_))) => {
                     return Err(Error::TableDropped(table.name.clone()));
                 }
@@ -144,6 +158,19 @@ impl Reader {
         }
         if !outages.is_empty() {
             return Err(Error::Unavailable(outages));
+        }
+
+        let mut batch = Batch { dim: table.spec.dim, ..Batch::default() };
+        for (((_, shard), FeedPage { page, begins, feed }), before) in
+            std::mem::take(pages).into_iter().zip(&mut feeds)
+        {
+            let added = batch.changes.extend(&page, batch.dim, wire);
+            added.map_err(|error| Error::Refused(Refusal::Invalid(error.to_string())))?;
+            let was_scanning = begins || before.bookmark.is_some_and(|it| it.is_scanning());
+            batch.begun.extend(begins.then_some(shard.0));
+            batch.finished.extend((was_scanning && !page.next.is_scanning()).then_some(shard.0));
+            batch.more |= page.more;
+            *before = feed;
         }
         let cursor = Cursor { format: CURSOR_FORMAT, cluster: map.cluster, table: table.id, feeds };
         batch.cursor = postcard::to_stdvec(&cursor).expect("a Vec accepts everything");

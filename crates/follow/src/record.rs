@@ -1,8 +1,9 @@
 //! Where a follower has got to, kept in the cluster that it writes to. So it needs no disk, and any machine can take over.
 //!
 //! There is a record for each table and source shard. It is a row of [`TABLE`], and so is saved and fenced as the rows are.
+//! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
-use embedps_protocol::{ClusterId, SignedClaim};
+use embedps_protocol::{ClusterId, ClusterMap, SignedClaim};
 use embedps_table::{Bookmark, Init, Optimizer, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,13 @@ pub(crate) struct Record {
 impl Record {
     pub(crate) fn id(table: &str, shard: u32) -> u64 {
         mix(name_hash(table) ^ u64::from(shard))
+    }
+
+    /// The same whatever the source. It lies with the first record, so that it needs no further shard of the destination.
+    pub(crate) fn seal_id(table: &str, destination: &ClusterMap) -> u64 {
+        let home = destination.shard_of(Self::id(table, 0));
+        let mut ids = (0..=u32::MAX).rev().map(|unused_shard| Self::id(table, unused_shard));
+        ids.find(|id| destination.shard_of(*id) == home).expect("hashes are spread over all shards")
     }
 
     pub(crate) fn encode(&self) -> [f32; FLOATS] {

@@ -2,7 +2,8 @@
 //!
 //! A full node takes deletions and nothing else, not even a record. So no bookmark moves, and these deletions have no saved
 //! claim. They are newer than all before them and older than all after, because every feed of a follower begins at a barrier.
-//! And if a `recover` at the source undoes them, the shard has a new history, at which a follower always starts over.
+//! But the source may lose them, or the records may be another source's. So the table's [seal](crate::record) is deleted first,
+//! and whoever goes on starts over.
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 use crate::follower::Ends;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
+use crate::record::{self, Record};
 use crate::writer::save;
 use crate::{Error, PATIENCE};
 
@@ -30,6 +32,8 @@ pub(crate) async fn make_room(
     let (source, wire) = (ends.source.map(), ends.options.wire);
     let mut feeds = vec![Feed::default(); source.shards.len()];
     let mut search = Search::begin(ends.clone(), client.map(), copy.id, feeds.iter().map(|_| true));
+    let records = client.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
+    let mut seal = Some(Record::seal_id(name, &client.map()));
     while !search.is_done() {
         search.advance()?;
         let asks = feeds.iter().enumerate().map(|(nth, feed)| (nth, *feed, search.to_check(nth)));
@@ -45,6 +49,9 @@ pub(crate) async fn make_room(
             changes.extend(&read.page, original.spec.dim, wire)?;
             search.handle_checked(*nth, checked);
             feeds[*nth] = read.feed;
+        }
+        if let Some(seal) = seal.take_if(|_| !changes.deleted.is_empty()) {
+            save(client, &records, &[seal], Edit::Delete, meter).await?;
         }
         save(client, &copy, &changes.deleted, Edit::Delete, meter).await?;
         meter.count_rows(0, changes.deleted.len());

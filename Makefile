@@ -51,6 +51,7 @@ test-sim: build
 	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
 	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
 	target/release/embedps-sim --seeds $$(($(SEEDS) / 2)) --lasting
+	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --removals
 
 test-python: build .venv/.test
 	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal

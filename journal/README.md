@@ -337,6 +337,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
 - [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
 - [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
+- [580: One stale mark and a removed voter made a majority](580-a-stale-mark-and-a-removed-voter.md)
+- [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
+- [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
+- [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
 - [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)

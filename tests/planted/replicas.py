@@ -23,8 +23,18 @@ BUGS = [
     Bug(
         "two-voters-short",
         "Every voter that is given up is removed, until a minority of the replicas can save a push.",
-        [Edit(MEMBERS, "is_complete && self.is_given_up", "(is_complete || true) && self.is_given_up")],
+        [Edit(MEMBERS, "|_| is_complete", "@ || true")],
         story("given_up", "the_voters_fall_only_one_short_however_many_nodes_are_given_up", "not one short"),
+    ),
+    Bug(
+        "removed-voter-elects",
+        "A voter counts until its removal is applied, though it has heard of no life that began since.",
+        [Edit(f"{GROUP}/recovery.rs", "next.majority() == members.majority()", "@ && false")],
+        story(
+            "given_up",
+            "a_stale_mark_from_the_moment_of_a_removal_makes_no_majority_with_the_removed_voter",
+            "two entries are committed at one index",
+        ),
     ),
     Bug(
         "tail-replaces-confirmed",

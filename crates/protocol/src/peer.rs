@@ -412,6 +412,8 @@ pub struct Prospects {
     pub cannot_relay: bool,
     /// How often the time has doubled for which the group's leader may get nothing done.
     pub doublings: u8,
+    /// A bit for each voter that it has lately heard, in the order of the members.
+    pub hears: u8,
 }
 
 /// Raft's heartbeat, or the answer to it.

@@ -1,7 +1,7 @@
 //! Losses beyond the fault model. The shards that they hit must refuse until the operator overrides that.
 
 use embedps_admin::{Force, RecoveryPlan, Restart};
-use embedps_protocol::{Durability, ShardId};
+use embedps_protocol::{Durability, Phase, ShardId};
 use tracing::info;
 
 use crate::dice::ms;
@@ -82,6 +82,29 @@ impl World {
         info!(%shard, "MUST REFUSE");
         self.referee.doomed.insert(shard, self.now);
         self.count("disaster: group lost its majority");
+    }
+
+    /// Mends all faults, and says whether some group then needs `recover`.
+    pub fn expect_refusal_if_stuck(&mut self) -> bool {
+        let groups: Vec<_> = self.shards().into_iter().chain([ShardId::CATALOG]).collect();
+        let serves = |world: &Self, group| {
+            let leader = world.leader(group).and_then(|node| world.replica(node, group));
+            leader.is_some_and(|it| it.fresh && it.phase == Phase::Leading)
+        };
+        self.mend_all();
+        self.run_for(ms(2000));
+        for _ in 0..30 {
+            if groups.iter().all(|group| serves(self, *group)) {
+                return false;
+            }
+            self.run_for(ms(1000));
+        }
+        for group in groups {
+            if !serves(self, group) {
+                self.expect_refusal_of(group);
+            }
+        }
+        true
     }
 
     /// As `embedps recover`, whose plan must name exactly the groups that lost their majority. For each of them

@@ -4,8 +4,9 @@
 //! Here fewer than half as many nodes as a group has voters get faults that last. The others suffer passing ones, which
 //! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
 //!
-//! The minority is one of the voters. If a sound node was away beyond the grace period, and has yet to become a voter again, the
-//! same faults may strike half of those that are left. Nothing is promised then until they end, so the watch ends.
+//! If a sound node was given up while it was away, and has yet to become a voter again, the minority may be half of the voters that
+//! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, `recover` is run
+//! at the end, and must lose nothing.
 //!
 //! One kind of fault is left out, because the README's known issues list it:
 //! - A node reboots beside the minority only if that can still tell it all it has, or is no voter any more ("If a node reboots
@@ -14,10 +15,11 @@
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
 //! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{NodeState, ShardId};
+use embedps_protocol::{ClusterMap, NodeState, ShardId};
 use tracing::info;
 
 use crate::dice::{Dice, ms};
@@ -38,9 +40,12 @@ struct Lasting {
     minority: Vec<usize>,
     /// Those of them whose faults keep a rebooted node from their word, or from their entries.
     mute: Vec<usize>,
+    /// The nodes that were given up during a fault that passed.
+    given_up: Vec<usize>,
+    may_need_recover: bool,
 }
 
-/// Returns the world with the minority's faults still in place.
+/// Returns the world with the minority's faults still in place, unless it may have needed `recover`.
 pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     let mut dice = Dice::new(!seed);
     let mut plan = Plan::draw(seed);
@@ -50,7 +55,8 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     // A short grace has the catalog replace a node, and so hides how the group does with it.
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
-    let mut lasting = Lasting { world: World::found(plan), dice, minority: Vec::new(), mute: Vec::new() };
+    let (world, [minority, mute, given_up]) = (World::found(plan), Default::default());
+    let mut lasting = Lasting { world, dice, minority, mute, given_up, may_need_recover: false };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
         lasting.disturb();
         lasting.afflict();
@@ -58,6 +64,9 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     lasting.disturb();
     lasting.reboot_another();
     lasting.watch();
+    if lasting.may_need_recover && lasting.world.expect_refusal_if_stuck() {
+        lasting.world.recover_without_loss();
+    }
     lasting.world
 }
 
@@ -88,7 +97,8 @@ impl Lasting {
             }
         }
         // It may first have to recover, or to be replaced.
-        if self.dice.chance(0.15) && !self.may_have_two_voters() {
+        if self.dice.chance(0.15) {
+            self.may_need_recover |= self.may_have_two_voters();
             self.mute.push(node);
             self.dice.pick(&[World::power_off, World::wipe])(&mut self.world, node);
             self.world.start(node);
@@ -133,11 +143,8 @@ impl Lasting {
     /// Deals a few faults that pass, and has mended them all when it returns.
     fn disturb(&mut self) {
         for _ in 0..self.dice.below(4) {
-            if self.is_short_of_sound_voters() {
-                return;
-            }
             let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
-            let Self { world, dice, minority, .. } = self;
+            let Self { world, dice, minority, given_up, .. } = self;
             match dice.below(10) {
                 9 if world.workers.len() < MAX_WORKERS => _ = world.add_worker(),
                 8 if !world.machines.iter().any(|it| it.draining) => {
@@ -175,13 +182,14 @@ impl Lasting {
                 }
                 _ => world.drop_scratch_table(),
             }
+            given_up.extend((!minority.contains(&node) && is_given_up(world, node)).then_some(node));
             world.run_for(dice.span(ms(10)..=ms(2000)));
         }
     }
 
     fn reboot_another(&mut self) {
         let (node, groups) = (self.aim(), self.groups());
-        let Self { world, dice, minority, mute } = self;
+        let Self { world, dice, minority, mute, .. } = self;
         if minority.contains(&node) || !world.is_on_disk(ShardId(0)) || dice.chance(0.3) {
             return;
         }
@@ -209,15 +217,22 @@ impl Lasting {
         let end = self.world.now + self.dice.pick(&WATCHES);
         self.demand_service();
         let before = self.terms();
-        while self.world.now < end && !self.is_short_of_sound_voters() {
+        while self.world.now < end {
             self.demand_service();
         }
-        if self.is_short_of_sound_voters() {
-            return self.world.count("lasting fault in a group that is a voter short");
-        }
         let after = self.terms();
-        let is_steady = before.iter().zip(&after).all(|(before, after)| *after <= before + MAX_TERMS);
+        let mut groups = self.groups().into_iter().zip(before.iter().zip(&after));
+        let is_steady =
+            groups.all(|(group, (before, after))| *after <= before + MAX_TERMS || self.is_excused(group));
         assert!(is_steady, "a minority keeps a group electing: from terms {before:?} to {after:?}");
+        for group in self.groups() {
+            let is_whole = self.has_sound_majority(group) || self.is_excused(group);
+            assert!(
+                is_whole,
+                "a minority has removed a sound voter: shard {group}\n{}",
+                self.world.picture()
+            );
+        }
     }
 
     /// The loss of one of them would need `recover`.
@@ -228,14 +243,15 @@ impl Lasting {
         fewest <= Some(2 + usize::from(is_one_given_up))
     }
 
-    fn is_short_of_sound_voters(&self) -> bool {
-        let is_short = |group| {
-            let voters = self.world.voters(group);
-            let faulty = voters.iter().filter(|voter| self.minority.contains(voter)).count();
-            faulty > 0 && 2 * faulty >= voters.len()
-        };
-        self.groups().into_iter().any(is_short)
-            && self.world.coverage().contains_key("given-up voter removed")
+    /// Whether the group has no sound majority, for want of a sound node that was given up while it was away.
+    fn is_excused(&self, group: ShardId) -> bool {
+        let voters = self.world.voters(group);
+        !self.has_sound_majority(group) && self.given_up.iter().any(|node| !voters.contains(node))
+    }
+
+    fn has_sound_majority(&self, group: ShardId) -> bool {
+        let voters = self.world.voters(group);
+        2 * voters.iter().filter(|voter| self.minority.contains(voter)).count() < voters.len()
     }
 
     fn groups(&self) -> Vec<ShardId> {
@@ -252,20 +268,30 @@ impl Lasting {
     /// Every push that is open must be answered, and every shard must serve a new pull and save a new push.
     fn demand_service(&mut self) {
         let since = self.world.now;
-        while !self.is_short_of_sound_voters() {
-            let Self { world, minority, .. } = self;
-            world.run_for(LOOK_PERIOD);
+        loop {
+            self.world.run_for(LOOK_PERIOD);
+            let Self { world, minority, .. } = &*self;
             let is_out = |shard: &ShardId| {
                 let service = world.service(*shard, since);
                 service.pulls_served == 0 || service.pushes_saved == 0 || world.owes_answer(*shard, since)
             };
-            let Some(shard) = world.shards().into_iter().find(is_out) else { return };
+            let out = world.shards().into_iter().filter(is_out);
+            let Some(shard) = out.min_by_key(|shard| self.is_excused(*shard)) else { return };
+            let is_overdue = world.now >= since + MAX_OUTAGE;
+            if is_overdue && self.is_excused(shard) {
+                return self.world.count("lasting fault in a group that is a voter short");
+            }
             assert!(
-                world.now < since + MAX_OUTAGE,
+                !is_overdue,
                 "a sound majority does not serve: shard {shard}, beside {minority:?}, {:?}\n{}",
                 world.service(shard, since),
                 world.picture()
             );
         }
     }
+}
+
+fn is_given_up(world: &World, node: usize) -> bool {
+    let state = |map: Arc<ClusterMap>| Some(map.nodes.get(&world.machines[node].address)?.state);
+    world.map().and_then(state) == Some(NodeState::Dead)
 }

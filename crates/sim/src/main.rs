@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use embedps_sim::{
-    Coverage, Failure, Success, Trace, run, run_lasting, run_rollbacks, run_turnover, run_writers,
+    Coverage, Failure, Success, Trace, run, run_lasting, run_removals, run_rollbacks, run_turnover,
+    run_writers,
 };
 
 /// One name a line. A run of [`COVERING_SEEDS`] or more fails unless it has reached each.
@@ -45,6 +46,9 @@ struct Args {
     /// Leave a minority with its faults, and require the others to serve
     #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers"])]
     lasting: bool,
+    /// Aim old disks and reboots at a group with a voter that is given up, or stuck
+    #[arg(long, conflicts_with_all = ["turnover", "rollbacks", "writers", "lasting"])]
+    removals: bool,
     /// Replay one seed
     #[arg(long, conflicts_with = "seeds")]
     seed: Option<u64>,
@@ -73,6 +77,7 @@ impl Args {
             Self { rollbacks: true, .. } => (" --rollbacks", run_rollbacks),
             Self { writers: true, .. } => (" --writers", run_writers),
             Self { lasting: true, .. } => (" --lasting", run_lasting),
+            Self { removals: true, .. } => (" --removals", run_removals),
             _ => ("", run),
         }
     }

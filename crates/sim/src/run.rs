@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::lasting::suffer_lasting_faults;
 use crate::nemesis::Nemesis;
 use crate::rollbacks::suffer_rollbacks;
-use crate::turnover::suffer_turnover;
+use crate::turnover::{suffer_removals, suffer_turnover};
 use crate::writers::suffer_restarts;
 use crate::{Coverage, Host, Plan, World, trace};
 
@@ -65,6 +65,11 @@ pub fn run(seed: u64) -> Result<Success, Failure> {
 /// As [`run`], with all faults aimed at old disks and changes of members.
 pub fn run_turnover(seed: u64) -> Result<Success, Failure> {
     judge(|| suffer_turnover(seed))
+}
+
+/// As [`run_turnover`], with a voter that is given up, and entries that are stuck.
+pub fn run_removals(seed: u64) -> Result<Success, Failure> {
+    judge(|| suffer_removals(seed))
 }
 
 /// As [`run`], with majorities that go back to old disks.

@@ -4,13 +4,13 @@
 //! is aimed at one, and no fault model holds it back. So a group may end up needing `recover`, and `status` must then
 //! say so. Nothing may ever give a wrong answer.
 
-use embedps_protocol::{Phase, ShardId};
+use embedps_protocol::ShardId;
+use embedps_protocol::peer::Lane;
 
-use crate::dice::{Dice, ms};
+use crate::dice::{Dice, ms, us};
 use crate::{Cut, Image, LeftBehind, Moment, Plan, World};
 
 const SHARD: ShardId = ShardId(0);
-const GROUPS: [ShardId; 2] = [SHARD, ShardId::CATALOG];
 const MAX_CUTS: usize = 2;
 
 /// What a node can return to.
@@ -36,13 +36,90 @@ pub(crate) fn suffer_turnover(seed: u64) -> World {
         turnover.await_a_bad_time();
         turnover.strike();
     }
-    turnover.let_the_group_go_on();
-    turnover.bring_the_minority_back();
-    recover_if_stuck(&mut turnover.world);
-    turnover.world
+    turnover.end()
+}
+
+/// As [`suffer_turnover`], where a voter is given up, and where replicas reboot beside one whose entries are stuck.
+pub(crate) fn suffer_removals(seed: u64) -> World {
+    let mut turnover = Turnover::begin_with_an_absence(seed);
+    for _ in 0..turnover.dice.between(2..=14) {
+        match turnover.dice.below(8) {
+            0 => turnover.get_stuck(),
+            1 => turnover.reboot(),
+            _ => turnover.strike(),
+        }
+        turnover.await_a_bad_time();
+    }
+    turnover.end()
 }
 
 impl Turnover {
+    fn end(mut self) -> World {
+        self.let_the_group_go_on();
+        self.bring_the_minority_back();
+        if self.world.expect_refusal_if_stuck() {
+            self.world.recover();
+        }
+        self.world
+    }
+
+    /// One voter is away, mostly until its removal is under way. The minority have left something behind.
+    fn begin_with_an_absence(seed: u64) -> Self {
+        let mut dice = Dice::new(!seed);
+        let (replicas, mut plan) = (dice.pick(&[3, 3, 5]), Plan::calm(seed));
+        plan.nodes = replicas + dice.pick(&[0, 0, 1]);
+        (plan.settings.replicas, plan.settings.shards, plan.settings.grace) = (replicas as u32, 1, ms(2000));
+        (plan.codec, plan.workload.model_rows, plan.workload.step) = (false, 40, ms(80));
+        plan.limits.replication_bytes = dice.pick(&[2000, plan.limits.replication_bytes]);
+        let mut world = World::found(plan);
+        world.run_for(ms(500));
+
+        let mut suspects = world.voters(SHARD);
+        let absent = dice.pick(&suspects);
+        let minority = (0..replicas / 2).map(|_| suspects.swap_remove(dice.below(suspects.len())));
+        let forgetful = minority.map(|node| (node, vec![Past::Disk(world.snapshot(node))])).collect();
+        world.run_for(ms(300));
+        let mut turnover = Self { world, dice, forgetful, late: Vec::new(), cuts: Vec::new() };
+        let Self { world, dice, forgetful, late, cuts } = &mut turnover;
+        if dice.chance(0.6) {
+            cuts.push((absent, world.isolate(&[absent])));
+        } else {
+            world.crash(absent);
+            late.push(absent);
+        }
+        if dice.chance(0.8) {
+            let removals = dice.between(1..=2);
+            let is_under_way = |it: &World| it.coverage().get("given-up voter removed") >= Some(&removals);
+            world.run_until(ms(8000), is_under_way);
+            world.run_for(dice.span(us(100)..=ms(20)));
+        }
+        for (node, pasts) in forgetful.iter_mut().filter(|(node, _)| *node != absent && dice.chance(0.5)) {
+            pasts.push(Past::Mark(world.move_away(*node)));
+            world.start(*node);
+        }
+        turnover
+    }
+
+    /// Mostly the leader can pass on no more entries.
+    fn get_stuck(&mut self) {
+        let Self { world, dice, .. } = self;
+        let nodes = world.machines.len();
+        let stuck = world.leader(SHARD).filter(|_| dice.chance(0.8)).unwrap_or(dice.below(nodes));
+        (0..nodes).for_each(|node| world.cut_lane(stuck, node, Lane::Log));
+        world.run_for(dice.span(ms(1)..=ms(300)));
+        self.reboot();
+    }
+
+    fn reboot(&mut self) {
+        let Self { world, dice, late, .. } = self;
+        let node = dice.below(world.machines.len());
+        if !late.contains(&node) {
+            world.power_off(node);
+            world.start(node);
+            world.run_for(dice.span(ms(1)..=ms(6000)));
+        }
+    }
+
     /// The members change because nodes are drained, or else because the group grows again after `recover`.
     fn begin(seed: u64) -> Self {
         let mut dice = Dice::new(!seed);
@@ -173,25 +250,4 @@ impl Turnover {
         }
         self.world.start(*node);
     }
-}
-
-fn recover_if_stuck(world: &mut World) {
-    let serves = |world: &World, group| {
-        let leader = world.leader(group).and_then(|node| world.replica(node, group));
-        leader.is_some_and(|it| it.fresh && it.phase == Phase::Leading)
-    };
-    world.mend_all();
-    world.run_for(ms(2000));
-    for _ in 0..30 {
-        if GROUPS.into_iter().all(|group| serves(world, group)) {
-            return;
-        }
-        world.run_for(ms(1000));
-    }
-    for group in GROUPS {
-        if !serves(world, group) {
-            world.expect_refusal_of(group);
-        }
-    }
-    world.recover();
 }

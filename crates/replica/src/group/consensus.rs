@@ -415,7 +415,7 @@ impl Replica {
 
     /// A candidate must have reached its floor, and must count votes under the newest committed members.
     pub(super) fn is_eligible(&self, cx: &Context) -> bool {
-        self.state.members.is_voter(self.meta.id)
+        self.pending_removal().unwrap_or(&self.state.members).is_voter(self.meta.id)
             && self.recovery.is_none()
             && self.log().memberships.front().is_none_or(|members| members.index > self.meta.commit)
             && self.is_able(cx)

@@ -34,6 +34,7 @@ impl Replica {
             is_unled: needs_no_leader && leader.is_none() && self.is_eligible(cx),
             cannot_relay: self.cannot_relay(cx),
             doublings: self.patience.doublings(),
+            hears: self.heard_voters(cx),
         }
     }
 

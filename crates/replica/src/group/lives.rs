@@ -13,6 +13,7 @@
 //!   may have answered a note that was under way since before its later life.
 //!
 //! Every majority has a voter with a sound disk, so the old disk is part of none. A restart with a mark asks nobody.
+//! A removed voter hears of no later life, so its vote stops counting once its removal is in a log (`recovery.rs`).
 //! Just after `embedps recover` that takes more care: see `trust/regrowth.rs`.
 
 use embedps_protocol::ReplicaId;

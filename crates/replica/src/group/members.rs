@@ -4,9 +4,9 @@
 //! whole, durable and level with the leader. A replica that is lost is never refilled: it is removed, and
 //! its node is invited like any other. None of this needs the catalog to be up.
 //!
-//! A voter whose node the catalog has given up is removed too, without waiting for a successor. As long as it is a voter,
-//! no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry. If they could
-//! not, the voter might return, commit its own removal, and leave them to themselves.
+//! A voter whose node the catalog has given up, and that no other hears, is removed too, without waiting for a successor. As long
+//! as it is a voter, no other gets over a reboot (`trust/recovery.rs`). But the rest must first show that they can save an entry.
+//! If they could not, the voter might return, and be of no use to them.
 
 use std::time::Duration;
 
@@ -281,7 +281,7 @@ impl Replica {
     fn try_without_given_up(&mut self, cx: &mut Context) -> Option<Membership> {
         let mut rest = self.state.members.clone();
         let is_complete = (1..=rest.voters.len()).contains(&self.target(cx).len());
-        let gone = rest.voters.iter().position(|voter| is_complete && self.is_given_up(cx, voter));
+        let gone = self.given_up_voter(cx).filter(|_| is_complete);
         let trial = self.leader.as_mut()?.trial_index.take();
         rest.voters.remove(gone?);
         let trial = trial.unwrap_or_else(|| self.propose(cx, Command::Noop, Bytes::new()));
@@ -293,13 +293,24 @@ impl Replica {
         has_passed.then_some(rest)
     }
 
-    /// The map may be old, and a node that only the catalog cannot hear still does its work here.
-    fn is_given_up(&self, cx: &Context, member: &Member) -> bool {
-        let Some(map) = cx.map.as_ref().filter(|map| !map.repairs_paused) else { return false };
-        let is_heard = |peer: &Peer| peer.heard_within(cx.down_after(map.nodes.len()), cx.now);
-        map.nodes.get(&member.node).is_some_and(|info| info.state == NodeState::Dead)
-            && member.id != self.meta.id
-            && !self.peers.get(member.id).is_some_and(is_heard)
+    /// The map may be old. And if any voter still hears the node, the fault may lie with those that do not.
+    fn given_up_voter(&self, cx: &Context) -> Option<usize> {
+        let map = cx.map.as_ref().filter(|map| !map.repairs_paused)?;
+        let voters = &self.state.members.voters;
+        let is_dead =
+            |voter: &Member| map.nodes.get(&voter.node).is_some_and(|it| it.state == NodeState::Dead);
+        let heard =
+            || voters.iter().fold(self.heard_voters(cx), |all, it| all | self.prospects_of(cx, it.id).hears);
+        voters.iter().zip(0..u8::BITS).position(|(voter, bit)| is_dead(voter) && heard() & (1 << bit) == 0)
+    }
+
+    /// See [`embedps_protocol::peer::Prospects::hears`].
+    pub(super) fn heard_voters(&self, cx: &Context) -> u8 {
+        let span = cx.down_after(cx.map.as_ref().map_or(0, |map| map.nodes.len()));
+        let is_heard =
+            |id| id == self.meta.id || self.peers.get(id).is_some_and(|peer| peer.heard_within(span, cx.now));
+        let voters = self.state.members.voters.iter().zip(0..u8::BITS);
+        voters.filter(|(voter, _)| is_heard(voter.id)).map(|(_, bit)| 1 << bit).sum()
     }
 
     fn propose_members(&mut self, cx: &mut Context, members: Membership, why: &'static str) {

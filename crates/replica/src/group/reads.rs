@@ -197,7 +197,7 @@ impl Replica {
     pub(super) fn trusted_commit(&self, cx: &Context) -> Option<Position> {
         let Stage::Joined { started_at } = self.stage else { return None };
         self.log().position(self.meta.commit).filter(|committed| {
-            *committed >= started_at && self.recovery.is_none() && !self.awaits_three_votes(cx)
+            *committed >= started_at && self.recovery.is_none() && !self.awaits_next_majority(cx)
         })
     }
 

@@ -140,16 +140,27 @@ impl Replica {
         next.filter(|_| is_bare_majority(cx.settings(), voters))
     }
 
+    /// The members that the next change in the log makes, if it takes a voter away and leaves the majority as large as it is.
+    ///
+    /// Those who stay may have committed that, and begun new lives of which the removed voter has never heard. Its vote could
+    /// then elect a stale mark (`lives.rs`). So it counts no more, and does not stand.
+    pub(super) fn pending_removal(&self) -> Option<&Membership> {
+        let members = &self.state.members;
+        let next = self.log().memberships.front().filter(|next| is_sound(next));
+        next.filter(|next| next.voters.len() < members.voters.len() && next.majority() == members.majority())
+    }
+
     /// Tells Raft whose votes and confirmations count. Call it when the changes in the log are no longer the same.
     pub(super) fn recount(&mut self, cx: &Context) {
-        let members = self.fourth_promotion(cx).unwrap_or(&self.state.members).clone();
+        let rest = self.pending_removal().filter(|rest| rest.is_voter(self.meta.id));
+        let members = self.fourth_promotion(cx).or(rest).unwrap_or(&self.state.members).clone();
         self.engine.count_among(&members);
     }
 
-    /// With a fourth promotion in the log, two voters cannot elect. They must not serve pulls either, or `recover` would
-    /// take the group for alive.
-    pub(super) fn awaits_three_votes(&self, cx: &Context) -> bool {
-        self.fourth_promotion(cx).is_some() && self.leader_hint(cx).is_none()
+    /// With such a change in the log, a majority of the present voters may be unable to elect. They must not serve pulls either,
+    /// or `recover` would take the group for alive.
+    pub(super) fn awaits_next_majority(&self, cx: &Context) -> bool {
+        self.fourth_promotion(cx).or(self.pending_removal()).is_some() && self.leader_hint(cx).is_none()
     }
 
     /// Whether this replica may be the fourth voter by another's log, and does not know that to be committed.

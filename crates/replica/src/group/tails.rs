@@ -8,11 +8,14 @@
 //! - The floor's log has all that was committed before the asker's new life. An entry of its own that differs from that
 //!   log can count only if it has confirmed it since, and those it never replaces.
 //! - It confirms the tail to nobody, so that commits nothing.
+//!
+//! A tail begins as late as the witness must. If the asker lacks the committed entry before it, it takes a copy.
 
 use embedps_protocol::peer::{Body, Tail};
 use embedps_protocol::{Entry, Position, ReplicaId};
 
 use super::{Replica, Stage};
+use crate::consensus::MAX_INDEX;
 use crate::context::Context;
 
 impl Replica {
@@ -36,14 +39,17 @@ impl Replica {
     }
 
     /// Entries that are only on the disk are read meanwhile, and a tail without any has the asker come again.
-    pub(super) fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, after: Position, floor: Position) {
+    pub(super) fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, wanted: Position, floor: Position) {
         let log = self.log();
+        let unreadable = if cx.disk_trouble() { (log.cached_from() - 1).min(self.applied) } else { 0 };
+        let start = log.position(unreadable).unwrap_or(log.base());
+        let after = if wanted.index < start.index { start } else { wanted };
         if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || !log.holds(after) {
             return;
         }
         let through = if log.holds(floor) { floor.index } else { self.meta.commit }.min(log.synced);
         let entries: Vec<_> = log.run(after.index + 1, through, cx.replication_bytes()).cloned().collect();
-        if !entries.is_empty() || (after.index < through && !cx.disk_trouble()) {
+        if !entries.is_empty() || (after.index < through && !cx.disk_trouble()) || after != wanted {
             self.send(cx, to, Body::Tail(Box::new(Tail { after, floor, commit: self.meta.commit, entries })));
         }
     }
@@ -52,7 +58,14 @@ impl Replica {
         let Tail { after, floor, commit, mut entries } = tail;
         let Some(recovery) = self.recovery.as_ref().filter(|_| self.log().last() < floor) else { return };
         let end = entries.last().map_or(after, |entry| entry.position);
-        if end > floor || !self.may_take_tail(cx) || !self.log().holds(after) || !is_run(after, &entries) {
+        if end > floor || end.index >= MAX_INDEX || !self.may_take_tail(cx) || !is_run(after, &entries) {
+            return;
+        }
+        if !self.log().holds(after) {
+            if (self.meta.commit + 1..=commit).contains(&after.index) && recovery.floor() == Some(floor) {
+                cx.cover("recovery takes a copy");
+                self.hollow_out(cx, after);
+            }
             return;
         }
         entries.retain(|entry| !self.log().holds(entry.position));

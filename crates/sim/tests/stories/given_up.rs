@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use embedps_protocol::ShardId;
 use embedps_protocol::peer::Lane;
+use embedps_protocol::{Membership, ShardId};
 use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, short_log, tell};
 
 const GRACE: Duration = ms(3000);
 
@@ -136,6 +136,33 @@ fn an_old_disk_fetches_the_pushes_that_only_a_stuck_replica_has() {
     );
 }
 
+/// As above, but A can no longer read them: its log has been cut, or its disk hangs.
+#[test]
+fn an_old_disk_copies_a_stuck_replica_that_has_the_pushes_only_in_its_rows() {
+    for disk_hangs in [false, true] {
+        let stage = |plan: &mut Plan| {
+            (plan.settings.shards, plan.limits.log_cache_bytes) = (1, 1 << 10);
+            if !disk_hangs {
+                short_log(plan);
+            }
+        };
+        tell(stage, |world| {
+            let [a, b, c] = cast(world);
+            let old_disk = world.snapshot(b);
+            world.crash(c);
+            world.run_for(ms(5000));
+            world.roll_back(b, old_disk);
+            match disk_hangs {
+                true => world.set_disk(a, DiskHealth::Hung),
+                false => (0..3).for_each(|node| world.cut_lane(a, node, Lane::Log)),
+            }
+            [b, c].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
+            assert!(world.coverage().contains_key("recovery takes a copy"));
+        });
+    }
+}
+
 #[test]
 fn a_rebooted_replica_fetches_the_entries_that_a_leader_synced_before_its_disk_hung() {
     tell(
@@ -176,6 +203,82 @@ fn a_rebooted_leader_takes_the_tail_of_its_stuck_successor_in_place_of_its_own()
     );
 }
 
+/// B confirms the removal of A, and leaves its machine before it hears that committed. A never hears of B's next life.
+#[test]
+fn a_stale_mark_from_the_moment_of_a_removal_makes_no_majority_with_the_removed_voter() {
+    tell(one_shard, |world| {
+        let [c, a, b] = cast(world);
+        world.crash(a);
+        let (removal, before) = await_removal(world, c);
+        let holds_it = |world: &World| world.replica(b, SHARD).unwrap().last.index >= removal;
+        assert!(world.run_until(ms(1000), holds_it));
+        let cut = world.cut(&[Host::Node(c)], &[Host::Node(b)], false, None);
+        world.run_for(ms(100));
+        assert_eq!(world.replica(b, SHARD).unwrap().members, before);
+        let left = world.move_away(b);
+        world.mend(cut);
+        world.start(b);
+        world.await_service(&[SHARD]);
+        world.run_for(ms(2000));
+
+        world.crash(c);
+        world.move_back(b, &left);
+        world.start(a);
+        for _ in 0..20 {
+            world.run_for(ms(500));
+            assert!(!world.read_from(a, SHARD) && !world.read_from(b, SHARD), "an old majority serves");
+        }
+    });
+}
+
+/// The removal is in the leader's log alone, and may be committed for all that anybody can tell after a crash.
+#[test]
+fn recover_loses_nothing_where_one_of_the_rest_is_lost_in_the_middle_of_a_removal() {
+    tell(one_shard, |world| {
+        let [c, a, b] = cast(world);
+        world.crash(a);
+        await_removal(world, c);
+        world.destroy(b);
+        world.run_for(ms(100));
+        world.start(a);
+        world.add_node();
+        assert!(world.expect_refusal_if_stuck());
+        world.recover_without_loss();
+    });
+}
+
+/// Runs until the leader has a removal at the end of its log. Returns its index, and the members before.
+fn await_removal(world: &mut World, leader: usize) -> (u64, Membership) {
+    let removals = |world: &World| world.coverage().get("given-up voter removed").copied();
+    let last = |world: &World| world.replica(leader, SHARD).unwrap().last.index;
+    loop {
+        let (before, mut index) = (removals(world), 0);
+        let is_proposed = |world: &World| {
+            removals(world) > before || {
+                index = last(world);
+                false
+            }
+        };
+        assert!(world.run_until(GRACE * 3, is_proposed), "a node that is given up stays a voter");
+        if last(world) > index {
+            return (last(world), world.replica(leader, SHARD).unwrap().members);
+        }
+    }
+}
+
+/// The node that does not hear it leads both the catalog and the shard. It is the only faulty one, and then it dies.
+#[test]
+fn a_voter_that_is_given_up_stays_while_another_voter_hears_it() {
+    tell(one_shard, |world| {
+        let deaf = world.leader(ShardId::CATALOG).unwrap();
+        let unheard = (deaf + 1) % 3;
+        world.cut(&[Host::Node(unheard)], &[Host::Node(deaf)], false, None);
+        world.run_for(GRACE * 4);
+        world.crash(deaf);
+        world.await_service(&[SHARD]);
+    });
+}
+
 /// Open bug: If one node can send nothing large and another reboots, their shards refuse.
 #[test]
 #[should_panic = "gives the workers no service"]
@@ -193,4 +296,43 @@ fn two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_lea
             world.await_service(&[SHARD]);
         },
     );
+}
+
+/// Open bug: If a disk hangs while its node loads and another node reboots, their shards refuse.
+#[test]
+#[should_panic = "gives the workers no service"]
+fn two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_entries() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(600_000)),
+        |world| {
+            let [hung, rebooted, sound] = cast(world);
+            world.power_off(rebooted);
+            world.crash(sound);
+            world.run_for(ms(300));
+            world.crash(hung);
+            world.start(hung);
+            assert!(world.run_until(ms(1000), |world| world.replica(hung, SHARD).is_some()));
+            world.set_disk(hung, DiskHealth::Hung);
+            [rebooted, sound].into_iter().for_each(|node| world.start(node));
+            world.await_service(&[SHARD]);
+        },
+    );
+}
+
+/// Open bug: `status` misses a link that loses only large packets, until entries have to cross it.
+#[test]
+#[should_panic = "gives the workers no service"]
+fn while_status_says_healthy_the_followers_can_pass_entries_to_each_other() {
+    tell(one_shard, |world| {
+        let [leader, b, c] = cast(world);
+        for lane in [Lane::Log, Lane::Copy] {
+            world.cut_lane(b, c, lane);
+            world.cut_lane(c, b, lane);
+        }
+        world.run_for(ms(20_000));
+        if world.status().unwrap().healthy {
+            world.crash(leader);
+            world.await_service(&[SHARD]);
+        }
+    });
 }

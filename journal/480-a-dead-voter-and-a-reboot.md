@@ -13,3 +13,6 @@ The nemesis of the other runs never harms half of the voters. It now also counts
 
 **Test.** `test_two_of_three_nodes_with_intact_disks_serve`, the stories in `given_up.rs`, the scenario `given-up-and-reboot`, and the planted bug `two-voters-short`. `--lasting` now reboots a node beside a minority that is given up.
 What stays open is in [481](481-a-reboot-before-the-dead-node-is-given-up.md).
+
+**Attacked.** Two new stories broke it: a stale mark made a majority with the removed voter ([580](580-a-stale-mark-and-a-removed-voter.md)), and a deaf leader removed a sound one ([581](581-a-deaf-leader-removed-a-sound-voter.md)).
+The two changes to `--lasting` are replaced ([583](583-the-simulator-excused-too-much.md)). The nemesis's count of removals is right, since it deals only what must heal by itself; `--removals` deals the rest, and 3,000 of its seeds passed.

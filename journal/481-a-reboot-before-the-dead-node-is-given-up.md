@@ -13,3 +13,5 @@ Nor may they remove A now: that takes a majority, and B's part in it is what is 
 **What is done.** `status` names `embedps recover`, and the disks that must be current for it to lose nothing. `where_the_survivors_cannot_trust_their_disks_status_names_recover_and_that_loses_nothing` checks both, in both cases.
 
 **Test.** `test_two_of_three_nodes_serve_though_the_third_was_not_yet_given_up`, expected to fail.
+
+**Attacked.** By reading only. The argument holds.

@@ -13,3 +13,6 @@ The same goes for entries that only a hung disk holds, and no memory. And a repl
 
 **Test.** `two_replicas_serve_though_one_has_rebooted_since_the_leaders_entries_got_stuck`, three stories in `given_up.rs`, and the planted bug `tail-replaces-confirmed`. `--lasting` now reboots a node beside a slow node, a bad disk or a cut lane for entries.
 `two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_leader` is expected to fail.
+
+**Attacked.** `--removals` cuts the lane for entries and reboots replicas, among three and five, with old disks, stale marks and changes of members. About 1,800 tails in 2,000 seeds gave no wrong answer.
+Of what stayed open, all but a disk that hangs while its node loads is mended in [582](582-behind-every-witness.md).

@@ -9,3 +9,5 @@
 **Cost.** A few bytes for each replica in an announcement.
 
 **Test.** `test_shards_that_wait_for_recover_hold_up_no_other_repair`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

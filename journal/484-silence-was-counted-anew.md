@@ -9,3 +9,5 @@
 **Cost.** One more note while a node is down. The count starts again if all of the catalog's members restart together.
 
 **Test.** `test_a_dead_node_is_given_up_though_the_catalogs_leader_keeps_restarting`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None. The simulator's operator used to drain before the catalog had heard of a node that was just added, which the command never allowed. It now asks again for 3 s, and the nemesis adds a node when it is told to.
 
 **Test.** `test_of_two_drains_at_once_that_leave_too_few_nodes_one_is_refused`.
+
+**Attacked.** By reading, and by running its test. The simulator's operator asks again only after a refusal that the command would have given too, so nothing is hidden.

@@ -9,3 +9,5 @@
 **Cost.** If every given address hangs, the command fails after 5 s and not after 2.
 
 **Test.** `test_status_from_far_away_finds_a_healthy_cluster`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** An idle node whose disk hangs now loses its replicas after the grace period, as a busy one does.
 
 **Test.** `test_a_node_that_dies_whenever_it_loads_its_rows_is_replaced`, and `a_moment_in_the_group_is_not_catching_up`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

@@ -341,6 +341,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
 - [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
 - [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
+- [584: A session was ended before its first push, in place of another](584-the-wrong-session-ended.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
 - [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
 - [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)

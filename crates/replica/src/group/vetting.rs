@@ -40,7 +40,12 @@ impl Replica {
             let may_end = |(session, has_pushed): (SessionId, bool)| {
                 is_next && session.index <= new_after && (has_pushed || !leader.inbox.is_waiting(session))
             };
-            if !self.state.sessions.would_end(max_sessions as usize).all(may_end) {
+            // A push that is in the log spares its session, and any other may end in its place.
+            let sessions = &self.state.sessions;
+            let is_spared = |id| leader.next_sequences.get(&id).copied() > sessions.next_sequence(id);
+            let doomed: Vec<_> = sessions.would_end(max_sessions as usize).collect();
+            let is_unsure = doomed.iter().any(|(id, _)| is_spared(*id));
+            if !doomed.into_iter().all(may_end) || (is_unsure && !sessions.all().all(may_end)) {
                 cx.cover("opening declined until its turn");
                 leader.openings.keep_place(cx.now, key);
                 return Err(Decline::Busy);

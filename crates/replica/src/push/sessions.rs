@@ -91,6 +91,11 @@ impl Sessions {
         self.cutoff(max_sessions).into_iter().flat_map(doomed).map(|session| (session.id, session.next > 0))
     }
 
+    /// As [`Self::would_end`], of every session.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (SessionId, bool)> {
+        self.open.iter().map(|session| (session.id, session.next > 0))
+    }
+
     /// Opens the session, and says whether others had to end for it.
     pub(crate) fn open(&mut self, id: SessionId, max_sessions: usize) -> bool {
         let cutoff = self.cutoff(max_sessions);

@@ -8,4 +8,4 @@ Any other group that ends without a sound majority fails the run. If the loss of
 
 **Cost.** None.
 
-**Test.** Seeds 186, 243 and 986 of `--lasting`.
+**Test.** The first 1,000 seeds of `--lasting` pass, with 186, 243 and 986 among them. None of them needs `recover` any more, so that case has a story: `recover_loses_nothing_where_one_of_two_voters_is_wiped`.

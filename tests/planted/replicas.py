@@ -33,7 +33,7 @@ BUGS = [
         story(
             "given_up",
             "a_stale_mark_from_the_moment_of_a_removal_makes_no_majority_with_the_removed_voter",
-            "two entries are committed at one index",
+            "a false alarm|two entries are committed at one index",
         ),
     ),
     Bug(

@@ -247,6 +247,27 @@ fn recover_loses_nothing_where_one_of_the_rest_is_lost_in_the_middle_of_a_remova
     });
 }
 
+/// The removed voter returns on its own disk or on an older one, and may not stand in for the one that is wiped.
+#[test]
+fn recover_loses_nothing_where_one_of_two_voters_is_wiped() {
+    for is_disk_old in [false, true] {
+        tell(one_shard, |world| {
+            let [removed, wiped, _] = cast(world);
+            let old_disk = world.snapshot(removed);
+            world.run_for(ms(500));
+            world.crash(removed);
+            await_voters(world, 2);
+            world.wipe(wiped);
+            if is_disk_old {
+                world.roll_back(removed, old_disk);
+            }
+            [SHARD, ShardId::CATALOG].into_iter().for_each(|group| world.expect_refusal_of(group));
+            [removed, wiped].into_iter().for_each(|node| world.start(node));
+            world.recover_without_loss();
+        });
+    }
+}
+
 /// Runs until the leader has a removal at the end of its log. Returns its index, and the members before.
 fn await_removal(world: &mut World, leader: usize) -> (u64, Membership) {
     let removals = |world: &World| world.coverage().get("given-up voter removed").copied();

@@ -370,3 +370,12 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
 - [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
 - [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
+- [425: A mark that was copied with its disk vouched for that disk](425-a-copied-mark.md)
+- [426: Former members that had left the list served old rows for good](426-former-members-that-left-the-list.md)
+- [427: Former members that took no push halted a sound cluster](427-a-branch-without-pushes.md)
+- [428: Open: former members that nobody can reach](428-former-members-out-of-reach.md)
+- [429: A second `init` made a second cluster](429-a-second-init.md)
+- [430: A seed that restarted during `init` helped to found a second cluster](430-a-seed-that-restarts-during-init.md)
+- [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
+- [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
+- [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)

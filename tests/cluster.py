@@ -119,6 +119,23 @@ class Node:
         shutil.rmtree(self.data)
         copy.rename(self.data)
 
+    def save_memory(self) -> Callable[[], Path]:
+        """Kills the node, and keeps its marks as a snapshot of the whole machine would: the same bytes in the
+        same files. Call the result once the node has started again, for a folder that has them."""
+        self.kill()
+        folder = Path(tempfile.mkdtemp(dir=self.marks.parent))
+        saved = {folder / mark.name: mark.read_bytes() for mark in self.marks.glob("*.mark")}
+        for link in saved:
+            link.hardlink_to(self.marks / link.name)
+
+        def restore() -> Path:
+            for link, content in saved.items():
+                assert link.stat().st_nlink == 1, "the node still uses this file"
+                link.write_bytes(content)
+            return folder
+
+        return restore
+
     def status(self) -> dict[str, Any]:
         """Its entry in `status --json`."""
         nodes: list[dict[str, Any]] = self.cluster.status()["nodes"]

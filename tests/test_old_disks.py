@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -49,10 +50,10 @@ def move_to_another_machine(node: Node) -> tuple[Path, Path]:
 
 def save_with_memory(node: Node) -> tuple[Path, Path]:
     """Returns the disk and the marks, as a snapshot of the whole machine holds them."""
-    saved = node.save_disk(), shutil.copytree(node.marks, node.marks.with_name("saved-marks"))
+    disk, memory = node.save_disk(), node.save_memory()
     node.start()
     node.cluster.wait_healthy()
-    return saved
+    return disk, memory()
 
 
 def move_back(node: Node, left: tuple[Path, Path]) -> None:
@@ -77,6 +78,34 @@ def test_b_and_c_refuse_when_b_returns_to_a_stale_mark(
     assert "the mark is a stale one" in b.log.read_text()
     a.resume()
     load.finish()
+
+
+def save_with_a_copy_of_the_mark(node: Node) -> tuple[Path, Path]:
+    saved = node.save_disk(), shutil.copytree(node.marks, node.marks.with_name("saved-marks"))
+    node.start()
+    node.cluster.wait_healthy()
+    return saved
+
+
+@pytest.mark.open_bug(
+    "A machine that is restored with its memory can give wrong answers", but=["save_with_a_copy_of_the_mark"]
+)
+@pytest.mark.parametrize("save", [save_with_a_copy_of_the_mark, save_with_memory])
+def test_b_and_c_give_no_old_rows_when_b_goes_back_with_its_mark(
+    start_cluster: StartCluster, save: Callable[[Node], tuple[Path, Path]]
+) -> None:
+    cluster = start_cluster(shards=1)
+    a, b, c = cluster.nodes
+    add(cluster, 1)
+    cluster.verify()
+    saved = save(b)
+    c.kill()
+    add(cluster, 1)
+    a.kill()
+    move_back(b, saved)
+    c.start()
+    with suppress(embedps.ShardUnavailable), cluster.connect() as client:
+        assert set(client.table("counts", timeout=10).pull(IDS, timeout=10).flat) == {2}
 
 
 def test_a_disk_from_just_after_recover_does_not_serve_by_itself(start_cluster: StartCluster) -> None:

@@ -1,7 +1,6 @@
 """A majority goes back to old disks. Whoever knows halts the shard, and `recover` accepts the loss."""
 
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -224,18 +223,14 @@ def test_recover_keeps_the_replica_that_has_the_pushes(start_cluster: StartClust
     with cluster.connect() as client:
         table, ids = counter(client)
         add(table, ids, 5)
-        marks = {}
-        for node in two:
-            node.kill()
-            marks[node] = shutil.copytree(node.marks, node.marks.with_name(f"{node.marks.name}-saved"))
+        memories = {node: node.save_memory() for node in two}
         disks = save(two)
         add(table, ids, 20)
     cluster.verify()
     third.pause()
     for node in two:
         node.restore_disk(disks[node])
-        shutil.rmtree(node.marks)
-        marks[node].rename(node.marks)
+        node.marks = memories[node]()
     for node in two:
         node.start()
     eventually(lambda: cluster.status()["shards"][0]["leader"], "the two to elect")

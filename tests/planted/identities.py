@@ -26,7 +26,7 @@ BUGS = [
     Bug(
         "pledged-twice",
         "A node pledges itself to every host that asks.",
-        [Edit(LOBBY, "self.pledge.get_or_insert((from.clone(), bid));", "self.pledge = None; @")],
+        [Edit(LOBBY, "if self.pledge.is_none() &&", "if self.pledged_to(from).is_none() &&")],
         story("seeds", "two_hosts_that_share_nodes_make_one_cluster", TWO_CLUSTERS),
     ),
     Bug(
@@ -34,6 +34,30 @@ BUGS = [
         "Each side of a partition makes a cluster of its own.",
         [Edit("crates/replica/src/node/seeds.rs", "<= self.nodes.len()", "@ || true")],
         story("seeds", "a_split_network_makes_no_cluster_without_a_majority_of_the_seeds", TWO_CLUSTERS),
+    ),
+    Bug(
+        "pledge-in-memory",
+        "A node forgets its pledge when it restarts.",
+        [Edit("crates/replica/src/node/mod.rs", "found.pledge", "None")],
+        story("seeds", "no_restart_during_init_makes_a_second_cluster", TWO_CLUSTERS),
+    ),
+    Bug(
+        "silent-addresses-ignored",
+        "A service's name counts as present if any of its addresses answers.",
+        [Edit("crates/replica/src/node/seeds.rs", "if are_most", "@ || true")],
+        story("seeds", "two_halves_of_a_service_make_at_most_one_cluster", TWO_CLUSTERS),
+    ),
+    Bug(
+        "init-at-once",
+        "A seed that has returned empty takes part in `init` before its cluster can find it.",
+        [Edit(LOBBY, "cx.now < self.listens_until", "@ && false")],
+        story("seeds", "a_sole_seed_that_returns_empty_listens_for_its_cluster_before_init", TWO_CLUSTERS),
+    ),
+    Bug(
+        "drained-node-called-back",
+        "An empty node joins any cluster that still lists it.",
+        [Edit("crates/replica/src/node/maps.rs", "|| !is_empty(map, node)", "@ || true")],
+        story("former", "a_drained_node_with_an_empty_disk_is_not_called_back", "it is called back"),
     ),
     Bug(
         "any-cluster-will-do",

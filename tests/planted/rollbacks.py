@@ -74,6 +74,26 @@ BUGS = [
         story("rollbacks", FORMER_MEMBERS, FORMER_GROUP_LIVES),
     ),
     Bug(
+        "former-nodes-not-called",
+        "The catalog calls on no node that has left the map.",
+        [Edit(f"{REPLICA}/node/steward.rs", "catalog.former_nodes().iter()", "@.take(0)")],
+        story(
+            "former", "former_members_that_have_left_the_map_are_found_before_they_serve", FORMER_GROUP_LIVES
+        ),
+    ),
+    Bug(
+        "idle-branch-halts",
+        "Former members halt the present ones by a mere election.",
+        [Edit(f"{GROUP}/former.rs", "last_update.filter(|_| is_stranger", "@ && false")],
+        story("former", "former_members_that_have_only_elected_leaders_give_way", "a sound group halts"),
+    ),
+    Bug(
+        "any-branch-is-dismissed",
+        "Former members are dismissed though they have saved pushes.",
+        [Edit(f"{GROUP}/former.rs", "match lacking.next()", "@.filter(|_| false)")],
+        story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
+    ),
+    Bug(
         "replaced-replica-halts",
         "A halted replica that `recover` has replaced passes its halt on to the new history.",
         [

@@ -159,6 +159,32 @@ BUGS = [
         RustTest(PACKING, "all_bytes_come_back", "left == right"),
     ),
     Bug(
+        "copied-mark-counts",
+        "A mark's checksum does not depend on its file.",
+        [
+            Edit(
+                "crates/store/src/mark.rs",
+                "fn bind(seed: u64, file: &fs::Metadata) -> u64 {",
+                "@ if true { return seed; }",
+            )
+        ],
+        RustTest(
+            "crates/store/src/tests/trust.rs",
+            "a_copy_of_a_mark_proves_nothing_however_it_is_put_back",
+            "a copy vouches as",
+        ),
+    ),
+    Bug(
+        "mark-keeps-its-file",
+        "A mark stays in one file, so saved bytes can be written over it.",
+        [Edit("crates/store/src/mark.rs", "let exchange = || {", "@ fs::read(&path)?;")],
+        RustTest(
+            "crates/store/src/tests/trust.rs",
+            "a_copy_of_a_mark_proves_nothing_however_it_is_put_back",
+            "a copy vouches over",
+        ),
+    ),
+    Bug(
         "mark-on-a-disk",
         "A mark is kept on a disk, and so can be restored with the log that it vouches for.",
         [Edit("crates/store/src/mark.rs", "if !IN_MEMORY.contains(", "if false && !IN_MEMORY.contains(")],

@@ -3,16 +3,11 @@
 # Each open bug: its title, the promises that it breaks, and the scenarios that can show it.
 BUGS = [
     (
-        "Former members on old disks form a second cluster",
+        "Former members on old disks that nobody can reach form a second cluster",
         [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
-        ["former-members-cut", "former-members-unlisted", "former-two-cut"],
+        ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
-    (
-        "One node that goes back with its mark is enough for wrong answers",
-        [1, 2, 3, 5, 8, 12, 14, 15, 24, 30],
-        ["one-copied-mark"],
-    ),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

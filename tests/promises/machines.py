@@ -365,11 +365,13 @@ class Node:
         self.freeze()
         sh("cp", "-a", self.data, copy / "data")
         sh("cp", "-a", self.marks, copy / "marks")
+        sh("cp", "-al", self.marks, self.marks.with_name(copy.name))
         self.resume(quietly=True)
         return copy
 
     def old_disk(self, copy: Path, mark="kept") -> None:
-        """Leaves it down on that disk. Its mark is "kept", "erased", or the "old" one."""
+        """Leaves it down on that disk. Its mark is "kept", "erased", a copy of the "old" one, or the very
+        file that it "left" behind."""
         self.kill()
         shutil.rmtree(self.data)
         sh("cp", "-a", copy / "data", self.data)
@@ -377,6 +379,10 @@ class Node:
             shutil.rmtree(self.marks, ignore_errors=True)
         if mark == "old":
             sh("cp", "-a", copy / "marks", self.marks)
+        elif mark == "left":
+            sh("cp", "-al", self.marks.with_name(copy.name), self.marks)
+            for saved in (copy / "marks").iterdir():
+                (self.marks / saved.name).write_bytes(saved.read_bytes())
         self.fault(f"gets an old disk (mark: {mark})")
 
     def damage(self, rng: random.Random) -> None:

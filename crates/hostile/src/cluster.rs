@@ -133,7 +133,7 @@ impl Cluster {
                     Output::MarkLife(_) => {}
                 }
             }
-            met.into_iter().for_each(|seed| node.handle_seed(now, &seed.name, vec![seed.clone()]));
+            met.into_iter().for_each(|seed| node.handle_seed(now, &seed.name, vec![seed.clone()], true));
             assert!(outputs < MAX_OUTPUTS, "a node asked for {outputs} things at once");
         }
     }

@@ -56,6 +56,8 @@ impl Disk {
     fn apply(&mut self, record: Record) {
         match record {
             Record::Map(map) => self.map = Some(map),
+            // No node restarts here before it has a cluster.
+            Record::Pledge(_) => {}
             Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
             Record::Entry(shard, entry) => {
                 let entries = self.entries.entry(shard).or_default();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{OnceLock, mpsc};
+use std::sync::mpsc;
 
 use embedps_protocol::{Command, Entry, Position, ReplicaId, ShardId};
 use embedps_replica::disk::{
@@ -29,16 +29,16 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 /// Returns the verdict on the disk, so that a test can tell whether the store still finds the mark.
 pub fn attack_files(input: &[u8]) -> Trust {
     let dice = &mut Dice::new(input);
-    let (mut files, mut marks) = sample().clone();
+    let root = folder_in_memory();
+    let mut files = sample(root.path());
     for _ in 0..=dice.below(4) {
         harm(dice, &mut files);
     }
     if dice.one_in(4) {
-        marks.values_mut().for_each(Vec::clear);
+        fs::remove_dir_all(root.path().join("marks")).unwrap();
     }
-    let root = folder_in_memory();
+    fs::remove_dir_all(root.path().join("data")).unwrap();
     write_all(&root.path().join("data"), files);
-    write_all(&root.path().join("marks"), marks);
 
     let (store, found, next) = open(root.path());
     if found.trust == Trust::Current {
@@ -86,27 +86,23 @@ fn harm(dice: &mut Dice, files: &mut Files) {
     }
 }
 
-/// A folder with recycled and live log files and a checkpoint, and its mark.
-fn sample() -> &'static (Files, Files) {
-    static SAMPLE: OnceLock<(Files, Files)> = OnceLock::new();
-    SAMPLE.get_or_init(|| {
-        let root = folder_in_memory();
-        let (store, _, next) = open(root.path());
-        for index in 1..=ENTRIES {
-            let records = vec![Record::Entry(SHARD, entry(index)), Record::Meta(SHARD, meta(index))];
-            store.log(LogOp::Write { ticket: TICKET, records });
-            next();
-            if index == TRIMMED + 1 {
-                store.log(LogOp::Trim { shard: SHARD, through: TRIMMED });
-            }
+/// A folder with recycled and live log files and a checkpoint. It is made anew, since a copy of its mark would not count.
+fn sample(root: &Path) -> Files {
+    let (store, _, next) = open(root);
+    for index in 1..=ENTRIES {
+        let records = vec![Record::Entry(SHARD, entry(index)), Record::Meta(SHARD, meta(index))];
+        store.log(LogOp::Write { ticket: TICKET, records });
+        next();
+        if index == TRIMMED + 1 {
+            store.log(LogOp::Trim { shard: SHARD, through: TRIMMED });
         }
-        store.checkpoint(SHARD, CheckpointOp::Begin(head()));
-        (0..PIECES)
-            .for_each(|nth| store.checkpoint(SHARD, CheckpointOp::Add { ticket: TICKET, piece: piece(nth) }));
-        store.checkpoint(SHARD, CheckpointOp::Finish { ticket: TICKET });
-        drop(store);
-        (read_all(&root.path().join("data")), read_all(&root.path().join("marks")))
-    })
+    }
+    store.checkpoint(SHARD, CheckpointOp::Begin(head()));
+    (0..PIECES)
+        .for_each(|nth| store.checkpoint(SHARD, CheckpointOp::Add { ticket: TICKET, piece: piece(nth) }));
+    store.checkpoint(SHARD, CheckpointOp::Finish { ticket: TICKET });
+    drop(store);
+    read_all(&root.join("data"))
 }
 
 /// A mark counts nowhere else.

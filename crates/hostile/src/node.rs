@@ -233,15 +233,42 @@ impl<'a> Attack<'a> {
                 (to, frame) = (dice.below(self.cluster.machines.len()), forge(dice).unwrap_or(frame));
                 Some(note)
             }
-            (3..=6, Note::Replica { shard, from, to, lives, history, committed, .. }) => {
-                forge(dice).map(|body| Note::Replica { shard, from, to, lives, history, committed, body })
+            (3..=6, Note::Replica { shard, from, to, lives, history, committed, last_update, .. }) => {
+                forge(dice).map(|body| Note::Replica {
+                    shard,
+                    from,
+                    to,
+                    lives,
+                    history,
+                    committed,
+                    last_update,
+                    body,
+                })
             }
             (
                 7..=10,
-                Note::Replica { shard, from, to, lives, history, committed, body: Body::Raft(real) },
+                Note::Replica {
+                    shard,
+                    from,
+                    to,
+                    lives,
+                    history,
+                    committed,
+                    last_update,
+                    body: Body::Raft(real),
+                },
             ) => {
                 let body = forge(dice).map(|forged| Body::Raft(blend(dice, real, forged)));
-                body.map(|body| Note::Replica { shard, from, to, lives, history, committed, body })
+                body.map(|body| Note::Replica {
+                    shard,
+                    from,
+                    to,
+                    lives,
+                    history,
+                    committed,
+                    last_update,
+                    body,
+                })
             }
             (11, note) => {
                 let header = Frame { notes: Vec::new(), ..frame };

@@ -83,6 +83,17 @@ pub async fn meet(
     credentials: &Credentials,
     patience: Duration,
 ) -> Vec<(Address, Result<Identity, Error>)> {
+    let met = meet_by_address(seeds, purpose, credentials, patience).await;
+    met.into_iter().map(|(seed, _, reached)| (seed, reached)).collect()
+}
+
+/// As [`meet`], and says which address each was, unless the seed has none.
+pub async fn meet_by_address(
+    seeds: Vec<Address>,
+    purpose: Purpose,
+    credentials: &Credentials,
+    patience: Duration,
+) -> Vec<(Address, Option<SocketAddr>, Result<Identity, Error>)> {
     let look_up = |seed: Address| async move {
         let candidates = match lookup_host(seed.as_str()).await {
             // Sorted, so that all who look the name up pick the same few.
@@ -93,8 +104,9 @@ pub async fn meet(
     };
     let held = &credentials.held();
     let greet = |(seed, candidate): (Address, Result<SocketAddr, Error>)| async move {
+        let address = candidate.as_ref().ok().copied();
         let reached = async { Ok(try_each_secret(&seed, candidate?, purpose, held).await?.identity) }.await;
-        (seed, reached)
+        (seed, address, reached)
     };
     let candidates = stream::iter(seeds).map(look_up).buffer_unordered(PARALLEL_MEETINGS).flatten();
     candidates.map(greet).buffer_unordered(PARALLEL_MEETINGS).take_until(sleep(patience)).collect().await

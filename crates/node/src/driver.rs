@@ -138,7 +138,7 @@ impl Driver {
             Urgent::Rows(shard, results) => results
                 .into_iter()
                 .for_each(|(ticket, result)| self.node.handle_rows(now, shard, ticket, result)),
-            Urgent::Seed(seed, nodes) => self.node.handle_seed(now, &seed, nodes),
+            Urgent::Seed(seed, nodes, are_most) => self.node.handle_seed(now, &seed, nodes, are_most),
             Urgent::View(reply) => drop(reply.send(self.view(now))),
         }
         Ok(())

@@ -30,7 +30,7 @@ pub(crate) enum Urgent {
     Frame(Frame, Room),
     Store(StoreEvent),
     Rows(ShardId, Vec<(Ticket, RowResult)>),
-    Seed(Address, Vec<Identity>),
+    Seed(Address, Vec<Identity>, bool),
     View(oneshot::Sender<View>),
 }
 

@@ -43,9 +43,14 @@ async fn serve(seed: Address, wanted: Arc<Notify>, credentials: Credentials, inb
     let mut trouble = Trouble::new(format!("{seed} in --join"));
     loop {
         wanted.notified().await;
-        let met = embedps_net::meet(vec![seed.clone()], Purpose::Peer(Lane::Control), &credentials, PATIENCE);
+        let purpose = Purpose::Peer(Lane::Control);
+        let met = embedps_net::meet_by_address(vec![seed.clone()], purpose, &credentials, PATIENCE).await;
+        let answers: Vec<_> = met
+            .iter()
+            .filter_map(|(_, at, reached)| Some((at.as_ref()?.is_ipv4(), reached.is_ok())))
+            .collect();
         let (mut nodes, mut failure) = (Vec::new(), Error::TimedOut);
-        for (_, reached) in met.await {
+        for (.., reached) in met {
             match reached {
                 Ok(node) => nodes.push(node),
                 Err(error) if !failure.is_permanent() => failure = error,
@@ -56,7 +61,27 @@ async fn serve(seed: Address, wanted: Arc<Notify>, credentials: Credentials, inb
             trouble.failed(&failure);
         } else {
             trouble.ended();
-            inbox.post(Urgent::Seed(seed.clone(), nodes));
+            inbox.post(Urgent::Seed(seed.clone(), nodes, have_most_answered(&answers)));
         }
+    }
+}
+
+/// Of each address: whether it is of IPv4, and whether it has answered. Nodes often listen on only one of the two kinds.
+fn have_most_answered(answers: &[(bool, bool)]) -> bool {
+    let count = |wanted| answers.iter().filter(|it| **it == wanted).count();
+    [true, false]
+        .into_iter()
+        .all(|kind| count((kind, true)) == 0 || count((kind, true)) > count((kind, false)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::have_most_answered;
+
+    #[test]
+    fn only_the_kinds_of_address_that_answer_are_counted() {
+        assert!(have_most_answered(&[(true, true), (false, false)]));
+        assert!(have_most_answered(&[(true, true), (true, true), (true, false)]));
+        assert!(!have_most_answered(&[(true, true), (true, false), (false, false)]));
     }
 }

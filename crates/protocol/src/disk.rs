@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::codec::Message;
 use crate::peer::Lives;
-use crate::{ClusterId, ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
+use crate::{Address, ClusterId, ClusterMap, Entry, Loss, Membership, Position, ReplicaId, ShardId};
 use bytes::Bytes;
 use embedps_table::Piece;
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,16 @@ pub enum Record {
     Clear(ShardId),
     /// Replaces the list of what [`LogOp::Park`] has set apart. Only the store writes it.
     Parked(BTreeMap<ShardId, Parked>),
+    /// Replaces the pledge of a node without a cluster. A map ends it.
+    Pledge(Option<Pledge>),
+}
+
+/// A node's word that it founds a cluster with this bid of this host, or with none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Pledge {
+    pub host: Address,
+    pub bid: u64,
 }
 
 /// A shard's entries in files that the log may have left behind.
@@ -221,6 +231,8 @@ pub struct Found {
     pub trust: Trust,
     /// The last one written.
     pub map: Option<Arc<ClusterMap>>,
+    /// Likewise, unless there is a map.
+    pub pledge: Option<Pledge>,
     /// Of each shard that has a [`Meta`]: that, and its entries in order, **without their payloads**.
     pub replicas: BTreeMap<ShardId, (Meta, Vec<Entry>)>,
     /// Of each finished checkpoint whose head is sound.

@@ -256,6 +256,13 @@ pub enum Change {
     Restore(RestoreStep),
 }
 
+impl Change {
+    /// Whether it only concerns nodes and where replicas are, which the catalog would find out or decide again.
+    pub fn is_of_placement(&self) -> bool {
+        matches!(self, Self::Node(..) | Self::Target(..) | Self::Members(..))
+    }
+}
+
 /// The changes that turn one version of the map into the next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::Message;
 use crate::{
-    Address, Answer, Claim, ClusterId, Entry, HistoryId, Loss, MapUpdate, Membership, Op, Position, Progress,
-    ReplicaId, Response, ShardId,
+    Address, Answer, Claim, ClusterId, ClusterMap, Entry, HistoryId, Loss, MapUpdate, Membership, Op,
+    Position, Progress, ReplicaId, Response, ShardId, Verdict,
 };
 
 /// Two nodes keep a connection for each, so that votes never wait behind rows, nor statuses behind slow ones.
@@ -92,7 +92,7 @@ pub struct LinkHeader {
 #[allow(missing_docs)]
 pub enum Note {
     /// From one replica to another. `committed` is the newest entry that the sender knows to be so,
-    /// unless the body names it.
+    /// unless the body names it. No entry after `last_update` in its log holds anything that could be missed.
     Replica {
         shard: ShardId,
         from: ReplicaId,
@@ -100,6 +100,7 @@ pub enum Note {
         lives: Lives,
         history: HistoryId,
         committed: Option<Position>,
+        last_update: Option<Position>,
         body: Body,
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive.
@@ -115,6 +116,7 @@ pub enum Note {
         process: u64,
         shards: Vec<(ShardId, Option<Progress>)>,
         maps: Vec<Loss>,
+        basis: MapBasis,
     },
     /// Answers `Report`.
     Recorded {
@@ -165,6 +167,27 @@ pub enum Note {
     Silences(Vec<(Address, Duration)>),
     /// The tables of the restore with this key take memory that pushes need on the sender.
     Crowded(u64),
+}
+
+/// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapBasis {
+    /// Of the map itself.
+    pub claim: Claim,
+    /// Of a map from which it differs only in nodes and placement.
+    pub last_update: Claim,
+    /// Of the members that it names for the catalog.
+    pub catalog_index: u64,
+}
+
+impl MapBasis {
+    /// Whether that map has gone another way, names later members for the catalog, and lacks nothing that could be missed.
+    pub fn gives_way_to(&self, map: &ClusterMap) -> bool {
+        self.claim.history == map.claim().history
+            && map.judge(&self.claim) == Verdict::Contradicted
+            && map.judge(&self.last_update) == Verdict::Held
+            && map.catalog.members.index > self.catalog_index
+    }
 }
 
 /// What the catalog needs to know of a node to place replicas.
@@ -326,6 +349,11 @@ pub enum Body {
     },
     /// Answers `WantTail`.
     Tail(Box<Tail>),
+    /// To a former member that has gone another way: these members hold its `last_update`, so it may end.
+    Dismissed {
+        members: Membership,
+        last_update: Position,
+    },
 }
 
 /// Entries of a witness's log. They are committed, or lead up to `floor`.

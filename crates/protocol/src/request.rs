@@ -275,7 +275,9 @@ pub enum Decline {
     #[error("only {} of the nodes have been heard from", found.len())]
     TooFewNodes { found: Vec<Address> },
     /// Only for [`Op::Init`].
-    #[error("a majority of the seeds in its --join must be up, and {missing:?} are not")]
+    #[error(
+        "a majority of the seeds in its --join must be up, each with most of its addresses, and {missing:?} are not"
+    )]
     TooFewSeeds { missing: Vec<Address> },
     /// Only for [`Op::Init`].
     #[error("{nodes:?} have yet to agree; it must be able to reach them by these names")]

@@ -47,6 +47,7 @@ fn frame() -> Frame {
     let note = |body| Note::Replica {
         history: Default::default(),
         committed: None,
+        last_update: None,
         shard: ShardId::CATALOG,
         from: ReplicaId(1),
         to: ReplicaId(2),

@@ -285,7 +285,7 @@ impl Context {
     pub(crate) fn write(&mut self, record: Record) -> Ticket {
         let bytes = match &record {
             Record::Entry(_, entry) => entry.cost_bytes(),
-            Record::Map(_) | Record::Meta(..) | Record::Clear(_) | Record::Parked(_) => {
+            Record::Map(_) | Record::Meta(..) | Record::Clear(_) | Record::Parked(_) | Record::Pledge(_) => {
                 encoded_bytes(&record)
             }
         };

@@ -34,7 +34,7 @@ pub(crate) fn input(input: &Input) {
         }
         Input::Disk(DiskEvent::Written { shard, ticket, ok }) => trace!(%shard, ok, "written {ticket:?}"),
         Input::Disk(DiskEvent::Synced(ticket)) => trace!("synced {ticket:?}"),
-        Input::Seed(seed, nodes) => trace!("{seed} leads to {nodes:?}"),
+        Input::Seed(seed, nodes, _) => trace!("{seed} leads to {nodes:?}"),
         Input::Disk(DiskEvent::Head { .. }) | Input::Rows(..) | Input::Stop => {}
     }
 }
@@ -55,6 +55,7 @@ pub(crate) fn output(output: &Output) {
         }
         Output::Frame(to, _, frame) => notes(&format!("-> {to}"), frame),
         Output::Log(LogOp::Write { ticket, records }) => records.iter().for_each(|record| match record {
+            Record::Pledge(pledge) => trace!("write {ticket:?} {pledge:?}"),
             Record::Map(map) => trace!("write {ticket:?} map {}", map.version),
             Record::Meta(shard, meta) => trace!(%shard, "write {ticket:?} {meta:?}"),
             Record::Entry(shard, entry) => {

@@ -30,7 +30,7 @@ const OPERATOR: ConnectionId = ConnectionId(u64::MAX);
 pub(crate) enum Input {
     Request(Host, Request),
     Frame(Frame),
-    Seed(Address, Vec<Identity>),
+    Seed(Address, Vec<Identity>, bool),
     Disk(DiskEvent),
     Rows(ShardId, Ticket, RowResult),
     Stop,
@@ -228,7 +228,7 @@ impl World {
                     process.node.handle_screened_request(now, from, request, screened);
                 }
                 Input::Frame(frame) => process.node.handle_frame(now, frame),
-                Input::Seed(seed, nodes) => process.node.handle_seed(now, &seed, nodes),
+                Input::Seed(seed, nodes, are_most) => process.node.handle_seed(now, &seed, nodes, are_most),
                 Input::Disk(event) => process.node.handle_disk(now, event),
                 Input::Rows(shard, ticket, result) => {
                     process.rows.entry(shard).or_default().unanswered.pop_front();

@@ -38,7 +38,8 @@ impl World {
         let nodes: Vec<_> = self.look_up(&seed).into_iter().filter_map(identify).collect();
         if !nodes.is_empty() {
             let due = self.now + HANDSHAKE_TRIPS * self.weather.delay;
-            self.agenda.add(due, Event::Input(asker, Input::Seed(seed, nodes)));
+            let are_most = 2 * nodes.len() > self.look_up(&seed).len();
+            self.agenda.add(due, Event::Input(asker, Input::Seed(seed, nodes, are_most)));
         }
     }
 }

@@ -155,7 +155,9 @@ impl Referee {
             if let Note::Recorded { shards, .. } = note {
                 self.recorded.extend(shards.iter().map(|(shard, claim)| (*shard, claim.position.index)));
             }
-            let Note::Replica { shard, from, to, lives, history, committed, body } = note else { continue };
+            let Note::Replica { shard, from, to, lives, history, committed, body, .. } = note else {
+                continue;
+            };
             let group = (*shard, *history);
             if let Some(committed) = committed.filter(|_| !self.is_rolled_back) {
                 self.agreement.saw_committed(group, committed);

@@ -8,16 +8,19 @@
 //! While the disk hangs, [lives](MarkedLife) that should be in the log are added behind the note.
 //!
 //! A mark on a disk could be restored together with the log that it vouches for. So none is kept or read there.
+//! Nor may a copy of a mark count. So its checksums cover the identity of its file, and each change makes a new file:
+//! saved bytes that are written over it belong to an earlier one.
 
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::UNIX_EPOCH;
 
 use embedps_protocol::disk::{MarkedLife, Trust};
 use embedps_protocol::{Address, ReplicaId, ShardId};
-use rustix::fs::OFlags;
+use rustix::fs::{CWD, OFlags, RenameFlags};
 
 use crate::FileError;
 use crate::checksum::{checksum, decode_words, encode_words};
@@ -39,91 +42,158 @@ pub(crate) fn path(mark_folder: &Path, address: &Address, disk_id: u64) -> PathB
 
 pub(crate) fn remove(path: &Path) {
     let _ = fs::remove_file(path);
+    let _ = fs::remove_file(draft_path(path));
 }
 
-/// The log's thread advances it. Lives are added through a clone, since that thread may hang.
+fn draft_path(path: &Path) -> PathBuf {
+    path.with_extension("draft")
+}
+
+/// The log's thread advances it. Lives are added through a clone, since that thread may hang, though never in here.
 #[derive(Clone, Debug)]
-pub(crate) struct Mark {
+pub(crate) struct Mark(Arc<Mutex<Note>>);
+
+#[derive(Debug)]
+struct Note {
     path: PathBuf,
     /// `None` where the machine has no place for a mark.
-    file: Option<Arc<fs::File>>,
+    file: Option<fs::File>,
     /// Of the boot's ID and the disk's, so that a mark of any other reads as none.
     seed: u64,
+    batch: Option<BatchId>,
+    lives: Vec<MarkedLife>,
+    /// Whether some of the lives could not be read.
+    lacks_lives: bool,
 }
 
 impl Mark {
     pub(crate) fn open(path: PathBuf, disk_id: u64) -> Self {
-        let opened = fs::read(BOOT_ID).and_then(|boot| Ok((checksum(disk_id, &boot), open_private(&path)?)));
-        match opened {
-            Ok((seed, file)) => Self { path, file: Some(file.into()), seed },
-            Err(cause) => {
-                tracing::warn!(
-                    "cannot keep a mark at {}: {cause}; after each restart this node will wait for all its \
-                     peers. Set EMBEDPS_MARK_DIR to a folder in memory, such as /dev/shm",
-                    path.display()
-                );
-                Self { path, file: None, seed: 0 }
-            }
+        let mut note = Note { path, file: None, seed: 0, batch: None, lives: Vec::new(), lacks_lives: false };
+        if let Err(cause) = note.read(disk_id) {
+            tracing::warn!(
+                "cannot keep a mark at {}: {cause}; after each restart this node will wait for all its \
+                 peers. Set EMBEDPS_MARK_DIR to a folder in memory, such as /dev/shm",
+                note.path.display()
+            );
         }
+        Self(Arc::new(Mutex::new(note)))
     }
 
     /// What the mark says of a log with these batches, which are consecutive and end with its last.
     pub(crate) fn judge(&self, history: &[BatchId]) -> Trust {
-        let Some(marked) = self.read() else { return Trust::Unproven };
+        let note = self.note();
+        let Some(marked) = note.batch else { return Trust::Unproven };
         match history.iter().rev().position(|batch| batch.sequence <= marked.sequence) {
             Some(since) if history[history.len() - 1 - since] != marked => Trust::RolledBack,
             // A process can die between a sync and the mark.
-            Some(0 | 1) if self.lives().is_some() => Trust::Current,
+            Some(0 | 1) if !note.lacks_lives => Trust::Current,
             None if history.is_empty() => Trust::RolledBack,
             // The log has been written without this mark, which so says nothing about its end.
             _ => Trust::Unproven,
         }
     }
 
-    /// `None` unless all of them can be read.
-    pub(crate) fn lives(&self) -> Option<Vec<MarkedLife>> {
-        let file = self.file.as_ref()?;
-        let mut bytes = vec![0; (file.metadata().ok()?.len() as usize).saturating_sub(MARK_BYTES)];
-        file.read_exact_at(&mut bytes, MARK_BYTES as u64).ok()?;
-        let decode = |bytes| {
-            let [shard, replica, life] = decode_words(self.seed, bytes)?;
-            Some(MarkedLife { shard: ShardId(shard.try_into().ok()?), replica: ReplicaId(replica), life })
-        };
-        bytes.chunks(LIFE_BYTES).map(decode).collect()
+    /// Empty unless all of them could be read.
+    pub(crate) fn lives(&self) -> Vec<MarkedLife> {
+        self.note().lives.clone()
     }
 
     /// Adds one, or forgets all.
     pub(crate) fn note_life(&self, life: Option<MarkedLife>) {
-        let note = |file: &Arc<fs::File>| match life {
-            None => file.set_len(MARK_BYTES as u64),
-            Some(MarkedLife { shard, replica, life }) => {
-                let bytes = encode_words(self.seed, &[shard.0.into(), replica.0, life]);
-                file.write_all_at(&bytes, file.metadata()?.len().max(MARK_BYTES as u64))
-            }
-        };
-        if let Some(Err(cause)) = self.file.as_ref().map(note) {
-            tracing::warn!("cannot write {}: {cause}; going on without a mark", self.path.display());
-            remove(&self.path);
+        let mut note = self.note();
+        match life {
+            Some(life) => note.lives.push(life),
+            None => note.lives.clear(),
         }
-    }
-
-    fn read(&self) -> Option<BatchId> {
-        let mut bytes = [0; MARK_BYTES];
-        self.file.as_ref()?.read_exact_at(&mut bytes, 0).ok()?;
-        decode_words(self.seed, &bytes).map(|[sequence, checksum]| BatchId { sequence, checksum })
+        if note.save().is_err() {
+            remove(&note.path);
+        }
     }
 
     /// Notes a batch that has been synced.
-    pub(crate) fn advance(&mut self, batch: BatchId) -> Result<()> {
-        let bytes = encode_words(self.seed, &[batch.sequence, batch.checksum]);
-        if let Some(Err(cause)) = self.file.as_ref().map(|file| file.write_all_at(&bytes, 0)) {
-            tracing::warn!("cannot write {}: {cause}; going on without a mark", self.path.display());
-            // A mark that stayed behind would vouch for an old copy of the disk.
-            let emptied = self.file.take().map_or(Ok(()), |file| file.set_len(0));
-            emptied.map_err(|cause| FileError::new(Action::Remove, &self.path, cause))?;
+    pub(crate) fn advance(&self, batch: BatchId) -> Result<()> {
+        let mut note = self.note();
+        note.batch = Some(batch);
+        note.save().map_err(|cause| FileError::new(Action::Remove, &note.path, cause))
+    }
+
+    fn note(&self) -> MutexGuard<'_, Note> {
+        self.0.lock().expect("nothing panics with the lock held")
+    }
+}
+
+impl Note {
+    fn read(&mut self, disk_id: u64) -> io::Result<()> {
+        self.seed = checksum(disk_id, &fs::read(BOOT_ID)?);
+        let (mut file, mut bytes) = (open_private(&self.path)?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        let facts = file.metadata()?;
+        // Release 0.2.0 bound a mark to no file. A copy that has kept its times was last written before it was made.
+        let is_copy = facts.created().is_ok_and(|born| facts.modified().is_ok_and(|written| written < born));
+        let mut seeds = [bind(self.seed, &facts)].into_iter().chain((!is_copy).then_some(self.seed));
+        if let Some((seed, [sequence, checksum])) = seeds.find_map(|it| Some((it, decode_words(it, &bytes)?)))
+        {
+            let decode = |bytes| {
+                let [shard, replica, life] = decode_words(seed, bytes)?;
+                Some(MarkedLife { shard: ShardId(shard.try_into().ok()?), replica: ReplicaId(replica), life })
+            };
+            let lives: Option<_> = bytes[MARK_BYTES..].chunks(LIFE_BYTES).map(decode).collect();
+            (self.batch, self.lacks_lives) = (Some(BatchId { sequence, checksum }), lives.is_none());
+            self.lives = lives.unwrap_or_default();
+        }
+        self.file = Some(file);
+        Ok(())
+    }
+
+    /// Fails only if the file can neither be written nor emptied.
+    fn save(&mut self) -> io::Result<()> {
+        let Some(file) = self.file.take() else { return Ok(()) };
+        // Without a descriptor or a page to spare, the present file does for this once.
+        match self.replace(&file).map(Some).or_else(|_| self.write_to(&file).map(|()| None)) {
+            Ok(successor) => self.file = Some(successor.unwrap_or(file)),
+            Err(cause) => {
+                tracing::warn!("cannot write {}: {cause}; going on without a mark", self.path.display());
+                // A mark that stayed behind would vouch for an old copy of the disk.
+                file.set_len(0)?;
+            }
         }
         Ok(())
     }
+
+    /// Puts a new file in the place of this one. An exchange brings no mark back that has been removed.
+    fn replace(&self, present: &fs::File) -> io::Result<fs::File> {
+        let path = draft_path(&self.path);
+        let exchange = || {
+            let draft = fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+            self.write_to(&draft)?;
+            rustix::fs::renameat_with(CWD, &path, CWD, &self.path, RenameFlags::EXCHANGE)?;
+            // A hard link may keep it.
+            let _ = present.set_len(0);
+            Ok(draft)
+        };
+        let successor = exchange();
+        let _ = fs::remove_file(&path);
+        successor
+    }
+
+    fn write_to(&self, file: &fs::File) -> io::Result<()> {
+        let facts = file.metadata()?;
+        let (seed, mut bytes) = (bind(self.seed, &facts), Vec::new());
+        if let Some(batch) = self.batch {
+            bytes = encode_words(seed, &[batch.sequence, batch.checksum]);
+            for MarkedLife { shard, replica, life } in &self.lives {
+                bytes.extend(encode_words(seed, &[shard.0.into(), replica.0, *life]));
+            }
+        }
+        file.write_all_at(&bytes, 0)?;
+        if facts.len() > bytes.len() as u64 { file.set_len(bytes.len() as u64) } else { Ok(()) }
+    }
+}
+
+/// The seed for this very file. Older kernels keep no time of birth, but number a file system's files in order too.
+fn bind(seed: u64, file: &fs::Metadata) -> u64 {
+    let born = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    checksum(seed, [file.dev(), file.ino(), born.as_nanos() as u64].map(u64::to_le_bytes).as_flattened())
 }
 
 /// Anyone may create files in `/dev/shm`, so neither a link nor another user's file is accepted.

@@ -24,7 +24,10 @@ from .common import HALTED, each, rounds, scenario
 @scenario(
     "former-two-cut", {"count": 2, "mark": "old", "how": "cut"}, safe=[14], may_fail=[HALTED, "in doubt"]
 )
-@scenario("former-one-cut", {"count": 1, "mark": "old", "how": "cut"}, safe=[14], may_fail=[HALTED])
+@scenario(
+    "former-two-left", {"count": 2, "mark": "left", "how": "cut"}, safe=[14], may_fail=[HALTED, "in doubt"]
+)
+@scenario("former-one-cut", {"count": 1, "mark": "left", "how": "cut"}, safe=[14], may_fail=[HALTED])
 def former_members(run, count, mark, how):
     """The first three nodes are replaced. Some return on old disks: in reach, cut off for 6 s, or no longer
     in anyone's list."""
@@ -81,7 +84,7 @@ def former_members(run, count, mark, how):
     safe=[14],
     may_fail=[HALTED, "in doubt"],
 )
-@scenario("one-old-machine", {"marks": ["old"], "moves": True}, safe=[14], may_fail=[HALTED, "in doubt"])
+@scenario("one-old-machine", {"marks": ["left"], "moves": True}, safe=[14], may_fail=[HALTED, "in doubt"])
 @scenario("one-copied-mark", {"marks": ["old"]}, safe=[14], may_fail=[HALTED, "in doubt"])
 def one_old_disk(run, marks, moves=False, **options):
     """Only B ever goes back. Its peers fail and are replaced. Then B returns on its old disk, and they on
@@ -100,7 +103,7 @@ def one_old_disk(run, marks, moves=False, **options):
         run.must_heal(f"the disk of {b} was copied")
         for node in rng.sample(cluster.others(b), rng.randint(1, len(cluster.nodes) - 1)):
             new = cluster.add()
-            if mark == "old" or rng.random() < 0.7:
+            if mark in ("old", "left") or rng.random() < 0.7:
                 if cluster.durability == "memory":
                     terminate([node])
                 else:
@@ -115,7 +118,8 @@ def one_old_disk(run, marks, moves=False, **options):
             cluster.nodes.remove(node)
             former.append(node)
             run.must_heal(f"{node} was replaced")
-        behind = rng.sample(cluster.others(b), rng.randint(0, len(cluster.nodes) // 2) * (mark != "old"))
+        count = rng.randint(0, len(cluster.nodes) // 2) * (mark not in ("old", "left"))
+        behind = rng.sample(cluster.others(b), count)
         run.network.cut(behind, rest := cluster.others(b, *behind))
         run.network.cut(behind, [b])
         run.sleep(1)

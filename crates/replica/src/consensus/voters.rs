@@ -17,12 +17,14 @@ pub(crate) struct Voters {
     present: Vec<(ReplicaId, Health)>,
     majority: usize,
     margin: Duration,
+    /// One that would lose any election, however quick it is.
+    pub(crate) unelectable: Option<ReplicaId>,
 }
 
 impl Voters {
     pub(crate) fn new(margin: Duration, majority: usize, present: Vec<(ReplicaId, Health)>) -> Self {
         assert!(majority > 0);
-        Self { present, majority, margin }
+        Self { present, majority, margin, unelectable: None }
     }
 
     fn get(&self, id: ReplicaId) -> Option<&Health> {
@@ -66,7 +68,8 @@ impl Voters {
             return (delay > self.of_majority(better.map(expected))? + margin).then_some(delay);
         }
         // One heir will do if it has time to spare. Under overload, the shards would pile up on the least busy node.
-        let prompt = self.without(Some(leader)).filter(|it| it.usual <= self.margin / 2).map(expected);
+        let heirs = self.present.iter().filter(|(id, _)| *id != leader && Some(*id) != self.unelectable);
+        let prompt = heirs.map(|(_, it)| it).filter(|it| it.usual <= self.margin / 2).map(expected);
         let theirs = prompt.chain(self.of_majority(self.without(Some(leader)).map(expected))).min()?;
         (delay > theirs * SLOW_FACTOR + self.margin).then_some(delay)
     }

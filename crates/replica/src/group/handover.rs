@@ -72,7 +72,12 @@ impl Replica {
     pub(super) fn watch_leader(&mut self, cx: &mut Context) {
         let can_vote = self.is_eligible(cx) && cx.disk_wait() < cx.limits.slow_span;
         let Some(leader) = self.followed().filter(|_| can_vote) else { return };
-        let voters = self.voters(cx);
+        let mut voters = self.voters(cx);
+        // One that has been left behind has no work, and so looks quick. The others would only take turns for its sake.
+        let last = self.log().last();
+        let is_ahead = |voter: &Member| self.peers.get(voter.id).is_some_and(|it| it.progress > last.index);
+        let is_left_behind = last.term < self.meta.term && self.state.members.voters.iter().any(is_ahead);
+        voters.unelectable = is_left_behind.then_some(self.meta.id);
         let delay = voters.slow_leader(leader);
         let has_lasted =
             self.complaints.suspect(cx.now, self.meta.term, delay.is_some()) >= 4 * cx.limits.slow_span;

@@ -298,9 +298,11 @@ impl Replica {
         self.leader.is_some()
     }
 
-    /// The map, if this replica leads the catalog and no change to it is under way.
+    /// The map, if this replica leads the catalog and neither a change to it nor a halt is under way.
     pub(crate) fn settled_map(&self) -> Option<&ClusterMap> {
-        let is_change = |entry: &Entry| matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_));
+        let is_change = |entry: &Entry| {
+            matches!(&entry.command, Command::Catalog(_) | Command::AddTables(_) | Command::Halt(_))
+        };
         self.state
             .map
             .as_deref()

@@ -114,7 +114,7 @@ impl Replica {
 
     /// Whether a majority of the voters know who the members are. Until then a removed replica must not hear of
     /// it and delete itself: if this one were lost, the others would go by the old members and need its vote.
-    fn are_members_settled(&self, cx: &Context) -> bool {
+    pub(super) fn are_members_settled(&self, cx: &Context) -> bool {
         let members = &self.meta.members;
         let knows = |id| {
             id == self.meta.id

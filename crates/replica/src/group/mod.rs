@@ -20,6 +20,7 @@ mod consensus;
 mod copy;
 mod cuts;
 mod detours;
+mod former;
 mod founding;
 mod given_up;
 mod handover;
@@ -403,8 +404,9 @@ impl Replica {
             // An append names its leader's newest commit anyway.
             let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
             let committed = Some(self.committed_position()).filter(|_| !is_append);
-            let history = self.history().id;
-            cx.send(&peer.node, Note::Replica { shard, from, to, lives, history, committed, body });
+            let (history, last_update) = (self.history().id, self.last_update_to_show());
+            let note = Note::Replica { shard, from, to, lives, history, committed, last_update, body };
+            cx.send(&peer.node, note);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What another replica says: first what that shows of the sender, and then the sub-protocol that it is for.
 
 use embedps_protocol::peer::{Body, Lives};
-use embedps_protocol::{Claim, Holder, ReplicaId};
+use embedps_protocol::{Claim, Holder, Position, ReplicaId};
 
 use super::{Replica, Sender, Stage};
 use crate::context::Context;
@@ -13,7 +13,7 @@ impl Replica {
         cx: &mut Context,
         sender: &Sender,
         from: ReplicaId,
-        (lives, committed): (&Lives, Claim),
+        (lives, committed, last_update): (&Lives, Claim, Option<Position>),
         body: Body,
     ) {
         // A founder has not yet written who it is, so it can promise nothing.
@@ -22,6 +22,9 @@ impl Replica {
             || self.is_retiring()
             || from == self.meta.id
         {
+            return;
+        }
+        if self.part_ways(cx, (from, sender.node), (committed, last_update), &body) {
             return;
         }
         if !self.check_peer(cx, sender.node, committed, &body) {
@@ -67,7 +70,7 @@ impl Replica {
                 self.tell_members(cx, from)
             }
             Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
-            Body::Absent | Body::Halted(_) => {}
+            Body::Absent | Body::Halted(_) | Body::Dismissed { .. } => {}
         }
     }
 

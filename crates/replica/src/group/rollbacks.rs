@@ -9,7 +9,7 @@
 //! - Followers that have committed other entries cannot take that one. So a leader also halts if it is elected again
 //!   and still lacks the entry. That was committed before it stood, so sound disks would not have elected it.
 //! - A replica that hears of another entry in the place of one that it has committed needs no such check. It halts
-//!   at once.
+//!   at once. The one exception is a [former member](super::former) that has saved nothing.
 //!
 //! A replica that has halted keeps its rows and its log, and tells the others. Either side may hold acknowledged
 //! pushes, so only an operator may choose, with `embedps recover`.
@@ -69,7 +69,7 @@ impl Replica {
     }
 
     /// Whether the claim names an entry that is neither applied nor in the log.
-    fn lacks_entry(&self, claim: &Claim) -> bool {
+    pub(crate) fn lacks_entry(&self, claim: &Claim) -> bool {
         let is_in_log = || claim.history == self.history().id && self.log().holds(claim.position);
         !(self.has_reached(claim) || is_in_log())
     }

@@ -15,10 +15,11 @@ use embedps_protocol::{
 use embedps_table::{Cursor, TableChanges, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
 
+use super::former::is_update;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::asker::Asker;
-use crate::catalog::{Records, check_room};
+use crate::catalog::{FormerNodes, Records, check_room};
 use crate::consensus::{Role, is_sound};
 use crate::context::Context;
 use crate::disk::{CheckpointHead, Ticket};
@@ -52,20 +53,36 @@ pub(super) struct State {
     /// No row expires before this age, by [`Command::KeepAll`]. It is encoded behind the rest too.
     #[serde(skip)]
     kept_until_s: u32,
+    /// See [`super::former`]. It is not encoded, so any entry of a checkpoint or a copy may have been one.
+    #[serde(skip)]
+    pub(super) last_update: Option<Position>,
+    /// In the catalog's group alone. It is encoded last, if there are any.
+    #[serde(skip)]
+    pub(super) former_nodes: FormerNodes,
 }
 
 impl State {
     pub(super) fn encode(&self) -> Bytes {
+        let mut bytes = self.encode_agreed();
+        if !self.former_nodes.is_empty() {
+            bytes.extend(postcard::to_stdvec(&self.former_nodes).expect("a Vec accepts every list"));
+        }
         // A checkpoint's head stays in memory, where it must take no more than its length says.
-        let bytes = postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s))
-            .expect("a Vec accepts every state");
         bytes.into_boxed_slice().into()
     }
 
+    /// Without the former nodes, of which a checkpoint of release 0.2.0 lacks some that another replica replays.
+    fn encode_agreed(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s)).expect("a Vec accepts every state")
+    }
+
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut state, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
         if !rest.is_empty() {
-            (state.tables_claim, state.kept_until_s) = postcard::from_bytes(rest).ok()?;
+            ((state.tables_claim, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            state.former_nodes = postcard::from_bytes(rest).ok()?;
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
@@ -90,6 +107,8 @@ impl Replica {
             && self.take_room_for_entry(cx, &entry)
         {
             self.applied += 1;
+            let before = self.state.last_update.unwrap_or(self.state.lineage.last());
+            self.state.last_update = Some(if is_update(&entry.command) { entry.position } else { before });
             self.state.lineage.extend(entry.position, MAX_REIGNS);
             if super::showing::is_visible(&entry.command) {
                 self.last_visible = self.applied;
@@ -281,6 +300,7 @@ impl Replica {
         let Some(map) = &mut self.state.map else { return Answer::Done };
         let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
         Arc::make_mut(map).apply(&delta);
+        changes.iter().for_each(|change| self.state.former_nodes.follow(change));
         self.state.updates += 1;
         cx.deltas.push(delta);
         let created =
@@ -314,6 +334,10 @@ impl Replica {
         self.state.writers.room_bytes(op, session_bytes, &self.state.tables)
     }
 
+    pub(crate) fn former_nodes(&self) -> &FormerNodes {
+        &self.state.former_nodes
+    }
+
     /// What the replica holds besides its rows and its log.
     pub(crate) fn state_bytes(&self) -> u64 {
         (self.state.sessions.memory_bytes() + self.state.writers.memory_bytes() + self.row_work.table_bytes())
@@ -331,7 +355,8 @@ impl Replica {
     fn take_digest(&mut self, cx: &mut Context, from: Cursor) {
         // Before that, some rows may be ahead of this entry, or missing.
         if matches!(self.stage, Stage::Joined { .. }) {
-            let state = self.state.encode().iter().fold(0, |hash, byte| mix(hash ^ u64::from(*byte) ^ 0x100));
+            let state =
+                self.state.encode_agreed().iter().fold(0, |hash, byte| mix(hash ^ u64::from(*byte) ^ 0x100));
             let ticket = cx.ticket();
             self.row_work.begin_digest(ticket, self.applied, state);
             cx.rows(self.shard, RowJob::Digest { ticket, from });
@@ -354,7 +379,9 @@ mod tests {
         assert_eq!(State::decode(&postcard::to_stdvec(&plain).unwrap()), Some(plain.clone()), "as of 0.2.0");
         for tables_claim in [None, Some(Claim::default())] {
             for kept_until_s in [0, 1, u32::MAX] {
-                let state = State { tables_claim, kept_until_s, ..plain.clone() };
+                let mut state = State { tables_claim, kept_until_s, ..plain.clone() };
+                assert_eq!(State::decode(&state.encode()), Some(state.clone()));
+                state.former_nodes.follow(&Change::Node("a".into(), None));
                 assert_eq!(State::decode(&state.encode()), Some(state));
             }
         }

@@ -15,7 +15,10 @@ fn peer() -> Address {
 
 fn note(body: Body) -> (Address, Note) {
     let ((from, to), (lives, history, committed)) = ((ReplicaId(1), ReplicaId(2)), Default::default());
-    (peer(), Note::Replica { shard: ShardId(0), from, to, lives, history, committed, body })
+    (
+        peer(),
+        Note::Replica { shard: ShardId(0), from, to, lives, history, committed, last_update: None, body },
+    )
 }
 
 fn append() -> (Address, Note) {

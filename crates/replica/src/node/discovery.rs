@@ -10,6 +10,7 @@ use super::Node;
 use super::lobby::Lobby;
 use super::seeds::Seeds;
 use crate::context::Context;
+use crate::disk::Pledge;
 use crate::{Config, Output};
 
 /// For this many announcements after its start, a node exits if its seeds are of another cluster.
@@ -44,11 +45,16 @@ pub(super) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(cx: &mut Context, config: &Config, has_checkpoints: bool) -> Self {
+    pub(super) fn new(
+        cx: &mut Context,
+        config: &Config,
+        has_checkpoints: bool,
+        pledge: Option<Pledge>,
+    ) -> Self {
         let process = cx.nonce();
         Self {
             seeds: Seeds::new(config.address.clone(), config.join.clone()),
-            lobby: Lobby::new(config.zone.clone(), process, has_checkpoints),
+            lobby: Lobby::new(cx, config.zone.clone(), process, has_checkpoints, pledge),
             process,
             last_announcement: None,
             announced_bytes: 0,
@@ -88,13 +94,22 @@ impl Node {
         self.cx.map.as_ref().zip(frame.cluster).is_none_or(|(map, theirs)| map.cluster == theirs)
     }
 
-    /// The seed of an [`Output::Meet`] has led to these nodes.
-    pub fn handle_seed(&mut self, now: Time, seed: &Address, nodes: Vec<Identity>) {
+    pub(super) fn hear_claim(&mut self, frame: &Frame) {
+        let announces = || frame.notes.iter().any(|note| matches!(note, Note::Announce(_)));
+        if let Some(cluster) = frame.cluster.filter(|_| self.cx.map.is_none() && announces())
+            && self.discovery.seeds.hear_claim(cluster)
+        {
+            self.discovery.lobby.listen_on(&self.cx);
+        }
+    }
+
+    /// The seed of an [`Output::Meet`] has led to these nodes. `are_most` is whether they have most of its addresses.
+    pub fn handle_seed(&mut self, now: Time, seed: &Address, nodes: Vec<Identity>, are_most: bool) {
         self.set_time(now);
         let is_starting_up = self.is_starting_up();
         let (cx, Discovery { seeds, lobby, .. }) = (&mut self.cx, &mut self.discovery);
         let ours = cx.map.as_ref().map(|map| map.cluster);
-        for Identity { name, cluster } in seeds.met(seed, nodes) {
+        for Identity { name, cluster } in seeds.met(seed, nodes, are_most) {
             match (ours, cluster) {
                 (Some(ours), Some(theirs)) if ours != theirs => tracing::error!(
                     "this node belongs to cluster {ours}, but {seed} in --join leads to another cluster, {theirs}"
@@ -157,7 +172,8 @@ impl Node {
         discovery.announcements += 1;
         discovery.announced_bytes = memory_bytes;
         let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
-        cx.outputs.extend(discovery.seeds.to_meet(seeds_are_due).cloned().map(Output::Meet));
+        cx.outputs
+            .extend(discovery.seeds.to_meet(seeds_are_due, cx.map.is_none()).cloned().map(Output::Meet));
         let Some(map) = &cx.map else {
             discovery.lobby.announce(cx, &discovery.seeds);
             return true;
@@ -202,7 +218,7 @@ impl Node {
     pub(super) fn handle_lobby(&mut self, from: &Address, note: LobbyNote) {
         match self.cx.map {
             Some(_) => self.cx.send(from, Note::Welcome { leads: self.steward.is_some() }),
-            None => self.discovery.lobby.handle(&mut self.cx, from, note),
+            None => self.discovery.lobby.handle(&mut self.cx, &self.discovery.seeds, from, note),
         }
     }
 

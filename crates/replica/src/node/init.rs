@@ -14,6 +14,7 @@ use embedps_protocol::{
 use super::Node;
 use crate::catalog::placement;
 use crate::context::Context;
+use crate::disk::Record;
 use crate::group::{FIRST_POSITION, Replica};
 
 impl Node {
@@ -29,6 +30,9 @@ impl Node {
             Some(map) => return Err(Decline::WrongCluster(map.cluster)),
             None => {}
         }
+        if self.discovery.lobby.first_map.is_some() {
+            return Err(Decline::Enlisting { nodes: vec![self.cx.address.clone()] });
+        }
         if let Err(why) = settings.check(nodes) {
             return Ok(Answer::Refused(Refusal::Invalid(why)));
         }
@@ -40,9 +44,19 @@ impl Node {
         }
         let nodes = self.discovery.lobby.enlist(&mut self.cx, &self.discovery.seeds, nodes)?;
         let map = Arc::new(first_map(&mut self.cx, cluster, nodes, settings));
-        self.adopt_map(map.clone());
-        map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
-        Ok(Answer::Map(MapUpdate::Whole(map)))
+        let write = self.cx.write(Record::Map(map.clone()));
+        self.discovery.lobby.first_map = Some((map, write));
+        Err(Decline::Enlisting { nodes: vec![self.cx.address.clone()] })
+    }
+
+    /// After each sync.
+    pub(super) fn continue_init(&mut self) {
+        let lobby = &mut self.discovery.lobby;
+        lobby.handle_synced(&mut self.cx);
+        if let Some((map, _)) = lobby.first_map.take_if(|(_, write)| self.cx.is_synced(*write)) {
+            self.adopt_map(map.clone());
+            map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
+        }
     }
 
     /// Only the very process that `init` found may do this. A later one could have lost what they promised.

@@ -8,15 +8,20 @@
 //! Who is host matters only for progress. Each node passes on the least name that it hears from, so all come to
 //! the same one, also where a service's name shows each of them a different node.
 //!
-//! A pledge is kept in memory. If its host dies within the bid, a restart of either node ends it.
+//! A pledge is synced before its host hears of it, and the host syncs the first map before anybody sees that. So a host
+//! that returns without a map has made no cluster, and lets the others go.
+//!
+//! A seed with an empty disk may have a cluster all the same, which calls on it. So it first listens for that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use embedps_protocol::peer::{LobbyNote, Note};
-use embedps_protocol::{Address, Decline, NodeInfo, Time};
+use embedps_protocol::{Address, ClusterMap, Decline, NodeInfo, Time};
 
 use super::seeds::Seeds;
 use crate::context::Context;
+use crate::disk::{Pledge, Record, Ticket};
 
 const MAX_GUESTS: usize = 65_536;
 
@@ -26,8 +31,15 @@ pub(super) struct Lobby {
     has_checkpoints: bool,
     /// The other nodes that have lately said here that they wait.
     guests: BTreeMap<Address, Guest>,
-    /// The host and the bid. It may be this node's own.
-    pledge: Option<(Address, u64)>,
+    /// It may be to this node's own bid, which is not written.
+    pledge: Option<Pledge>,
+    pledge_write: Option<Ticket>,
+    /// The host that is to hear of it once it is synced.
+    owed_answer: Option<Address>,
+    /// Until then a seed takes part in no `init`.
+    listens_until: Time,
+    /// The map that this node's bid has made, while it is being written.
+    pub(super) first_map: Option<(Arc<ClusterMap>, Ticket)>,
     /// When `init` last asked this node as the host.
     last_asked: Time,
 }
@@ -41,13 +53,23 @@ struct Guest {
 }
 
 impl Lobby {
-    pub(super) fn new(zone: String, process: u64, has_checkpoints: bool) -> Self {
+    pub(super) fn new(
+        cx: &Context,
+        zone: String,
+        process: u64,
+        has_checkpoints: bool,
+        pledge: Option<Pledge>,
+    ) -> Self {
         Self {
             zone,
             process,
             has_checkpoints,
             guests: BTreeMap::new(),
-            pledge: None,
+            pledge,
+            pledge_write: None,
+            owed_answer: None,
+            listens_until: cx.now + cx.limits.arrival_time,
+            first_map: None,
             last_asked: Time::default(),
         }
     }
@@ -55,12 +77,30 @@ impl Lobby {
     /// The node has a cluster, and has no more use for the lobby.
     pub(super) fn close(&mut self) {
         self.guests.clear();
+        (self.owed_answer, self.first_map) = (None, None);
+    }
+
+    /// A cluster has called on this seed, and its map may take a while to come.
+    pub(super) fn listen_on(&mut self, cx: &Context) {
+        self.listens_until = cx.now + cx.limits.arrival_time;
+    }
+
+    fn is_listening(&self, cx: &Context, seeds: &Seeds) -> bool {
+        cx.now < self.listens_until && seeds.may_lead_here()
+    }
+
+    pub(super) fn handle_synced(&mut self, cx: &mut Context) {
+        if self.pledge_write.take_if(|ticket| cx.is_synced(*ticket)).is_some()
+            && let Some(host) = self.owed_answer.take()
+        {
+            self.greet(cx, &host, false);
+        }
     }
 
     /// Tells the seeds and the host that this node waits.
     pub(super) fn announce(&mut self, cx: &mut Context, seeds: &Seeds) {
         self.forget_the_silent(cx);
-        let hosts = [self.host(cx)].into_iter().chain(self.pledge.clone().map(|(host, _)| host));
+        let hosts = [self.host(cx)].into_iter().chain(self.pledge.clone().map(|it| it.host));
         let others: BTreeSet<_> =
             hosts.chain(seeds.names(None).cloned()).filter(|it| *it != cx.address).collect();
         others.iter().for_each(|node| self.greet(cx, node, true));
@@ -68,7 +108,8 @@ impl Lobby {
 
     pub(super) fn greet(&self, cx: &mut Context, node: &Address, wants_answer: bool) {
         let (zone, process, host) = (self.zone.clone(), self.process, self.host(cx));
-        let (pledge, limit_bytes) = (self.pledged_to(node), cx.limits.row_bytes);
+        let (pledge, limit_bytes) =
+            (self.pledged_to(node).filter(|_| self.pledge_write.is_none()), cx.limits.row_bytes);
         let has_checkpoints = self.has_checkpoints;
         cx.send(
             node,
@@ -84,7 +125,7 @@ impl Lobby {
         );
     }
 
-    pub(super) fn handle(&mut self, cx: &mut Context, from: &Address, note: LobbyNote) {
+    pub(super) fn handle(&mut self, cx: &mut Context, seeds: &Seeds, from: &Address, note: LobbyNote) {
         match note {
             _ if *from == cx.address => {}
             LobbyNote::Waiting {
@@ -115,12 +156,16 @@ impl Lobby {
                     self.greet(cx, &host, true);
                 }
             }
-            LobbyNote::Enlist { bid } => {
-                self.pledge.get_or_insert((from.clone(), bid));
-                self.greet(cx, from, false);
+            LobbyNote::Enlist { bid } if self.pledge.is_none() && !self.is_listening(cx, seeds) => {
+                self.pledge = Some(Pledge { host: from.clone(), bid });
+                self.pledge_write = Some(cx.write(Record::Pledge(self.pledge.clone())));
+                self.owed_answer = Some(from.clone());
             }
+            LobbyNote::Enlist { .. } => self.greet(cx, from, false),
             LobbyNote::Release { bid } => {
-                self.pledge.take_if(|(host, pledged)| (&*host, *pledged) == (from, bid));
+                if self.pledge.take_if(|it| (&it.host, it.bid) == (from, bid)).is_some() {
+                    cx.write(Record::Pledge(None));
+                }
             }
         }
     }
@@ -136,7 +181,7 @@ impl Lobby {
         if let Some((_, cluster)) = seeds.cluster_besides(None) {
             return Err(Decline::WrongCluster(cluster));
         }
-        let host = self.pledge.as_ref().map_or_else(|| self.host(cx), |(host, _)| host.clone());
+        let host = self.pledge.as_ref().map_or_else(|| self.host(cx), |it| it.host.clone());
         if host != cx.address {
             return Err(Decline::Redirect(host));
         }
@@ -151,10 +196,11 @@ impl Lobby {
             .map_err(|missing| Decline::TooFewSeeds { missing })?;
 
         self.last_asked = cx.now;
-        let bid = self.pledge.get_or_insert_with(|| (host, cx.nonce())).1;
+        let bid = self.pledge.get_or_insert_with(|| Pledge { host, bid: cx.nonce() }).bid;
         let unpledged = self.guests.iter().filter(|(_, guest)| guest.pledge != Some(bid));
-        let nodes: Vec<_> = unpledged.map(|(node, _)| node.clone()).collect();
+        let mut nodes: Vec<_> = unpledged.map(|(node, _)| node.clone()).collect();
         nodes.iter().for_each(|node| cx.send(node, Note::Lobby(LobbyNote::Enlist { bid })));
+        nodes.extend(self.is_listening(cx, seeds).then(|| cx.address.clone()));
         if nodes.is_empty() { Ok(founders) } else { Err(Decline::Enlisting { nodes }) }
     }
 
@@ -170,15 +216,15 @@ impl Lobby {
     }
 
     fn pledged_to(&self, node: &Address) -> Option<u64> {
-        self.pledge.as_ref().filter(|(host, _)| host == node).map(|(_, bid)| *bid)
+        self.pledge.as_ref().filter(|it| it.host == *node).map(|it| it.bid)
     }
 
     /// This node's own bid ends too, if `init` has gone away or a better host has come.
     fn forget_the_silent(&mut self, cx: &Context) {
         let silence = cx.down_after(self.guests.len());
         self.guests.retain(|_, guest| cx.now - guest.heard <= silence);
-        if cx.now - self.last_asked > silence || self.host(cx) != cx.address {
-            self.pledge.take_if(|(host, _)| *host == cx.address);
+        if self.first_map.is_none() && (cx.now - self.last_asked > silence || self.host(cx) != cx.address) {
+            self.pledge.take_if(|it| it.host == cx.address);
         }
     }
 }

@@ -7,13 +7,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use embedps_protocol::codec::list_bytes;
-use embedps_protocol::peer::{Frame, Note};
+use embedps_protocol::peer::{Frame, MapBasis, Note};
 use embedps_protocol::{
-    Address, Change, ClusterMap, Holder, MapDelta, MapUpdate, Placement, ShardId, Time, Verdict,
+    Address, Change, Claim, ClusterMap, Holder, MapDelta, MapUpdate, NodeState, Placement, ShardId, Time,
+    Verdict,
 };
 use embedps_table::TableSet;
 
 use super::Node;
+use super::steward::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
 use crate::group::Replica;
 
@@ -35,6 +37,8 @@ pub(super) struct Maps {
     /// The writes of the last maps, oldest first, and whether there is a newer map.
     writes: [Ticket; MAX_UNSYNCED_MAPS],
     is_unwritten: bool,
+    /// See [`MapBasis::last_update`]. After a start or a whole map it is not known.
+    last_update: Option<Claim>,
 }
 
 impl Maps {
@@ -52,8 +56,8 @@ impl Maps {
 impl Node {
     pub(super) fn ask_for_newer_map(&mut self, frame: &Frame) {
         let brings_map = frame.notes.iter().any(|note| matches!(note, Note::Map(_)));
-        let is_seed =
-            self.cx.map.is_none() && self.discovery.seeds.names(None).any(|name| *name == frame.from);
+        let is_vouched_for = |cluster| self.discovery.seeds.vouch_for(&frame.from, cluster);
+        let is_seed = self.cx.map.is_none() && frame.cluster.is_some_and(is_vouched_for);
         let due = if is_seed { &mut self.maps.next_request_to_seed } else { &mut self.maps.next_request };
         if frame.map_version > self.cx.map_version() && self.cx.now >= *due && !brings_map {
             // A whole map is large, and after `init` every node wants one from the same few.
@@ -82,11 +86,11 @@ impl Node {
     pub(super) fn handle_map(&mut self, from: &Address, update: MapUpdate) {
         match update {
             MapUpdate::Deltas(deltas) => self.apply_deltas(deltas),
-            // A node with no cluster joins the one that its `--join` leads to, or one that it has been part of.
+            // A node with no cluster joins the one that its `--join` leads to, or one that still counts on it.
             MapUpdate::Whole(map) => {
                 if self.cx.map.is_some()
                     || self.discovery.seeds.vouch_for(from, map.cluster)
-                    || map.nodes.contains_key(&self.cx.address)
+                    || counts_on(&map, &self.cx.address)
                 {
                     self.adopt_map(map);
                 }
@@ -123,9 +127,12 @@ impl Node {
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
         let before = self.cx.map_version();
         for delta in deltas {
-            if let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
+            if let Some(MapBasis { last_update, .. }) = self.map_basis()
+                && let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
                 && Arc::make_mut(map).apply(&delta)
             {
+                self.maps.last_update =
+                    delta.changes.iter().all(Change::is_of_placement).then_some(last_update);
                 self.maps.keep(delta);
             }
         }
@@ -138,7 +145,8 @@ impl Node {
         let is_first = self.cx.map.is_none();
         // A map from a catalog that was rolled back may lack tables, and the shards here would drop them.
         let follows = |ours: &Arc<ClusterMap>| {
-            (ours.cluster, ours.seed) == (map.cluster, map.seed) && map.is_newer_than(ours)
+            let gives_way = || self.map_basis().is_some_and(|basis| basis.gives_way_to(&map));
+            (ours.cluster, ours.seed) == (map.cluster, map.seed) && (map.is_newer_than(ours) || gives_way())
         };
         if !self.cx.map.as_ref().is_none_or(follows) || map.shards.is_empty() {
             return;
@@ -162,7 +170,7 @@ impl Node {
             );
         }
         self.cx.map = Some(map.clone());
-        (self.maps.deltas, self.maps.delta_bytes) = Default::default();
+        (self.maps.deltas, self.maps.delta_bytes, self.maps.last_update) = Default::default();
         self.map_changed();
         if is_first {
             tracing::info!(cluster = %map.cluster, "joined the cluster");
@@ -177,6 +185,12 @@ impl Node {
             |(shard, head): (&ShardId, &CheckpointHead)| head.cluster.is_some() || *shard == ShardId::CATALOG;
         !self.checkpoints.iter().any(tells)
             && self.cx.given_up.failed_reads().any(|shard| !self.checkpoints.contains_key(&shard))
+    }
+
+    pub(super) fn map_basis(&self) -> Option<MapBasis> {
+        let map = self.cx.map.as_ref()?;
+        let (claim, catalog_index) = (map.claim(), map.catalog.members.index);
+        Some(MapBasis { claim, last_update: self.maps.last_update.unwrap_or(claim), catalog_index })
     }
 
     /// Those of its checkpoints, if they come after its map.
@@ -227,6 +241,11 @@ impl Node {
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
         useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
     }
+}
+
+/// A node that has been drained stays in the map for a while, but is free to go elsewhere.
+fn counts_on(map: &ClusterMap, node: &Address) -> bool {
+    map.nodes.get(node).is_some_and(|info| info.state == NodeState::Active || !is_empty(map, node))
 }
 
 #[cfg(test)]

@@ -52,6 +52,8 @@ pub struct Node {
     hand_over_by: Option<Time>,
     log_offset_at_tick: u64,
     disk_room: DiskRoom,
+    /// Whether the log is at its bound, or has been and checkpoints still fail. It may dip below for a moment.
+    has_filled_log: bool,
     small_entries: Option<upkeep::SmallEntries>,
     /// Of the last request since the last tick.
     request_wait: Duration,
@@ -103,7 +105,7 @@ impl Node {
             );
         }
         Self {
-            discovery: Discovery::new(&mut cx, &config, has_checkpoints),
+            discovery: Discovery::new(&mut cx, &config, has_checkpoints, found.pledge),
             cx,
             zone: config.zone,
             started: now,
@@ -111,6 +113,7 @@ impl Node {
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,
             disk_room: DiskRoom::default(),
+            has_filled_log: false,
             small_entries: None,
             request_wait: Duration::ZERO,
             cpu_times: CpuTimes::default(),
@@ -131,6 +134,7 @@ impl Node {
     pub fn handle_frame(&mut self, now: Time, frame: Frame) {
         self.set_time(now);
         if self.screen(&frame) {
+            self.hear_claim(&frame);
             self.ask_for_newer_map(&frame);
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
             self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
@@ -145,13 +149,15 @@ impl Node {
 
     fn handle_note(&mut self, sender: &Sender, note: Note) {
         match note {
-            Note::Replica { shard, from, to, lives, history, committed, body } => {
+            Note::Replica { shard, from, to, lives, history, committed, last_update, body } => {
                 let named =
                     if let Body::Raft(message) = &body { message.commit } else { Position::default() };
                 let claim = Claim { history, position: committed.unwrap_or(named) };
-                self.deliver(sender, shard, (from, to), (&lives, claim), body)
+                self.deliver(sender, shard, (from, to), (&lives, claim, last_update), body)
             }
-            Note::Report { process, shards, maps } => self.handle_report(sender.node, process, shards, maps),
+            Note::Report { process, shards, maps, basis } => {
+                self.handle_report(sender.node, process, shards, (maps, basis))
+            }
             Note::Recorded { process, shards, map, earlier_maps } => {
                 self.handle_recorded(process, shards, map, &earlier_maps)
             }
@@ -185,16 +191,16 @@ impl Node {
         sender: &Sender,
         shard: ShardId,
         (from, to): (ReplicaId, ReplicaId),
-        known: (&Lives, Claim),
+        known: (&Lives, Claim, Option<Position>),
         body: Body,
     ) {
         if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
             replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
-            let ((lives, history, committed), body) = (Default::default(), Body::Absent);
+            let ((lives, history, committed, last_update), body) = (Default::default(), Body::Absent);
             self.cx.send(
                 sender.node,
-                Note::Replica { shard, from: to, to: from, lives, history, committed, body },
+                Note::Replica { shard, from: to, to: from, lives, history, committed, last_update, body },
             );
         }
     }
@@ -217,6 +223,7 @@ impl Node {
             DiskEvent::Synced(ticket) => {
                 self.cx.handle_synced(ticket);
                 self.write_map();
+                self.continue_init();
                 let waiting = self.replicas.iter().filter(|(_, replica)| replica.awaits_sync());
                 self.touched.extend(waiting.map(|(shard, _)| *shard));
             }

@@ -1,11 +1,12 @@
 //! Carries claims between a node's replicas and the catalog. See [`crate::trust`].
 //!
 //! A map is a claim too, and the catalog is held to it like any group: a node that has a newer map than the catalog
-//! shows that the catalog was rolled back. So does a shard that has its tables from such a map.
+//! shows that the catalog was rolled back. So does a shard that has its tables from such a map. Only the map of
+//! former members that [have changed nothing but placement](MapBasis) gives way instead.
 
-use embedps_protocol::peer::Note;
+use embedps_protocol::peer::{MapBasis, Note};
 use embedps_protocol::{
-    Address, Claim, ClusterMap, Holder, Loss, Progress, ShardId, SignedClaim, Time, Verdict,
+    Address, Claim, ClusterMap, Holder, Loss, MapUpdate, Progress, ShardId, SignedClaim, Time, Verdict,
 };
 
 use super::Node;
@@ -23,7 +24,7 @@ pub(super) struct Reports {
 impl Node {
     /// Goes in the frame of an announcement, unless it is urgent.
     pub(super) fn report_to_catalog(&mut self, has_announced: bool) {
-        let Some(map) = self.cx.map.clone() else { return };
+        let Some((map, basis)) = self.cx.map.clone().zip(self.map_basis()) else { return };
         let shards = || self.replicas.iter().filter(|(shard, _)| **shard != ShardId::CATALOG);
         let pause = self.cx.announce_period(map.nodes.len()) / URGENT_REPORTS_PER_PERIOD;
         let is_rested = self.reports.last_sent.is_none_or(|last| self.cx.now - last >= pause);
@@ -45,7 +46,7 @@ impl Node {
             claims.into_iter().map(|claim| Loss { claim, holder: Holder::Node(self.cx.address.clone()) });
         let shown = self.reports.shown_map.map(|claim| Loss { claim, holder: Holder::Client });
         let maps = own.chain(shown).collect();
-        let note = Note::Report { process: self.discovery.process, shards, maps };
+        let note = Note::Report { process: self.discovery.process, shards, maps, basis };
         self.discovery.catalog_nodes(&map).for_each(|node| self.cx.send(node, note.clone()));
         self.reports.last_sent = Some(self.cx.now);
     }
@@ -63,12 +64,20 @@ impl Node {
         from: &Address,
         process: u64,
         shards: Vec<(ShardId, Option<Progress>)>,
-        maps: Vec<Loss>,
+        (maps, basis): (Vec<Loss>, MapBasis),
     ) {
+        if let Some(map) = self.cx.map.clone().filter(|map| basis.gives_way_to(map)) {
+            self.cx.cover("map of former members gives way");
+            return self.cx.send(from, Note::Map(MapUpdate::Whole(map)));
+        }
         self.with(ShardId::CATALOG, |catalog, cx| {
             maps.iter().for_each(|map| catalog.challenge(cx, map.clone()))
         });
         let Some(catalog) = self.replicas.get(&ShardId::CATALOG) else { return };
+        // It may be a catalog of former members, whose records would halt the present ones.
+        if maps.iter().any(|map| catalog.lacks_entry(&map.claim)) {
+            return;
+        }
         let Some((records, map)) = catalog.records(&self.cx).zip(catalog.map()) else { return };
         let count = self.cx.map.as_ref().map_or(0, |map| map.shards.len());
         let shards = shards.into_iter().filter(|(shard, _)| (shard.0 as usize) < count);

@@ -240,7 +240,7 @@ impl Steward {
     }
 }
 
-fn is_empty(map: &ClusterMap, node: &Address) -> bool {
+pub(super) fn is_empty(map: &ClusterMap, node: &Address) -> bool {
     map.placements().all(|(_, placement)| {
         !placement.target.contains(node) && placement.members.members().all(|member| member.node != *node)
     })
@@ -316,6 +316,7 @@ impl Node {
                 let unheard = map.nodes.keys().filter(is_unheard);
                 unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             }
+            catalog.former_nodes().iter().for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             let changes = steward.decide(cx, map);
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);

@@ -129,7 +129,7 @@ impl Node {
 
     /// The log's files are reused, so it may still be written on a disk that has no room for a checkpoint.
     pub(super) fn cannot_free_log(&self) -> bool {
-        let needs_one = |it: &Replica| self.cx.log_full || it.is_retiring() || it.is_copying_to_disk();
+        let needs_one = |it: &Replica| self.has_filled_log || it.is_retiring() || it.is_copying_to_disk();
         self.replicas.values().any(|it| it.has_failed_checkpoint() && needs_one(it))
     }
 
@@ -225,6 +225,8 @@ impl Node {
         let free_bytes = bound_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
         self.cx.log_full = free_bytes == 0
             || directory_bytes.saturating_sub(uncommitted_bytes) / 2 > self.cx.limits.log_directory_bytes;
+        self.has_filled_log = self.cx.log_full
+            || (self.has_filled_log && self.replicas.values().any(Replica::has_failed_checkpoint));
         // Without the slack, a small log would drop appends that the next tick's trimming has room for.
         self.cx.log_overrun_at =
             self.cx.log_offset.saturating_add(free_bytes).saturating_add(bound_bytes / 4);

@@ -2,7 +2,7 @@
 //!
 //! Former members may return together, on disks from before their groups moved elsewhere. Among themselves they are
 //! a majority with a catalog that agrees, and nothing that they hold names the present members. Only those can tell
-//! them, and the catalog keeps calling on the nodes that it misses. So a node gives it time for that. Until then it
+//! them, and the catalog keeps calling on the nodes that it misses or has let go. So a node gives it time for that. Until then it
 //! leads nothing, so it commits nothing that would contradict them, and there is no catalog to pass its shards.
 //!
 //! A peer that has had that time, and has the same map, ends the wait. So only nodes that start together are held up.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use embedps_protocol::{ClusterMap, Entry, ReplicaId, ShardId};
-use embedps_replica::disk::{CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Record, Trust};
+use embedps_replica::disk::{
+    CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trust,
+};
 use embedps_table::Piece;
 
 use crate::dice::Dice;
@@ -24,6 +26,7 @@ pub struct Image {
     /// All that was ever written to the log.
     written_bytes: u64,
     pub(crate) map: Option<Arc<ClusterMap>>,
+    pledge: Option<Pledge>,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
 }
@@ -101,7 +104,8 @@ impl Image {
 
     pub(super) fn write(&mut self, record: Record) {
         match record {
-            Record::Map(map) => self.map = Some(map),
+            Record::Map(map) => (self.map, self.pledge) = (Some(map), None),
+            Record::Pledge(pledge) => self.pledge = pledge,
             Record::Meta(shard, meta) => self.logs.entry(shard).or_default().meta = Some(meta),
             Record::Entry(shard, entry) => {
                 let offset = self.written_bytes;
@@ -137,6 +141,7 @@ impl Image {
         Found {
             trust,
             map: self.map.clone(),
+            pledge: self.pledge.clone(),
             replicas,
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
             unreadable: Default::default(),

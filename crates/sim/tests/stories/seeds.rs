@@ -137,3 +137,86 @@ fn nodes_are_let_go_by_an_init_that_was_broken_off() {
         assert!(matches!(world.ask(1, init(1)), Some(Ok(Answer::Map(_)))));
     }
 }
+
+/// As `init` would find it if it ran again, beside two new nodes.
+fn empty_seed_beside_new_nodes(seed: u64) -> World {
+    let mut world = waiting(seed, &[&["n0"][..]; 4], &[]).init();
+    world.wipe(0);
+    for node in [4, 5] {
+        world.set_join(node, &["n0"]);
+        world.add_node();
+    }
+    world
+}
+
+#[test]
+fn a_sole_seed_that_returns_empty_listens_for_its_cluster_before_init() {
+    for seed in 0..SEEDS {
+        let mut world = empty_seed_beside_new_nodes(seed);
+        (1..4).for_each(|node| world.pause(node));
+        world.start(0);
+        for _ in 0..15 {
+            world.tell_as(0, false, init(0));
+            world.run_for(ms(100));
+        }
+        (1..4).for_each(|node| world.resume(node));
+        init_at_each(&mut world, &[0]);
+        assert_eq!(count_clusters(&world), 1);
+    }
+}
+
+/// Open bug: `init` on empty seeds makes a second cluster if the first is out of reach.
+#[test]
+// The referee sees it first, since both clusters have the same shards.
+#[should_panic(expected = "a term has two leaders")]
+fn a_sole_seed_that_returns_empty_and_cut_off_makes_no_second_cluster() {
+    let mut world = empty_seed_beside_new_nodes(0);
+    world.isolate(&[0, 4, 5]);
+    world.start(0);
+    for _ in 0..60 {
+        world.tell_as(0, false, init(0));
+        world.run_for(ms(100));
+        count_clusters(&world);
+    }
+}
+
+#[test]
+fn two_halves_of_a_service_make_at_most_one_cluster() {
+    for seed in 0..SEEDS {
+        let mut world = waiting(seed, &[&["service"][..]; 6], &[("service", &[0, 1, 2, 3, 4, 5])]);
+        let cut = world.isolate(&[0, 1, 2]);
+        // Nothing that they have heard of each other at the start is left.
+        (0..6).for_each(|node| world.wipe(node));
+        (0..6).for_each(|node| world.start(node));
+        init_at_each(&mut world, &[0, 3]);
+        count_clusters(&world);
+        world.mend(cut);
+        init_at_each(&mut world, &[0, 3]);
+        assert_eq!(count_clusters(&world), 1);
+    }
+}
+
+/// Node 1 is in both majorities of the seeds. It and the first host lose power at each moment of the first `init`.
+#[test]
+fn no_restart_during_init_makes_a_second_cluster() {
+    for moment_ms in 0..120 {
+        let mut world = waiting(moment_ms, &[&["n0", "n1", "n2"][..]; 6], &[]);
+        [2, 4, 5].into_iter().for_each(|node| world.crash(node));
+        (0..2).for_each(|node| world.slow_disk(node, ms(20)));
+        world.run_for(ms(4000));
+        for _ in 0..moment_ms {
+            world.tell_as(0, false, init(0));
+            world.run_for(ms(1));
+        }
+        (0..2).for_each(|node| world.power_off(node));
+        world.run_for(ms(50));
+        let apart: &[usize] = if moment_ms % 2 == 0 { &[0, 3] } else { &[3] };
+        world.isolate(apart);
+        [0, 1, 2, 4, 5].into_iter().for_each(|node| world.start(node));
+        for _ in 0..60 {
+            (0..2).for_each(|node| world.tell_as(node, false, init(7)));
+            world.run_for(ms(100));
+            count_clusters(&world);
+        }
+    }
+}

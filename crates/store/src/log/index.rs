@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use embedps_protocol::disk::{Meta, Record};
+use embedps_protocol::disk::{Meta, Pledge, Record};
 use embedps_protocol::{ClusterMap, ShardId};
 
 use super::format::Location;
@@ -44,6 +44,7 @@ impl<T> Run<T> {
 #[derive(Default)]
 pub(super) struct Index {
     pub(super) map: Option<Arc<ClusterMap>>,
+    pub(super) pledge: Option<Pledge>,
     pub(super) metas: BTreeMap<ShardId, Meta>,
     pub(super) entries: BTreeMap<ShardId, Run<Location>>,
     pub(super) parking: Parking,
@@ -52,7 +53,8 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn apply(&mut self, record: &Record, location: Location) {
         match record {
-            Record::Map(map) => self.map = Some(Arc::clone(map)),
+            Record::Map(map) => (self.map, self.pledge) = (Some(Arc::clone(map)), None),
+            Record::Pledge(pledge) => self.pledge.clone_from(pledge),
             Record::Meta(shard, meta) => drop(self.metas.insert(*shard, meta.clone())),
             Record::Entry(shard, entry) => {
                 self.entries.entry(*shard).or_default().put(entry.position.index, location);
@@ -91,7 +93,8 @@ impl Index {
     /// All but the entries. Each file starts with this, so that only entries keep old files alive.
     pub(super) fn summary(&self) -> Vec<Record> {
         let metas = self.metas.iter().map(|(shard, meta)| Record::Meta(*shard, meta.clone()));
+        let pledge = self.pledge.clone().map(|pledge| Record::Pledge(Some(pledge)));
         let parked = Some(self.parking.parked.clone()).filter(|it| !it.is_empty()).map(Record::Parked);
-        self.map.clone().map(Record::Map).into_iter().chain(metas).chain(parked).collect()
+        self.map.clone().map(Record::Map).into_iter().chain(pledge).chain(metas).chain(parked).collect()
     }
 }

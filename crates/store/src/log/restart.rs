@@ -36,7 +36,7 @@ pub(crate) fn open(
     disk: &Disk,
     data: &Path,
     disk_id: u64,
-    mut mark: Mark,
+    mark: Mark,
     file_bytes: u64,
 ) -> Result<(Writer, Found)> {
     let folder = data.join(FOLDER);
@@ -62,7 +62,7 @@ pub(crate) fn open(
         Shelf::open(disk, folder, first_file..=end.file, |file| index.parking.keeps(file), file_bytes)?;
     disk.sync(data)?;
 
-    let (trust, lives) = (mark.judge(&history), mark.lives().unwrap_or_default());
+    let (trust, lives) = (mark.judge(&history), mark.lives());
     let last = history.last().copied().unwrap_or_default();
     if trust == Trust::Current {
         mark.advance(last)?;
@@ -79,7 +79,8 @@ pub(crate) fn open(
     }
     // Nobody hears of entries without a `Meta`, so nobody would ever trim them.
     records.extend(entries.into_keys().map(Record::Clear));
-    let found = Found { trust, map: index.map.clone(), replicas, log_bytes, ..Found::default() };
+    let (map, pledge) = (index.map.clone(), index.pledge.clone());
+    let found = Found { trust, map, pledge, replicas, log_bytes, ..Found::default() };
     Ok((Writer::start(shelf, index, mark, end, last, &records)?, found))
 }
 
@@ -116,7 +117,7 @@ fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {
                     state.entries.entry(shard).or_default().put(entry.position.index, entry);
                 }
                 Record::Clear(shard) => drop(state.entries.remove(&shard)),
-                Record::Map(_) | Record::Meta(..) | Record::Parked(_) => {}
+                Record::Map(_) | Record::Meta(..) | Record::Parked(_) | Record::Pledge(_) => {}
             }
         }
         state.history.push(batch.id());

@@ -9,7 +9,7 @@ const SECTOR_BYTES: usize = 512;
 /// The disk, the mark and the contents at one moment.
 struct Moment {
     disk: Image,
-    marks: Image,
+    marks: Memory,
     state: State,
 }
 
@@ -31,7 +31,7 @@ fn history(machine: &Machine, payload_bytes: usize) -> Vec<Moment> {
         if index > 60 {
             moments.push(Moment {
                 disk: image(&machine.data()),
-                marks: image(&machine.marks()),
+                marks: Memory::of(machine),
                 state: state.clone(),
             });
         }
@@ -40,9 +40,9 @@ fn history(machine: &Machine, payload_bytes: usize) -> Vec<Moment> {
 }
 
 /// Starts on this disk and mark.
-fn restart(machine: &Machine, disk: &Image, marks: &Image) -> (Trust, Result<State, Damaged>) {
+fn restart(machine: &Machine, disk: &Image, marks: &Memory) -> (Trust, Result<State, Damaged>) {
     restore(&machine.data(), disk);
-    restore(&machine.marks(), marks);
+    marks.restore(machine);
     let (running, found) = machine.open();
     let mut contents = running.contents(&found);
     if let Ok(state) = &mut contents {
@@ -82,7 +82,7 @@ fn check_tears(machine: &Machine, before: &Moment, after: &Moment, file: &Path, 
         // A unit may differ in nothing but the padding.
         assert!(contents == after.state || (!whole && contents == before.state), "{file:?} {subset:b}");
         // What was found once is found again, whatever is left of the torn write.
-        let again = restart(machine, &image(&machine.data()), &image(&machine.marks()));
+        let again = restart(machine, &image(&machine.data()), &Memory::of(machine));
         assert!(again == (Trust::Current, Ok(contents)));
     }
 }
@@ -107,8 +107,8 @@ fn a_torn_write_is_there_whole_or_not_at_all() {
 /// Says whether the harm was noticed, and fails if something was lost unnoticed.
 fn check_harm(machine: &Machine, moments: &[Moment], disk: &Image, with_mark: bool, what: &str) -> bool {
     let [.., before, last] = moments else { unreachable!() };
-    let (trust, contents) =
-        restart(machine, disk, &if with_mark { last.marks.clone() } else { Image::new() });
+    let none = Memory::empty(machine);
+    let (trust, contents) = restart(machine, disk, if with_mark { &last.marks } else { &none });
     match contents {
         Err(Damaged) => true,
         Ok(state) if state == last.state => {
@@ -153,7 +153,7 @@ fn a_missing_emptied_or_stale_file_is_damage_even_without_a_mark() {
     let machine = Machine::new();
     let moments = history(&machine, 5_000);
     let disk = &moments.last().unwrap().disk;
-    restart(&machine, disk, &Image::new()).1.unwrap();
+    restart(&machine, disk, &Memory::empty(&machine)).1.unwrap();
     // A start deletes the spares.
     let live = machine.log_files();
     assert!(live.len() >= 3);
@@ -166,7 +166,10 @@ fn a_missing_emptied_or_stale_file_is_damage_even_without_a_mark() {
             let mut harmed = disk.clone();
             harmed.remove(path);
             harmed.extend(replacement.map(|bytes| (path.into(), bytes)));
-            assert!(restart(&machine, &harmed, &Image::new()).1 == Ok(State::default()), "{path:?}");
+            assert!(
+                restart(&machine, &harmed, &Memory::empty(&machine)).1 == Ok(State::default()),
+                "{path:?}"
+            );
             let kept = image(&machine.data().join("damaged-1"));
             assert!(kept.iter().eq(harmed.iter().filter(|(path, _)| path.starts_with("log"))));
         }

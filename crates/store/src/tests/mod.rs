@@ -104,6 +104,31 @@ impl Machine {
     }
 }
 
+/// The marks as a snapshot of the whole machine holds them: the same bytes in the same files.
+struct Memory(TempDir, Image);
+
+impl Memory {
+    fn empty(machine: &Machine) -> Self {
+        Self(tempfile::tempdir_in(machine.memory.path()).unwrap(), Image::new())
+    }
+
+    fn of(machine: &Machine) -> Self {
+        let (links, marks) = (Self::empty(machine).0, image(&machine.marks()));
+        marks
+            .keys()
+            .for_each(|name| fs::hard_link(machine.marks().join(name), links.path().join(name)).unwrap());
+        Self(links, marks)
+    }
+
+    fn restore(&self, machine: &Machine) {
+        machine.reboot();
+        for (name, bytes) in &self.1 {
+            fs::hard_link(self.0.path().join(name), machine.marks().join(name)).unwrap();
+            fs::write(machine.marks().join(name), bytes).unwrap();
+        }
+    }
+}
+
 fn image(folder: &Path) -> Image {
     let mut files = Image::new();
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
@@ -180,6 +205,7 @@ impl State {
         for record in records.iter().cloned() {
             match record {
                 Record::Map(map) => self.map = Some(map),
+                Record::Pledge(_) => {}
                 Record::Meta(shard, meta) => drop(self.metas.insert(shard, meta)),
                 Record::Entry(shard, entry) => {
                     self.entries.retain(|key, _| key.0 != shard || key.1 < entry.position.index);

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use embedps_protocol::disk::MarkedLife;
+use embedps_protocol::disk::{MarkedLife, Pledge};
 
 use super::*;
 
@@ -143,9 +143,9 @@ fn a_mark_of_another_disk_or_one_left_behind_proves_nothing() {
     restore(&machine.data(), &first_disk);
     assert_eq!(trusts(&machine).0, Trust::Unproven);
 
-    let stale = image(&machine.marks());
+    let stale = Memory::of(&machine);
     write_term(&machine, 2);
-    restore(&machine.marks(), &stale);
+    stale.restore(&machine);
     assert_eq!(trusts(&machine).0, Trust::Unproven);
 
     fs::remove_dir_all(machine.marks()).unwrap();
@@ -172,19 +172,19 @@ fn crashes_while_opening_change_no_verdict() {
     let machine = Machine::new();
     let (running, _) = machine.open();
     running.write([meta(A, 1)]);
-    let old = (image(&machine.data()), image(&machine.marks()));
+    let old = (image(&machine.data()), Memory::of(&machine));
     running.write([meta(A, 2)]);
     drop(running);
-    let new = (image(&machine.data()), image(&machine.marks()));
+    let new = (image(&machine.data()), Memory::of(&machine));
     for (disk, marks, expected) in [
         (&new.0, &new.1, Trust::Current),
         (&new.0, &old.1, Trust::Current),
         (&old.0, &new.1, Trust::RolledBack),
-        (&new.0, &Image::new(), Trust::Unproven),
+        (&new.0, &Memory::empty(&machine), Trust::Unproven),
     ] {
         for step in 0.. {
             restore(&machine.data(), disk);
-            restore(&machine.marks(), marks);
+            marks.restore(&machine);
             let crashed = crash_while_opening(&machine, step);
             (0..2).for_each(|_| _ = crash_while_opening(&machine, step));
             assert_eq!(trusts(&machine).1, expected, "at step {step}");
@@ -219,4 +219,76 @@ fn a_mark_on_a_disk_proves_nothing() {
     fs::create_dir(machine.marks()).unwrap();
     write_term(&machine, 1);
     assert_eq!(machine.open().1.trust, Trust::Unproven, "a disk vouches for itself");
+}
+
+/// The disk and the mark are saved while the node runs, and put back after its next write.
+#[test]
+fn a_copy_of_a_mark_proves_nothing_however_it_is_put_back() {
+    for way in ["as a new file", "over the present file", "by a hard link"] {
+        let machine = Machine::new();
+        let (running, _) = machine.open();
+        running.write([meta(A, 1)]);
+        let (disk, saved) = (image(&machine.data()), Memory::of(&machine));
+        running.write([meta(A, 2)]);
+        drop(running);
+        restore(&machine.data(), &disk);
+        let (name, bytes) = saved.1.first_key_value().unwrap();
+        match way {
+            "as a new file" => restore(&machine.marks(), &saved.1),
+            "over the present file" => fs::write(machine.marks().join(name), bytes).unwrap(),
+            _ => fs::rename(saved.0.path().join(name), machine.marks().join(name)).unwrap(),
+        }
+        assert_eq!(trusts(&machine), (Trust::Unproven, Trust::Unproven), "a copy vouches {way}");
+    }
+}
+
+#[test]
+fn a_mark_is_kept_though_no_new_file_can_be_made() {
+    let machine = Machine::new();
+    let old = write_term(&machine, 1);
+    let name = image(&machine.marks()).pop_first().unwrap().0;
+    fs::create_dir(machine.marks().join(name).with_extension("draft")).unwrap();
+    write_term(&machine, 2);
+    assert_eq!(trusts(&machine), (Trust::Current, Trust::Current));
+    restore(&machine.data(), &old);
+    assert_eq!(trusts(&machine), (Trust::RolledBack, Trust::RolledBack));
+}
+
+#[test]
+fn a_mark_of_the_last_release_counts_unless_its_times_show_a_copy() {
+    use crate::checksum::{checksum, encode_words};
+    for (is_copy, expected) in [(false, Trust::Current), (true, Trust::Unproven)] {
+        let machine = Machine::new();
+        write_term(&machine, 1);
+        let disk_id = crate::folder::disk_id(&machine.data(), &"node:1".into()).unwrap();
+        let seed = checksum(disk_id, &fs::read("/proc/sys/kernel/random/boot_id").unwrap());
+        let (name, bytes) = image(&machine.marks()).pop_first().unwrap();
+        let batch = [0, 1].map(|word| u64::from_le_bytes(bytes.as_chunks().0[word]));
+        let path = machine.marks().join(name);
+        fs::write(&path, [encode_words(seed, &batch), encode_words(seed, &[0, 9, 2])].concat()).unwrap();
+        if is_copy {
+            let Ok(born) = path.metadata().unwrap().created() else { continue };
+            fs::File::open(&path).unwrap().set_modified(born - Duration::from_secs(1)).unwrap();
+        }
+        for _ in 0..2 {
+            let meta = machine.open().1.replicas.remove(&A).unwrap().0;
+            let life = meta.lives.of(embedps_protocol::ReplicaId(9));
+            assert_eq!((meta.trust, life), (expected, if is_copy { 0 } else { 2 }));
+        }
+    }
+}
+
+#[test]
+fn a_pledge_outlasts_the_file_that_it_was_written_to_but_no_map() {
+    let (machine, pledge) = (Machine::new(), Some(Pledge { host: "node:2".into(), bid: 7 }));
+    let (running, _) = machine.open();
+    running.write([Record::Pledge(pledge.clone())]);
+    let first = machine.log_files().remove(0);
+    (0..64).for_each(|term| running.write([meta(A, term)]));
+    drop(running);
+    let (running, found) = machine.open();
+    assert!(!first.exists() && found.pledge == pledge);
+    running.write([map(1)]);
+    drop(running);
+    assert_eq!(machine.open().1.pledge, None);
 }

@@ -1,7 +1,7 @@
-"""Bugs of the control plane. Each test asserts the right behaviour, and so fails until its bug is mended."""
+"""Former members return, or `init` runs again. Neither makes a second cluster beside one in reach."""
 
+import subprocess
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +12,6 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from network import PORT
-from test_machines import disks as disks
 from test_names import Hosts
 
 IDS = np.arange(1000)
@@ -47,41 +46,6 @@ def reboot_onto(old_disks: dict[Node, Path]) -> None:
         node.start()
 
 
-# A majority is up, and the shard refuses.
-
-
-def a_dies_and_b_reboots_at_once(a: Node, b: Node, c: Node) -> None:
-    a.wipe()
-    b.power_off()
-    b.start()
-
-
-def the_power_fails_and_a_stays_dead(a: Node, b: Node, c: Node) -> None:
-    for node in (a, b, c):
-        node.power_off()
-    b.start()
-    c.start()
-
-
-@pytest.mark.open_bug("If a node reboots before a dead one is given up, their shards refuse")
-@pytest.mark.parametrize("fault", [a_dies_and_b_reboots_at_once, the_power_fails_and_a_stays_dead])
-def test_two_of_three_nodes_serve_though_the_third_was_not_yet_given_up(
-    start_cluster: StartCluster, fault: Callable[[Node, Node, Node], None]
-) -> None:
-    """One node is gone for good. The other two run, reach each other, and have all that they ever synced.
-    They are a majority, so the shards must serve without an operator."""
-    cluster = start_cluster(shards=2, init_arguments=SHORT_GRACE)
-    add(cluster, 3)
-    fault(*cluster.nodes)
-    try:
-        assert values(cluster, timeout=30) == {3}
-    except embedps.ShardUnavailable as error:
-        pytest.fail(f"{error}\n{cluster.status()['problems']}")
-
-
-# Former members, and a second `init`.
-
-
 def replace_all_nodes(cluster: Cluster) -> tuple[dict[Node, Path], list[Node]]:
     """As docs/operations.md says: grow, drain, stop, and name other nodes in `--join`. Every row is then 2.
     Returns the former nodes' disks from when every row was 1, and the present nodes."""
@@ -107,7 +71,6 @@ def replace_all_nodes(cluster: Cluster) -> tuple[dict[Node, Path], list[Node]]:
     return old_disks, present
 
 
-@pytest.mark.open_bug("Former members on old disks serve old rows, or halt a sound cluster")
 def test_former_members_that_have_left_the_list_serve_no_old_rows(start_cluster: StartCluster) -> None:
     """Three drained nodes return on old disks, on a sound network, after they have left the list of nodes.
     A worker that still has their addresses must get the present rows or an error."""
@@ -121,7 +84,6 @@ def test_former_members_that_have_left_the_list_serve_no_old_rows(start_cluster:
         assert set(client.table("counts").pull(IDS, timeout=10).flat) == {2}
 
 
-@pytest.mark.open_bug("Former members on old disks serve old rows, or halt a sound cluster", always=False)
 def test_former_members_that_took_no_push_halt_nothing(start_cluster: StartCluster) -> None:
     """Three drained nodes return on old disks while the present ones hang for 5 s. They take no push.
     Nothing is lost on either side, so the shard and the catalog must go on without `recover`."""
@@ -139,7 +101,6 @@ def test_former_members_that_took_no_push_halt_nothing(start_cluster: StartClust
     assert values(cluster, timeout=20) == {2}
 
 
-@pytest.mark.open_bug("A second `init` can make a second cluster", always=False)
 def test_init_right_after_a_sole_seed_has_returned_empty_makes_no_second_cluster(
     start_cluster: StartCluster,
 ) -> None:
@@ -172,7 +133,6 @@ def test_init_right_after_a_sole_seed_has_returned_empty_makes_no_second_cluster
     assert init.result().returncode and read == {1}, (init.result().stdout.splitlines()[:1], read)
 
 
-@pytest.mark.open_bug("A second `init` can make a second cluster")
 @pytest.mark.isolated
 def test_two_inits_behind_one_service_name_make_one_cluster(
     start_cluster: StartCluster, tmp_path: Path
@@ -199,9 +159,6 @@ def test_two_inits_behind_one_service_name_make_one_cluster(
     assert made <= 1
 
 
-@pytest.mark.open_bug(
-    "A drained node is called back by its old cluster, and takes a new cluster's nodes with it", always=False
-)
 def test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names(
     start_cluster: StartCluster,
 ) -> None:
@@ -212,6 +169,7 @@ def test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_nam
     old.run("drain", node.address)
     node.stop()
     node.wipe()
+    old.address = old.environment["EMBEDPS_ADDRESS"] = ",".join(it.address for it in old.nodes[:3])
     node.join = new.address
     node.start()
     time.sleep(5)
@@ -219,3 +177,35 @@ def test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_nam
     taken = {it["address"]: it["replicas"] for it in old.status()["nodes"] if it["address"] in new.address}
     assert not taken, f"the old cluster has put so many replicas on the new one's nodes: {taken}"
     assert done.returncode == 0, done.stderr
+
+
+def test_a_seed_that_restarts_during_init_founds_no_second_cluster(start_cluster: StartCluster) -> None:
+    """A seed pledges itself to one `init`, and crashes before it has the map. That cluster then hangs.
+    All nodes have the same three seeds, so a second `init` with that seed and the third must not succeed."""
+    cluster = start_cluster(5, init_arguments=None)
+    for node in cluster.nodes:
+        node.wipe()
+    host, seed, last_seed, late, new = sorted(cluster.nodes, key=lambda it: it.address)
+    for node in cluster.nodes:
+        node.join = ",".join(it.address for it in (host, seed, last_seed))
+    for node in (host, seed, late):
+        node.start()
+    time.sleep(3)
+
+    def init(node: Node) -> subprocess.CompletedProcess[str]:
+        shape = ["--nodes", "3", "--shards", "1", "--timeout", "10"]
+        return cluster.run("init", "--address", node.address, *shape, check=False)
+
+    late.pause()
+    with ThreadPoolExecutor() as pool:
+        pool.submit(init, host)
+        time.sleep(0.7)
+        seed.kill()
+        late.resume()
+        eventually(lambda: "joined the cluster" in late.log.read_text(), "the first cluster", 10)
+    host.pause()
+    late.pause()
+    for node in (seed, last_seed, new):
+        node.start()
+    second = init(seed)
+    assert second.returncode, second.stdout

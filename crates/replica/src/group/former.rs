@@ -1,0 +1,89 @@
+//! Former members that have gone their own way, and saved nothing on it, give way and halt nobody.
+//!
+//! A majority of an earlier membership may return on old disks, and elect a leader before it is found. Its entries
+//! contradict the present members', which [halts](super::rollbacks) whoever hears of them. But an election loses nothing. So
+//! notes also name the sender's last *update*, the last entry that somebody could miss.
+//!
+//! - A replica that holds the last update of one that is no member does not halt for its other entries. It *dismisses* it.
+//! - The other ends only if that is still its last update, and the members are newer than its own. So no two dismiss each other.
+//!
+//! With an update that the present members lack, or with any doubt of that, both sides halt.
+
+use embedps_protocol::peer::Body;
+use embedps_protocol::{Address, Change, Claim, Command, Position, ReplicaId};
+
+use super::Replica;
+use crate::context::Context;
+
+/// Whether anybody would miss the entry. Sessions and tables come back by themselves, and rows only expire later.
+pub(super) fn is_update(command: &Command) -> bool {
+    match command {
+        Command::Catalog(changes) => !changes.iter().all(Change::is_of_placement),
+        Command::Noop | Command::Members { .. } | Command::Halt(_) | Command::Record(_) => false,
+        Command::OpenSession { .. } | Command::CloseSession(_) | Command::TablesOf(..) => false,
+        Command::Digest(_) | Command::Cut(_) | Command::Sweep(_) => false,
+        _ => true,
+    }
+}
+
+impl Replica {
+    /// Or a later entry. `None` if one that it has not applied may be an update.
+    fn last_update(&self) -> Option<Position> {
+        let applied = self.state.lineage.last();
+        let is_idle = |index| self.log().get(index).is_some_and(|entry| !is_update(&entry.command));
+        let is_known = applied.index > 0 && (applied.index + 1..=self.log().last().index).all(is_idle);
+        is_known.then(|| self.state.last_update.unwrap_or(applied))
+    }
+
+    /// A busy group spares the bytes: whoever lacks its leader's reign lacks an update too.
+    pub(super) fn last_update_to_show(&self) -> Option<Position> {
+        self.last_update().filter(|it| self.meta.halted.is_some() || !self.committed_position().covers(*it))
+    }
+
+    /// Returns whether the note is dealt with, and must not be taken for a sign of a loss.
+    pub(super) fn part_ways(
+        &mut self,
+        cx: &mut Context,
+        (from, node): (ReplicaId, &Address),
+        (committed, last_update): (Claim, Option<Position>),
+        body: &Body,
+    ) -> bool {
+        if committed.history != self.history().id {
+            return false;
+        }
+        if let Body::Dismissed { members, last_update } = body {
+            let is_former = members.is_newer_than(&self.meta.members) && !members.contains(self.meta.id);
+            if is_former && self.last_update() == Some(*last_update) {
+                cx.cover("former member is dismissed");
+                self.give_way_to(cx, members);
+            }
+            return true;
+        }
+        let is_stranger = !self.meta.members.contains(from) && self.meta.halted.is_none();
+        let Some(last_update) = last_update.filter(|_| is_stranger) else { return false };
+        let is_decided = |claim: &Claim| claim.position.index <= self.meta.commit || self.leader.is_some();
+        // One that has halted may have heard of a loss that this side has too.
+        let missed = match body {
+            Body::Halted(loss) => Some(loss.claim),
+            _ if is_decided(&committed) && self.lacks_entry(&committed) => None,
+            _ => return false,
+        };
+        // A later term is no sign of another way, but of a leader that this one has not heard of.
+        let is_later =
+            committed.position.index > self.meta.commit && committed.position.term > self.meta.term;
+        let mut lacking =
+            missed.into_iter().chain([self.claim_at(last_update)]).filter(|it| self.lacks_entry(it));
+        match lacking.next() {
+            _ if is_later && missed.is_none() => false,
+            // A follower may only be behind. Its leader is told too.
+            Some(claim) => !is_decided(&claim) && missed.is_some(),
+            None => {
+                self.peers.meet(from, node);
+                if self.are_members_settled(cx) {
+                    self.send(cx, from, Body::Dismissed { members: self.meta.members.clone(), last_update });
+                }
+                true
+            }
+        }
+    }
+}

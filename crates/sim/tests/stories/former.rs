@@ -1,0 +1,147 @@
+//! Nodes that were drained return, on old disks or on empty ones.
+
+use embedps_protocol::{Phase, ShardId};
+use embedps_sim::{Host, LeftBehind, World, ms};
+
+use crate::rollbacks::{has_halted, hide_from_workers};
+use crate::{SHARD, tell};
+
+/// Returns what the first `count` nodes have left behind. They are down.
+fn replace(world: &mut World, count: usize) -> Vec<LeftBehind> {
+    let left = (0..count).map(|node| world.save_with_mark(node)).collect();
+    (0..count).for_each(|_| _ = world.add_node());
+    world.settle();
+    (0..count).for_each(|node| world.drain(node));
+    world.settle();
+    world.await_service(&[SHARD]);
+    (0..count).for_each(|node| world.crash(node));
+    left
+}
+
+/// The present nodes name only each other in `--join`, and the map no others.
+fn forget_the_first_three(world: &mut World) {
+    for node in 3..6 {
+        world.set_join(node, &["n3", "n4", "n5"]);
+        world.crash(node);
+        world.start(node);
+    }
+    world.eventually(|world| {
+        (world.map().unwrap().nodes.len() == 3).then_some(()).ok_or("they are still listed".into())
+    });
+    world.await_service(&[SHARD]);
+}
+
+fn assert_nothing_old_is_served(world: &mut World) {
+    for _ in 0..400 {
+        world.run_for(ms(20));
+        let is_old = |world: &World, node| world.replica(node, SHARD).is_some_and(|it| it.members.index <= 1);
+        assert!((0..3).all(|it| !is_old(world, it) || !world.read_from(it, SHARD)), "an old state is served");
+    }
+}
+
+#[test]
+fn former_members_that_have_left_the_map_are_found_before_they_serve() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(3000)),
+        |world| {
+            let left = replace(world, 3);
+            forget_the_first_three(world);
+            (0..3).for_each(|node| world.move_back(node, &left[node]));
+            assert_nothing_old_is_served(world);
+        },
+    );
+}
+
+/// Open bug: Former members on old disks that nobody can reach form a second cluster.
+#[test]
+#[should_panic(expected = "an old state is served")]
+fn former_members_that_are_cut_off_serve_nothing() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let left = replace(world, 3);
+            hide_from_workers(world, &[0, 1, 2]);
+            world.expect_rollback(false);
+            world.isolate(&[0, 1, 2]);
+            (0..3).for_each(|node| world.move_back(node, &left[node]));
+            assert_nothing_old_is_served(world);
+        },
+    );
+}
+
+/// Two of them still take the third for one of their own, or all three know only each other.
+#[test]
+fn former_members_that_have_only_elected_leaders_give_way() {
+    for (count, apart_ms) in [(2, 4000), (3, 4000), (2, 15_000), (3, 15_000)] {
+        tell(
+            |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(6000)),
+            |world| {
+                let (left, former) = (replace(world, count), Vec::from_iter(0..count));
+                let hidden = hide_from_workers(world, &former);
+                world.expect_rollback(false);
+                let hosts = |nodes: std::ops::Range<usize>| Vec::from_iter(nodes.map(Host::Node));
+                let cut = world.cut(&hosts(0..count), &hosts(count..count + 3), true, None);
+                former.iter().for_each(|node| world.move_back(*node, &left[*node]));
+                world.run_for(ms(apart_ms));
+                world.mend(cut);
+                world.run_for(ms(5000));
+                world.mend(hidden);
+                let is_halted = [SHARD, ShardId::CATALOG].map(|group| has_halted(world, group));
+                assert_eq!(is_halted, [false; 2], "a sound group halts: {count} for {apart_ms} ms");
+                assert_eq!(world.see_rollback_through(), 0);
+            },
+        );
+    }
+}
+
+/// It is a seed of the new cluster, and the old one calls on it before and after it has left the map.
+#[test]
+fn a_drained_node_with_an_empty_disk_is_not_called_back() {
+    tell(
+        |plan| (plan.nodes, plan.settings.grace) = (5, ms(3000)),
+        |world| {
+            world.drain(4);
+            world.settle();
+            world.wipe(4);
+            world.set_join(4, &["n4"]);
+            world.start(4);
+            world.run_for(ms(10_000));
+            assert!(world.cluster_of(4).is_none(), "it is called back");
+            world.destroy(4);
+        },
+    );
+}
+
+/// The present members lack that push, so only an operator may choose.
+#[test]
+fn former_members_that_have_saved_a_push_are_not_dismissed() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let left = replace(world, 2);
+            let hidden = hide_from_workers(world, &[0, 1]);
+            world.expect_rollback(false);
+            let hosts = |nodes: std::ops::Range<usize>| Vec::from_iter(nodes.map(Host::Node));
+            let cut = world.cut(&hosts(0..2), &hosts(2..5), true, None);
+            (0..2).for_each(|node| world.move_back(node, &left[node]));
+            let new = [Host::Worker(world.add_worker() as _)];
+            world.mend(hidden);
+            let workers = Vec::from_iter((0..10).map(Host::Worker).filter(|it| *it != new[0]));
+            world.cut(&workers, &hosts(0..2), true, None);
+            world.cut(&new, &hosts(2..5), true, None);
+            world.run_for(ms(12_000));
+            // A new leader has no update of its own reign.
+            world.crash(0);
+            world.start(0);
+            world.crash(1);
+            world.cut(&new, &hosts(0..2), true, None);
+            world.start(1);
+            world.run_for(ms(4000));
+            world.mend(cut);
+            let has_halted =
+                |world: &World| world.replica(2, SHARD).is_some_and(|it| it.phase == Phase::Halted);
+            assert!(world.run_until(ms(5000), has_halted), "a push is given up in silence");
+            world.see_rollback_through();
+        },
+    );
+}

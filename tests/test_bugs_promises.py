@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import pytest
-
 from scenario import assert_holds
 
 

@@ -213,6 +213,8 @@ pub struct Announcement {
     pub led: Vec<ShardId>,
     /// What the last [`Note::Silences`] has told it.
     pub silences: Vec<(Address, Duration)>,
+    /// Whether this process found replicas on its disk. A drained node has none, unless the disk is an old one.
+    pub found_replicas: bool,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

@@ -299,8 +299,8 @@ impl Replica {
     fn apply_catalog(&mut self, cx: &mut Context, to: Position, changes: &[Change]) -> Answer {
         let Some(map) = &mut self.state.map else { return Answer::Done };
         let delta = MapDelta { from: map.lineage.last(), to, changes: changes.to_vec() };
+        changes.iter().for_each(|change| self.state.former_nodes.follow(&map.nodes, change));
         Arc::make_mut(map).apply(&delta);
-        changes.iter().for_each(|change| self.state.former_nodes.follow(change));
         self.state.updates += 1;
         cx.deltas.push(delta);
         let created =
@@ -381,7 +381,7 @@ mod tests {
             for kept_until_s in [0, 1, u32::MAX] {
                 let mut state = State { tables_claim, kept_until_s, ..plain.clone() };
                 assert_eq!(State::decode(&state.encode()), Some(state.clone()));
-                state.former_nodes.follow(&Change::Node("a".into(), None));
+                state.former_nodes.follow(&Default::default(), &Change::Node("a".into(), None));
                 assert_eq!(State::decode(&state.encode()), Some(state));
             }
         }

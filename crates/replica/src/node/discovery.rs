@@ -198,6 +198,7 @@ impl Node {
             used_bytes: self.memory_bytes(),
             working_for: self.discovery.working_since.map_or(Duration::ZERO, |since| self.cx.now - since),
             silences: self.discovery.silences.clone(),
+            found_replicas: self.found_replicas,
             ..Announcement::default()
         };
         for (shard, replica) in &self.replicas {

@@ -47,6 +47,7 @@ pub struct Node {
     cx: Context,
     zone: String,
     started: Time,
+    found_replicas: bool,
     next_tick: Time,
     /// While a stopping node hands its leaderships over.
     hand_over_by: Option<Time>,
@@ -109,6 +110,7 @@ impl Node {
             cx,
             zone: config.zone,
             started: now,
+            found_replicas: !replicas.is_empty(),
             next_tick: now,
             hand_over_by: None,
             log_offset_at_tick: found.log_bytes,

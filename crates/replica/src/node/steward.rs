@@ -16,7 +16,7 @@ use embedps_table::TableSpec;
 use super::Node;
 use super::discovery::grace;
 use crate::catalog::placement::{self, Facts, Heat, Quarantine, Usage};
-use crate::catalog::{EarlierSilences, NewCounts};
+use crate::catalog::{EarlierSilences, FormerNodes, NewCounts};
 use crate::context::Context;
 
 pub(super) struct Steward {
@@ -155,7 +155,7 @@ impl Steward {
         }
     }
 
-    fn decide(&mut self, cx: &mut Context, map: &ClusterMap) -> Vec<Change> {
+    fn decide(&mut self, cx: &mut Context, map: &ClusterMap, former: &FormerNodes) -> Vec<Change> {
         self.weigh(cx, map);
         let facts = self.facts(cx, map);
         let mut changes = Vec::new();
@@ -164,7 +164,7 @@ impl Steward {
                 changes.push(Change::Members(shard, members));
             }
         }
-        changes.extend(self.judge_the_heard(cx, map, &facts));
+        changes.extend(self.judge_the_heard(cx, map, &facts, former));
         changes.extend(self.judge_the_silent(cx, map));
         changes.extend(self.judge_the_restore(cx, map));
 
@@ -185,7 +185,13 @@ impl Steward {
         changes
     }
 
-    fn judge_the_heard(&mut self, cx: &mut Context, map: &ClusterMap, facts: &Facts) -> Vec<Change> {
+    fn judge_the_heard(
+        &mut self,
+        cx: &mut Context,
+        map: &ClusterMap,
+        facts: &Facts,
+        former: &FormerNodes,
+    ) -> Vec<Change> {
         let grace = grace(cx, map);
         let blamed: BTreeSet<_> = facts.to_blame(map).collect();
         let mut changes = Vec::new();
@@ -209,6 +215,11 @@ impl Steward {
                     } else if known.stalled && !info.stalled {
                         tracing::info!(%node, "the node works again, and may be given replicas");
                     }
+                }
+                // Whoever finds it running would stop it, and must not take a majority with it.
+                None if said.found_replicas && former.was_drained(node) => {
+                    tracing::warn!(%node, "a drained node has returned on an old disk; stop it, or run `embedps drain --undo`");
+                    info.state = NodeState::Draining;
                 }
                 _ => {
                     tracing::info!(%node, "a node has joined or returned");
@@ -317,7 +328,7 @@ impl Node {
                 unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             }
             catalog.former_nodes().iter().for_each(|node| cx.send(node, Note::Welcome { leads: true }));
-            let changes = steward.decide(cx, map);
+            let changes = steward.decide(cx, map, catalog.former_nodes());
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);
             }

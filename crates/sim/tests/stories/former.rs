@@ -48,6 +48,11 @@ fn former_members_that_have_left_the_map_are_found_before_they_serve() {
             forget_the_first_three(world);
             (0..3).for_each(|node| world.move_back(node, &left[node]));
             assert_nothing_old_is_served(world);
+            assert!(
+                (0..3).all(|node| world.replica(node, SHARD).is_none()),
+                "a drained node is given a replica"
+            );
+            assert!(world.status().unwrap().nodes.len() == 6);
         },
     );
 }

@@ -166,7 +166,9 @@ impl Queue<'_> {
                         let (shard, index) = match record {
                             Record::Entry(shard, entry) => (shard, entry.position.index),
                             Record::Clear(shard) => (shard, 0),
-                            Record::Map(_) | Record::Meta(..) | Record::Parked(_) | Record::Pledge(_) => continue,
+                            Record::Map(_) | Record::Meta(..) | Record::Parked(_) | Record::Pledge(_) => {
+                                continue;
+                            }
                         };
                         let from = changes_from.entry(*shard).or_insert(index);
                         *from = index.min(*from);

@@ -18,3 +18,5 @@ IPv4 and IPv6 are counted apart, and only if one of the kind answers. A node's o
 
 The three have the same empty disks and hear the same. The first `init` must succeed, so the second does. It is the same if a name leads two groups to different addresses: each sees a first start.
 `a_sole_seed_that_returns_empty_and_cut_off_makes_no_second_cluster` is expected to fail.
+
+The changed runs also showed that the attack by `requests` reached a restored table only by luck. One input in 32 now starts from one.

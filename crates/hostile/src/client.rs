@@ -159,12 +159,20 @@ impl Client {
         }
     }
 
+    pub(crate) fn begin_restore(&self, tables_version: u64) -> Op {
+        let tables = vec![(self.name.into(), self.spec, 0.5)];
+        Op::Restore(Some(RestoreStep::Begin { key: KEY, tables_version, tables }))
+    }
+
+    pub(crate) fn finish_restore(&self) -> Op {
+        Op::Restore(Some(RestoreStep::Finish { key: KEY }))
+    }
+
     fn restore_op(&self, dice: &mut Dice, tables_version: u64) -> Op {
-        let (key, tables) = (KEY, vec![(self.name.into(), self.spec, 0.5)]);
         match dice.below(8) {
-            0..=2 => Op::Restore(Some(RestoreStep::Begin { key, tables_version, tables })),
-            3 | 4 => Op::Restore(Some(RestoreStep::Finish { key })),
-            5 => Op::Restore(Some(RestoreStep::Abandon { key })),
+            0..=2 => self.begin_restore(tables_version),
+            3 | 4 => self.finish_restore(),
+            5 => Op::Restore(Some(RestoreStep::Abandon { key: KEY })),
             6 => Op::Restore(None),
             _ => Op::AwaitTables { shard: SHARD, tables_version },
         }

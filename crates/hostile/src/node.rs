@@ -32,6 +32,10 @@ const MAX_KNOWN_NUMBERS: usize = 64;
 /// Returns the rare paths that the nodes took, so that a test can tell whether the attack still gets anywhere.
 pub fn attack_by_requests(input: &[u8]) -> BTreeSet<&'static str> {
     let mut attack = Attack::begin(input);
+    // By chance alone, only one attack in hundreds gets to a restored table.
+    if input.len().is_multiple_of(32) {
+        attack.restore();
+    }
     attack.run(|attack| attack.hostile_request(false));
     attack.expect_service();
     attack.into_paths()
@@ -85,6 +89,13 @@ impl<'a> Attack<'a> {
     fn into_paths(mut self) -> BTreeSet<&'static str> {
         self.paths.extend(self.cluster.machines.iter().flat_map(|machine| machine.node.coverage().keys()));
         self.paths
+    }
+
+    fn restore(&mut self) {
+        let version = self.cluster.machines[0].node.map().map_or(0, |map| map.tables.version);
+        self.until(|it| it.client.begin_restore(version), |_| true);
+        self.until(|it| it.client.finish_restore(), |_| true);
+        self.start_client();
     }
 
     fn start_client(&mut self) {

@@ -379,3 +379,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
 - [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
 - [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
+- [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)

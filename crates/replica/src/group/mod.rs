@@ -49,7 +49,7 @@ mod tables;
 mod tails;
 mod vetting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use embedps_protocol::peer::{Body, Lives, Note, RaftKind};
@@ -117,6 +117,8 @@ pub(crate) struct Replica {
     short_of_room_since: Option<Time>,
     checkpoints: Checkpoints,
     source: Source,
+    /// The [`Body::WantTail`]s that it has yet to answer.
+    wanted_tails: BTreeMap<ReplicaId, (Position, Position)>,
     leader: Option<Leader>,
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
@@ -217,6 +219,7 @@ impl Replica {
             next_weight: Weight::Unknown,
             short_of_room_since: None,
             checkpoints: Checkpoints::new(0, cx.now),
+            wanted_tails: BTreeMap::new(),
             source: Source::default(),
             leader: None,
             takeover: None,
@@ -366,6 +369,7 @@ impl Replica {
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
         self.serve_fetches(cx);
+        self.serve_tails(cx);
         self.outgrow_damage(cx);
         self.continue_checkpoint(cx);
         self.read_back_wanted(cx);

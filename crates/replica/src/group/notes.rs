@@ -55,7 +55,7 @@ impl Replica {
             Body::Status(status) => self.handle_status(cx, from, (committed.position, sender.echo), status),
             Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
             Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender.node), nonce, testimony),
-            Body::WantTail { after, floor } => self.send_tail(cx, from, after, floor),
+            Body::WantTail { after, floor } => _ = self.wanted_tails.insert(from, (after, floor)),
             Body::Tail(tail) => self.take_tail(cx, *tail),
             Body::Fetch { nonce, committed, begun, rows_from } => {
                 self.handle_fetch(cx, from, Fetch { nonce, committed, begun, rows_from });

@@ -38,8 +38,14 @@ impl Replica {
             && !self.is_backlogged(cx)
     }
 
-    /// Entries that are only on the disk are read meanwhile, and a tail without any has the asker come again.
-    pub(super) fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, wanted: Position, floor: Position) {
+    /// A request waits here for entries that are only on the disk. By the asker's next try they could be evicted again.
+    pub(super) fn serve_tails(&mut self, cx: &mut Context) {
+        for (to, (wanted, floor)) in std::mem::take(&mut self.wanted_tails) {
+            self.send_tail(cx, to, wanted, floor);
+        }
+    }
+
+    fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, wanted: Position, floor: Position) {
         let log = self.log();
         let unreadable = if cx.disk_trouble() { (log.cached_from() - 1).min(self.applied) } else { 0 };
         let start = log.position(unreadable).unwrap_or(log.base());
@@ -49,8 +55,10 @@ impl Replica {
         }
         let through = if log.holds(floor) { floor.index } else { self.meta.commit }.min(log.synced);
         let entries: Vec<_> = log.run(after.index + 1, through, cx.replication_bytes()).cloned().collect();
-        if !entries.is_empty() || (after.index < through && !cx.disk_trouble()) || after != wanted {
+        if !entries.is_empty() || after != wanted {
             self.send(cx, to, Body::Tail(Box::new(Tail { after, floor, commit: self.meta.commit, entries })));
+        } else if after.index < through {
+            self.wanted_tails.insert(to, (wanted, floor));
         }
     }
 

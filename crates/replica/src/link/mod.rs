@@ -251,6 +251,11 @@ impl Links {
         }
     }
 
+    /// Has the frames for these nodes leave after the others that are ready.
+    pub(crate) fn put_last(&mut self, is_late: impl Fn(&Address) -> bool) {
+        self.ready.sort_by_key(|frame| is_late(&frame.to));
+    }
+
     /// Whether what was posted for that node in `round` or earlier has either been read there, or is lost.
     pub(crate) fn has_passed(&self, to: &Address, round: u64) -> bool {
         // It may have left a tick after it was posted.

@@ -405,7 +405,16 @@ impl Node {
         let Context { notes, links, address, .. } = &mut self.cx;
         links.post(notes.extract_if(.., |(to, _)| to != address));
         links.send();
+        self.favour_quick_peers();
         self.settle();
+    }
+
+    /// Behind a narrow uplink, whoever is sent entries last stays behind, and wins no election. That must not be the only quick peer.
+    fn favour_quick_peers(&mut self) {
+        let Context { links, delays, limits, now, .. } = &mut self.cx;
+        if delays.own().recent > limits.slow_margin {
+            links.put_last(|node| delays.of(*now, node).is_some_and(|it| it.usual > limits.slow_margin));
+        }
     }
 
     /// The request that comes next has waited this long in the driver's queue. That counts towards the node's delay.

@@ -14,6 +14,8 @@ A mark of 0.2.0 is bound to no file. It counts, or an upgrade would be a reboot 
 **Test.** `a_copy_of_a_mark_proves_nothing_however_it_is_put_back`, `a_mark_of_the_last_release_counts_unless_its_times_show_a_copy`, `test_a_mark_that_was_copied_with_its_disk_proves_nothing`.
 Tests that used a copy to stand for a restored memory, or for a mark left behind, now put the same bytes back into the same file. Their assertions are as they were.
 
+**Attacked.** By reading only, besides its tests: a crash at each step of the exchange, a draft that is left or that another user has made, a failed sync meanwhile, the supplied files for containers and systemd, and a clock that steps back. No honest restart loses its mark. The changed tests put the same bytes into the same file, and are as strict.
+
 ## Open: a machine that is restored with its memory
 
 1. A, B and C hold push 1. B and C stop. A dies. B and C start again.

@@ -11,3 +11,5 @@ The list is not in the map, whose format stays as it is. `verify` leaves it out,
 **Cost.** Up to 512 attempts to connect a second at the catalog's leader, and one warning for each address. A tail in the catalog's checkpoint. Nodes that left under 0.2.0 are not known, and a `recover` of the catalog from nothing forgets the list.
 
 **Test.** `test_former_members_that_have_left_the_list_serve_no_old_rows`, `former_members_that_have_left_the_map_are_found_before_they_serve`.
+
+**Attacked.** By reading, and by rerunning its tests and its planted bug. Nothing was found.

@@ -12,8 +12,6 @@ The disks, the memories and all messages of A, B, C and the job are the same, si
 With two, the first history is a crash of two processes while the third machine is dead. Only a witness outside the nodes could tell, which every start would then depend on.
 
 **How far it is narrowed.** With copied marks two are no longer enough ([425](425-a-copied-mark.md), `former-two-cut`). Those in reach are found ([426](426-former-members-that-left-the-list.md)). Those that save nothing halt nothing ([427](427-a-branch-without-pushes.md)).
-
-**Left to try.** A former member that gets the present map deletes its replica even if it has saved pushes, as it always has. Only its clients then show the loss, and `recover` cannot choose its rows.
-It could wait to be dismissed, but then every removal of a node that was away would need that too.
+Those that have saved pushes keep them ([435](435-a-former-branch-deleted-its-pushes.md)).
 
 **Test.** `former_members_that_are_cut_off_serve_nothing`, expected to fail.

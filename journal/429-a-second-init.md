@@ -11,6 +11,8 @@ IPv4 and IPv6 are counted apart, and only if one of the kind answers. A node's o
 
 **Test.** `test_init_right_after_a_sole_seed_has_returned_empty_makes_no_second_cluster`, `test_two_inits_behind_one_service_name_make_one_cluster`, and a story for each.
 
+**Attacked.** By reading, and by rerunning its tests. Nothing was found in `init`. The changed runs showed [434](434-a-tail-that-was-evicted-between-tries.md) and [437](437-the-quick-follower-was-served-last.md).
+
 ## Open: empty seeds that the cluster cannot reach
 
 1. Three new machines start, with the first as their seed, and `init` runs.

@@ -9,3 +9,5 @@
 **Cost.** A new kind of record, two syncs and one more try in `init`. If a host dies within its bid, restarting the others no longer frees them: start it again, if only empty, or empty their folders.
 
 **Test.** `test_a_seed_that_restarts_during_init_founds_no_second_cluster`, `no_restart_during_init_makes_a_second_cluster`, `a_pledge_outlasts_the_file_that_it_was_written_to_but_no_map`.
+
+**Attacked.** By reading, for a crash before and after each write of a pledge, a release and the first map. Nothing was found.

@@ -10,3 +10,5 @@
 
 **Test.** `test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names`, `a_drained_node_with_an_empty_disk_is_not_called_back`.
 The first now asks for the old cluster's `status` without the drained node's address, which rightly leads to another cluster.
+
+**Attacked.** By reading. Nothing was found, and the changed test is as strict.

@@ -380,3 +380,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
 - [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
 - [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)
+- [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
+- [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
+- [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)

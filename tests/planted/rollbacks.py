@@ -94,6 +94,26 @@ BUGS = [
         story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
     ),
     Bug(
+        "unlisted-replica-ends",
+        "A replica deletes itself as soon as a map does not list it, whatever it has saved.",
+        [Edit(f"{GROUP}/former.rs", "self.shard != ShardId::CATALOG", "@ && false")],
+        story(
+            "former",
+            "former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map",
+            "given up in silence",
+        ),
+    ),
+    Bug(
+        "present-map-gives-way",
+        "A map gives way to another though its catalog has taken new voters.",
+        [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],
+        story(
+            "former",
+            "the_present_map_does_not_give_way_to_that_of_busy_former_members",
+            "a present member is deleted",
+        ),
+    ),
+    Bug(
         "replaced-replica-halts",
         "A halted replica that `recover` has replaced passes its halt on to the new history.",
         [

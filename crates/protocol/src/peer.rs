@@ -174,7 +174,7 @@ pub enum Note {
 pub struct MapBasis {
     /// Of the map itself.
     pub claim: Claim,
-    /// Of a map from which it differs only in nodes and placement.
+    /// Of a map from which it differs only in nodes and placement, and by no new voter of the catalog.
     pub last_update: Claim,
     /// Of the members that it names for the catalog.
     pub catalog_index: u64,
@@ -355,6 +355,11 @@ pub enum Body {
     Dismissed {
         members: Membership,
         last_update: Position,
+    },
+    /// From a replica that is no longer listed, and asks to be `Dismissed`. Unless it `is_sure`, it may name a later entry.
+    Parting {
+        last_update: Position,
+        is_sure: bool,
     },
 }
 

@@ -8,12 +8,17 @@
 //! - The other ends only if that is still its last update, and the members are newer than its own. So no two dismiss each other.
 //!
 //! With an update that the present members lack, or with any doubt of that, both sides halt.
+//!
+//! So a replica must not simply end when it reads in a map that it is no member. Unless it can see that the members go on
+//! from its own log, it *parts*: it leaves its group, keeps its rows, and shows them its last update until they answer.
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Address, Change, Claim, Command, Position, ReplicaId};
+use embedps_protocol::{Address, Change, Claim, Command, Membership, Position, ReplicaId, ShardId};
 
-use super::Replica;
+use super::{Replica, Stage};
 use crate::context::Context;
+
+const PARTING_TICKS: u64 = 4;
 
 /// Whether anybody would miss the entry. Sessions and tables come back by themselves, and rows only expire later.
 pub(super) fn is_update(command: &Command) -> bool {
@@ -40,6 +45,64 @@ impl Replica {
         self.last_update().filter(|it| self.meta.halted.is_some() || !self.committed_position().covers(*it))
     }
 
+    /// Whether it may have saved pushes that these members, of which it is none, lack. The catalog has its map for that.
+    pub(super) fn may_have_forked_from(&self, members: &Membership) -> bool {
+        self.shard != ShardId::CATALOG
+            && members.history.id == self.history().id
+            && self.is_whole()
+            && !(self.is_retiring() || matches!(self.stage, Stage::Founding | Stage::Copying(_)))
+            && !members.position().covers(self.committed_position())
+            && self.lacks_entry(&members.claim())
+    }
+
+    pub(super) fn is_parting(&self) -> bool {
+        let is_present =
+            |it: &Membership| it.history.id == self.history().id && !self.meta.members.is_newer_than(it);
+        self.successors.as_ref().is_some_and(is_present)
+            && self.takeover.is_none()
+            && self.meta.halted.is_none()
+    }
+
+    pub(super) fn begin_parting(&mut self, cx: &mut Context, members: Membership) {
+        let was_parting = self.is_parting();
+        if !was_parting || self.successors.as_ref().is_some_and(|it| members.is_newer_than(it)) {
+            self.successors = Some(members);
+        }
+        if !was_parting {
+            tracing::info!(shard = %self.shard, "the replica is no longer a member, and keeps its rows until the members say that they have its pushes");
+            cx.cover("replica parts");
+            self.step_out(cx);
+            self.ask_to_be_dismissed(cx);
+        }
+    }
+
+    pub(super) fn tick_parting(&mut self, cx: &mut Context) {
+        if cx.ticks.is_multiple_of(PARTING_TICKS) && self.is_parting() {
+            self.ask_to_be_dismissed(cx);
+        }
+    }
+
+    fn ask_to_be_dismissed(&mut self, cx: &mut Context) {
+        let body = Body::Parting { last_update: self.last_saved_update(), is_sure: self.is_established() };
+        for voter in self.successors.iter().flat_map(|it| &it.voters) {
+            self.peers.meet(voter.id, &voter.node);
+            self.send(cx, voter.id, body.clone());
+        }
+    }
+
+    /// Or a later entry. Any removed replica may have uncommitted entries that the members lack, so those do not count.
+    fn last_saved_update(&self) -> Position {
+        let is_applied = self.is_established() && self.applied == self.meta.commit;
+        self.state.last_update.filter(|_| is_applied).unwrap_or(self.committed_position())
+    }
+
+    fn dismiss(&mut self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
+        self.peers.meet(id, node);
+        if self.are_members_settled(cx) {
+            self.send(cx, id, Body::Dismissed { members: self.meta.members.clone(), last_update });
+        }
+    }
+
     /// Returns whether the note is dealt with, and must not be taken for a sign of a loss.
     pub(super) fn part_ways(
         &mut self,
@@ -53,13 +116,24 @@ impl Replica {
         }
         if let Body::Dismissed { members, last_update } = body {
             let is_former = members.is_newer_than(&self.meta.members) && !members.contains(self.meta.id);
-            if is_former && self.last_update() == Some(*last_update) {
+            let is_answer = self.is_parting() && self.last_saved_update() == *last_update;
+            if is_answer || (is_former && self.last_update() == Some(*last_update)) {
                 cx.cover("former member is dismissed");
                 self.give_way_to(cx, members);
             }
             return true;
         }
+        if self.is_parting() {
+            return !matches!(body, Body::Members(_) | Body::Halted(_));
+        }
         let is_stranger = !self.meta.members.contains(from) && self.meta.halted.is_none();
+        if let Body::Parting { last_update, is_sure } = *body {
+            let is_held = !self.lacks_entry(&self.claim_at(last_update));
+            if is_held && is_stranger {
+                self.dismiss(cx, (from, node), last_update);
+            }
+            return !is_sure || (is_held && self.meta.halted.is_none());
+        }
         let Some(last_update) = last_update.filter(|_| is_stranger) else { return false };
         let is_decided = |claim: &Claim| claim.position.index <= self.meta.commit || self.leader.is_some();
         // One that has halted may have heard of a loss that this side has too.
@@ -78,10 +152,7 @@ impl Replica {
             // A follower may only be behind. Its leader is told too.
             Some(claim) => !is_decided(&claim) && missed.is_some(),
             None => {
-                self.peers.meet(from, node);
-                if self.are_members_settled(cx) {
-                    self.send(cx, from, Body::Dismissed { members: self.meta.members.clone(), last_update });
-                }
+                self.dismiss(cx, (from, node), last_update);
                 true
             }
         }

@@ -122,6 +122,8 @@ pub(crate) struct Replica {
     leader: Option<Leader>,
     recovery: Option<Recovery>,
     takeover: Option<Takeover>,
+    /// The members that have yet to dismiss it. See [`former`].
+    successors: Option<Membership>,
     probation: Probation,
     /// A committed entry that it lacked as a leader, and the term in which it heard of that.
     lacked: Option<(Loss, u64)>,
@@ -223,6 +225,7 @@ impl Replica {
             source: Source::default(),
             leader: None,
             takeover: None,
+            successors: None,
             probation: Probation::Over,
             lacked: None,
             early_commit: EarlyCommit::new(cx.links.rounds.next()),
@@ -308,6 +311,7 @@ impl Replica {
         self.tick_raft(cx);
         self.fetch_tail(cx);
         self.tick_halted(cx);
+        self.tick_parting(cx);
         self.call_for_majority(cx);
         self.tell_other_learners(cx);
         self.renew_proof(cx);
@@ -344,6 +348,7 @@ impl Replica {
         }
         self.move_to_disk_if_stopping(cx);
         let may_join = self.floor().is_some() && self.takeover.is_none() && self.meta.halted.is_none();
+        let may_join = may_join && !self.is_parting();
         if matches!(self.stage, Stage::Whole) && may_join && !self.is_retiring() && self.prepare_to_join(cx) {
             self.join(cx);
         }
@@ -417,7 +422,7 @@ impl Replica {
     pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {
         let has_halted = self.meta.halted.is_some() && self.takeover.is_none();
         let result = result.map_err(|decline| match decline {
-            _ if self.is_retiring() => Decline::NotHere,
+            _ if self.is_retiring() || self.is_parting() => Decline::NotHere,
             _ if has_halted => Decline::Halted,
             decline => decline,
         });

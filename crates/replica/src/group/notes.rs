@@ -70,7 +70,7 @@ impl Replica {
                 self.tell_members(cx, from)
             }
             Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
-            Body::Absent | Body::Halted(_) | Body::Dismissed { .. } => {}
+            Body::Absent | Body::Halted(_) | Body::Dismissed { .. } | Body::Parting { .. } => {}
         }
     }
 

@@ -129,10 +129,10 @@ impl Node {
         for delta in deltas {
             if let Some(MapBasis { last_update, .. }) = self.map_basis()
                 && let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
+                && let is_idle = delta.changes.iter().all(|change| may_be_given_up(map, change))
                 && Arc::make_mut(map).apply(&delta)
             {
-                self.maps.last_update =
-                    delta.changes.iter().all(Change::is_of_placement).then_some(last_update);
+                self.maps.last_update = is_idle.then_some(last_update);
                 self.maps.keep(delta);
             }
         }
@@ -240,6 +240,16 @@ impl Node {
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
         useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
+    }
+}
+
+/// The present catalog has taken new members since it parted from the former ones. So its map never gives way to theirs.
+fn may_be_given_up(map: &ClusterMap, change: &Change) -> bool {
+    match change {
+        Change::Members(ShardId::CATALOG, members) => {
+            members.voters.iter().all(|voter| map.catalog.members.is_voter(voter.id))
+        }
+        _ => change.is_of_placement(),
     }
 }
 

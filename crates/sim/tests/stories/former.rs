@@ -150,3 +150,54 @@ fn former_members_that_have_saved_a_push_are_not_dismissed() {
         },
     );
 }
+
+/// A new job pushes to the first `count` nodes, which are back on old disks and cut off. It is gone when the cut ends.
+fn push_to_former_members(world: &mut World, count: usize, apart_ms: u64) {
+    let left = replace(world, count);
+    let hosts = |nodes: std::ops::Range<usize>| Vec::from_iter(nodes.map(Host::Node));
+    let (former, present) = (hosts(0..count), hosts(count..count + 3));
+    world.expect_rollback(false);
+    let new = [Host::Worker(world.add_worker() as _)];
+    let workers = Vec::from_iter((0..10).map(Host::Worker).filter(|it| *it != new[0]));
+    world.cut(&workers, &former, true, None);
+    world.cut(&new, &present, true, None);
+    let cut = world.cut(&former, &present, true, None);
+    (0..count).for_each(|node| world.move_back(node, &left[node]));
+    world.run_for(ms(apart_ms));
+    world.cut(&new, &former, true, None);
+    world.run_for(ms(500));
+    world.mend(cut);
+    world.run_for(ms(5000));
+}
+
+#[test]
+fn former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            push_to_former_members(world, 3, 8000);
+            let has_halted = |node| world.replica(node, SHARD).is_some_and(|it| it.phase == Phase::Halted);
+            assert!((0..6).all(has_halted), "a push is given up in silence");
+            world.see_rollback_through();
+        },
+    );
+}
+
+/// They give up the third voter late, so their catalog's members have the higher index.
+#[test]
+fn the_present_map_does_not_give_way_to_that_of_busy_former_members() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(40_000)),
+        |world| {
+            push_to_former_members(world, 2, 60_000);
+            let is_kept =
+                |node| [SHARD, ShardId::CATALOG].iter().all(|it| world.replica(node, *it).is_some());
+            assert!((3..5).all(is_kept), "a present member is deleted");
+            (0..2).for_each(|node| world.destroy(node));
+            // The new job is slow to find the present members.
+            world.mend_all();
+            world.run_for(ms(20_000));
+            world.see_rollback_through();
+        },
+    );
+}

@@ -13,3 +13,6 @@ for an election timeout. One shard's part cannot count on more than half of its 
 
 **Test.** `test_pushes_of_new_rows_are_refused_before_the_memory_limit_is_reached`, `test_a_push_is_refused_before_its_rows_pass_the_memory_limit`, `test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows`,
 `test_the_kernel_kills_no_node_that_fills_up_or_starts_full`, and the scenarios `growth` and `growth-int8`. Planted: `push-logged-without-room`.
+
+**Attacked.** Eight workers filled six clusters of 64 to 256 MiB with large steps, five times each, half of them beside a paused leader. No node passed its limit, the replicas stayed equal, and each drop ended the refusals. Random seeds now reach these paths ([638](638-seeds-that-lack-room.md)).
+That a new leader does not know its forerunner's charges was only read. It matters for a tick or two after a handover, and no run showed harm. Clusters that the earlier program had filled within their limits start again; for the others see [637](637-status-advised-to-wait-for-a-load.md).

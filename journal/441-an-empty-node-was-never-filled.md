@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_node_that_returns_empty_takes_back_the_rows_that_pushes_brought_it_to`.
+
+**Attacked.** By seeds with a small overdraft, and by running its test again. Nothing came of it.

@@ -9,3 +9,5 @@
 **Cost.** One small node lowers the largest part for its shards.
 
 **Test.** `test_a_small_node_keeps_its_limit_whatever_its_leader_accepts`.
+
+**Attacked.** By reading, and by running its tests again, which are as strict as they were. Nothing came of it.

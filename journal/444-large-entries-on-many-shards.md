@@ -10,3 +10,5 @@ Runs are kept only for replicas that answer, and all are let go if the line stan
 **Cost.** A dropped append is sent again, so catching up on large entries takes longer on a small node.
 
 **Test.** `test_a_node_that_catches_up_on_large_entries_stays_within_its_memory_limit`, `test_equal_nodes_keep_their_limit_under_wide_pushes`.
+
+**Attacked.** By reading, and by running its tests again, which are as strict as they were. Nothing came of it.

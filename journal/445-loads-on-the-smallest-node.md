@@ -9,3 +9,5 @@
 **Cost.** The largest part is 5 MiB at 64 MiB, and 9 at 128. `load` makes four times the calls.
 
 **Test.** `test_loads_that_are_under_way_stay_within_the_least_memory_limit`.
+
+**Attacked.** By reading, and by running its tests again, which are as strict as they were. Nothing came of it.

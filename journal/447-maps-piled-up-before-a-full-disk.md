@@ -9,3 +9,5 @@
 **Cost.** In a burst of changes, a node's map reaches its disk one sync later.
 
 **Test.** `test_changes_of_rates_do_not_fill_a_node_whose_disk_is_full`.
+
+**Attacked.** By reading, and by running its tests again, which are as strict as they were. Nothing came of it.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_node_without_huge_pages_counts_none`.
+
+**Attacked.** By reading, and by running its tests again. Nothing came of it.

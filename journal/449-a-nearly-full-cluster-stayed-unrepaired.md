@@ -10,3 +10,5 @@ To go by the shard's other voters did not work: during the grace period they giv
 **Cost.** A cluster that a loss leaves between 90 and 100% full now repairs itself, and so has less room to grow. A cluster that is at its limit still needs a larger node.
 
 **Test.** `test_a_nearly_full_cluster_repairs_itself`, `a_nearly_full_cluster_repairs_itself_on_a_node_of_the_same_size_and_a_full_one_does_not`. The planner's tests used to forbid every move beyond 90%. They now allow this one, and no other.
+
+**Attacked.** The changed rule of the planner's tests was read a second time. It excused every move to a node that also got a repair in the same plan, and now only a node that gets nothing but repairs. The planner itself was only read.

@@ -383,3 +383,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
 - [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
 - [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)
+- [635: A node that could not load its rows stopped all pushes, even once they were dropped](635-a-node-that-could-not-load.md)
+- [636: A retiring replica waited for room that it had](636-a-retiring-replica-was-never-measured.md)
+- [637: `status` advised waiting for a load that could not end](637-status-advised-to-wait-for-a-load.md)
+- [638: No random seed waited for memory](638-seeds-that-lack-room.md)

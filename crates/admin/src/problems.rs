@@ -138,10 +138,12 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             format!(", which loses nothing if the disks of {} are current", listed(&nodes))
         });
         return if !loading.is_empty() {
-            format!(
-                "no leader while loading from disk on {}. Look again once that has ended",
-                listed(&loading)
-            )
+            let is_full = nodes.iter().any(|node| node.out_of_memory && loading.contains(&&node.address));
+            let remedy = match is_full {
+                true => "If that does not end, the rows do not fit, and only a higher --memory-limit helps",
+                false => "Look again once that has ended",
+            };
+            format!("no leader while loading from disk on {}. {remedy}", listed(&loading))
         } else if !recovering.is_empty() && !missing.is_empty() {
             // Either every witness is heard, or those who need none are a majority.
             let trusted = group.voters().count() - recovering.len();

@@ -73,6 +73,17 @@ fn any_flaw_in_a_replica_is_unhealthy_and_named() {
 }
 
 #[test]
+fn a_shard_that_cannot_be_loaded_needs_a_higher_limit() {
+    let mut reports = stalled(&NODES);
+    for report in reports.values_mut() {
+        report.out_of_memory = true;
+        report.replicas.iter_mut().for_each(|replica| replica.phase = Phase::Loading);
+    }
+    let status = Status::assemble(&map(NODES), &reports);
+    assert!(status.problems[0].contains("only a higher --memory-limit helps"), "{status}");
+}
+
+#[test]
 fn a_replica_knows_the_members_better_than_an_old_map() {
     let mut reports = well(NODES);
     let members = &mut node(&mut reports, "a").replicas[0].members;

@@ -86,6 +86,8 @@ pub struct Limits {
     pub row_bytes: u64,
     /// How far beyond that the pushes that are under way may take it.
     pub overdraft_bytes: u64,
+    /// The most that a shard's pushes may add without asking, however much is free.
+    pub share_bytes: u64,
     /// For the node: the queues of all its shards together. With many shards it tightens the bounds below.
     pub queue_bytes: usize,
     /// For the node, on top of that: pulls that are larger than their shard's whole queue. And as much for pushes.
@@ -199,6 +201,7 @@ impl Default for Limits {
             threads: 1,
             row_bytes: u64::MAX,
             overdraft_bytes: u64::MAX,
+            share_bytes: u64::MAX,
             queue_bytes: usize::MAX,
             reserve_bytes: usize::MAX,
             pull_bytes: MAX_PAYLOAD_BYTES,

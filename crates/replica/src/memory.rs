@@ -111,6 +111,10 @@ impl Allotment {
         }
     }
 
+    pub(crate) fn with_shares_up_to(self, bytes: u64) -> Self {
+        Self { share_bytes: self.share_bytes.min(bytes), ..self }
+    }
+
     /// A restore has taken so much of what would be free.
     pub(crate) fn beside_restore(self, staged_bytes: u64) -> Self {
         Self { staged_bytes, ..self }

@@ -12,6 +12,8 @@
 //! - A node reboots beside the minority only if that can still tell it all it has, or is no voter any more ("If a node reboots
 //!   before a dead one is given up", "If one node can send nothing large").
 //!
+//! No node is full, since its shards would rightly refuse pushes. But in some seeds pushes must ask for room all the same.
+//!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
 //! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
 

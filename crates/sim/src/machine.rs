@@ -116,7 +116,9 @@ impl World {
         trace::enter(self.now, Host::Node(node));
         let found = machine.disk.open(&mut self.dice);
         tracing::info!(trust = ?found.trust, replicas = found.replicas.len(), "STARTS");
-        let limits = Limits { row_bytes: machine.row_bytes, ..self.plan.limits.clone() };
+        // So a push may fit the share of one voter, and need a promise from another.
+        let share_bytes = self.plan.limits.share_bytes.saturating_mul(1 + 3 * (node as u64 % 3));
+        let limits = Limits { row_bytes: machine.row_bytes, share_bytes, ..self.plan.limits.clone() };
         let seeds = join.clone();
         let config = Config { address: machine.address.clone(), zone: machine.zone.clone(), join, limits };
         let clock = Clock::new(self.now, &mut self.dice);

@@ -464,7 +464,15 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
     let usual = world.plan.memory_limit(node);
     let is_limited = world.machines[node].row_bytes != usual && !world.machines[node].destroyed;
     if is_limited && !model.admit(world, &[node], &[Harm::Crash]) {
-        return false;
+        // Its group may wait for a replica that has no room. Then only an orderly stop leads on.
+        let is_bounded = world.plan.limits.overdraft_bytes < u64::MAX;
+        if !is_bounded || !world.report(node).is_some_and(|report| report.out_of_memory) {
+            return false;
+        }
+        world.stop(node);
+        if !world.run_until(ms(5000), |world| world.pid(node).is_none()) {
+            return false;
+        }
     }
     if is_limited {
         world.crash(node);

@@ -140,7 +140,12 @@ impl Plan {
                 durability,
                 grace: dice.span(ms(1200)..=ms(8000)),
             },
-            limits: draw_limits(dice),
+            limits: Limits {
+                // The first matters once a fault has limited a node's memory. The second has pushes ask for it anyway.
+                overdraft_bytes: [0, 2000, 20_000].get(seed as usize % 23 / 2).copied().unwrap_or(u64::MAX),
+                share_bytes: [0, 500, 5000].get(seed as usize % 29).copied().unwrap_or(u64::MAX),
+                ..draw_limits(dice)
+            },
             // Ample, so that only the shares differ.
             memory_limits: match seed % 17 {
                 0 | 1 => vec![8 << 30, 9 << 30, 2 << 30, 16 << 30],

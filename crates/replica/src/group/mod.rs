@@ -294,6 +294,10 @@ impl Replica {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         if self.fate().is_some() || self.is_retiring() {
+            // One that retires may still replay its log, which counts as new rows until they are measured.
+            if self.fate().is_none() {
+                self.measure_rows(cx);
+            }
             return;
         }
         if matches!(self.stage, Stage::Invited { until } if cx.now > until) {

@@ -257,12 +257,14 @@ impl Replica {
         self.short_of_room_since.is_some_and(|since| cx.now - since > cx.limits.out_of_memory_lifetime)
     }
 
-    /// The log may lead through more rows than the shard now has, so a replica that is stuck in it takes a copy.
+    /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a
+    /// copy. Only if it lacks a committed entry do the others hold all that it has confirmed.
     pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, committed: Position) {
-        if self.lacks_room(cx) && self.leader.is_none() && committed.index > self.log().last().index {
+        let may_copy = self.leader.is_none() && self.floor().is_some();
+        if self.lacks_room(cx) && may_copy && committed.index > self.log().last().index {
             cx.cover("replica without room for its log takes a copy");
             match self.stage {
-                Stage::Joined { .. } => self.hollow_out(cx, committed),
+                Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => self.hollow_out(cx, committed),
                 Stage::Copying(_) => self.restart_copy(cx),
                 _ => {}
             }

@@ -76,8 +76,9 @@ impl Node {
         let shards = replicas.len() - usize::from(replicas.contains_key(&ShardId::CATALOG));
         // Half of it would go to the pool, and a little to the share.
         let freed_bytes = staged_bytes / 2 + staged_bytes / 2 / shards.max(1) as u64;
-        let mut allotment =
-            Allotment::new(cx.memory.free_bytes(&cx.limits), shards).beside_restore(freed_bytes);
+        let mut allotment = Allotment::new(cx.memory.free_bytes(&cx.limits), shards)
+            .with_shares_up_to(cx.limits.share_bytes)
+            .beside_restore(freed_bytes);
         replicas.values_mut().for_each(|replica| allotment.keep(replica.review_promise()));
         replicas.values_mut().for_each(|replica| replica.give_room(cx, &mut allotment));
 

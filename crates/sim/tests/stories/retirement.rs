@@ -113,6 +113,34 @@ fn replaced_replicas_that_restart_before_their_last_checkpoint_keep_their_rows_a
     );
 }
 
+/// If every ID in its log counted as a new row for good, they would be several times its limit.
+#[test]
+fn a_replaced_replica_that_restarts_has_room_to_replay_its_log() {
+    tell(
+        |plan| {
+            stage(plan, Durability::Disk);
+            (plan.weather.disk_delay, plan.limits.overdraft_bytes, plan.stripes) = (ms(5), 0, [1; 3]);
+            plan.workload.model_rows = 2000;
+        },
+        |world| {
+            world.run_for(ms(20_000));
+            let [a, followers @ ..] = replace_the_followers(world);
+            let used = world.report(a).unwrap().row_bytes;
+            followers.into_iter().for_each(|node| world.start(node));
+            assert!(world.run_until(ms(10_000), |world| count(world, "replica retires") == 2));
+            world.run_for(ms(40));
+            assert_eq!(count(world, "retired replica leaves its checkpoint"), 0, "too late for this story");
+            for node in followers {
+                world.crash(node);
+                world.set_memory_limit(node, used * 3 / 2);
+                world.start(node);
+            }
+            let has_retired = |world: &World| count(world, "retired replica leaves its checkpoint") == 2;
+            assert!(world.run_until(ms(20_000), has_retired), "a replica waits for room that it has");
+        },
+    );
+}
+
 /// The second `recover` applies that entry. Its plan was drawn without it, and must be carried out all the same.
 #[test]
 fn a_lost_history_that_is_only_in_the_catalogs_log_does_not_stop_the_next_recover() {

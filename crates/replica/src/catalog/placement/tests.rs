@@ -154,7 +154,7 @@ impl Cluster {
     /// Applies one plan, checks what must hold after any, and says whether it changed anything.
     fn plan(&mut self) -> bool {
         let (changes, inbound) = (plan(&self.map, &self.facts()), self.inbound());
-        let (mut receivers, mut stand_ins) = (BTreeSet::new(), BTreeSet::new());
+        let mut receivers = BTreeMap::new();
         for change in &changes {
             let Change::Target(shard, target) = change else { panic!("{change:?}") };
             let old = self.map.placement(*shard).unwrap();
@@ -162,10 +162,10 @@ impl Cluster {
             assert!(target.len() == old.target.len() || *shard == ShardId::CATALOG && target.len() == 3);
             let is_repair = old.target.iter().any(|node| self.map.nodes[node].state == NodeState::Dead);
             for node in target.iter().filter(|node| !old.target.contains(node)) {
-                stand_ins.extend(Some(node).filter(|_| is_repair && *shard != ShardId::CATALOG));
                 assert!(self.is_usable(node) || voters(old).contains(node));
-                receivers
-                    .extend(Some(node).filter(|_| *shard != ShardId::CATALOG && !voters(old).contains(node)));
+                if *shard != ShardId::CATALOG && !voters(old).contains(node) {
+                    *receivers.entry(node).or_insert(true) &= is_repair;
+                }
             }
             self.map.edit(change);
         }
@@ -174,14 +174,14 @@ impl Cluster {
             self.map.shards.iter().filter(holds).count() as u64 * self.shard_bytes
         };
         let limit = |node: &Address| self.map.nodes[node].limit_bytes;
-        for node in receivers {
+        for (node, gets_only_repairs) in receivers {
             // Only a repair may go beyond 90%, and only as far as all nodes must.
             let active = self.map.nodes.values().filter(|info| info.state == NodeState::Active);
             let replicas: usize = self.map.shards.iter().map(|shard| shard.target.len()).sum();
             let whole = replicas as f64 * self.shard_bytes as f64
                 / active.map(|it| it.limit_bytes as f64).sum::<f64>();
             let share = bytes(node) as f64 / limit(node) as f64;
-            let is_excused = stand_ins.contains(node) && whole.max(share) < 1.0 && share <= whole + 0.031;
+            let is_excused = gets_only_repairs && whole.max(share) < 1.0 && share <= whole + 0.031;
             assert!(bytes(node) * 10 / 9 <= limit(node) || is_excused, "a move fills {node}");
         }
         assert!(

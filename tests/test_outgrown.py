@@ -12,7 +12,8 @@ from test_table_room import peak_mib
 
 
 def assert_a_drop_ends_the_refusals(cluster: Cluster, client: embedps.Client) -> None:
-    """Of the first node, which has 128 MiB and lacks no entry. Its log leads through the large table, and only then to the drop."""
+    """Of the first node, which has 128 MiB and lacks no entry.
+    Its log leads through the large table, and only then to the drop."""
     small, kept = cluster.nodes[0], client.table("kept", 1)
     eventually(lambda: "at the memory limit" in small.log.read_text(), "it to run out of room")
     time.sleep(3)

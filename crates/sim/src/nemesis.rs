@@ -117,6 +117,7 @@ impl<'a> Nemesis<'a> {
         nemesis.world.eventually(|world| {
             let mut limited: Vec<_> = (0..world.machines.len()).collect();
             limited.retain(|node| !lift_memory_limit(world, &mut nemesis.model, *node));
+            limited.retain(|node| !lift_memory_limit_in_order(world, *node));
             limited.iter().for_each(|node| move_sole_copies(world, *node));
             // Two full nodes can each keep the other from being restarted. The operator does as their error says.
             if limited.len() > 1 && limited.iter().all(|node| is_pinned(world, *node)) {
@@ -464,21 +465,26 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
     let usual = world.plan.memory_limit(node);
     let is_limited = world.machines[node].row_bytes != usual && !world.machines[node].destroyed;
     if is_limited && !model.admit(world, &[node], &[Harm::Crash]) {
-        // Its group may wait for a replica that has no room. Then only an orderly stop leads on.
-        let is_bounded = world.plan.limits.overdraft_bytes < u64::MAX;
-        if !is_bounded || !world.report(node).is_some_and(|report| report.out_of_memory) {
-            return false;
-        }
-        world.stop(node);
-        if !world.run_until(ms(5000), |world| world.pid(node).is_none()) {
-            return false;
-        }
+        return false;
     }
     if is_limited {
         world.crash(node);
         world.set_memory_limit(node, usual);
         world.start(node);
     }
+    true
+}
+
+/// As [`lift_memory_limit`], by an orderly stop. Nothing else leads on if a group waits for a replica that has no room.
+fn lift_memory_limit_in_order(world: &mut World, node: usize) -> bool {
+    let is_bounded = world.plan.limits.overdraft_bytes < u64::MAX;
+    if !is_bounded || !world.report(node).is_some_and(|report| report.out_of_memory) {
+        return false;
+    }
+    world.stop(node);
+    assert!(world.run_until(ms(60_000), |world| world.pid(node).is_none()), "a full node does not stop");
+    world.set_memory_limit(node, world.plan.memory_limit(node));
+    world.start(node);
     true
 }
 

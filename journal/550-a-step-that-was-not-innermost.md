@@ -9,3 +9,5 @@
 **Cost.** It is still a guess from names. A step that is taken for the innermost counts as the optimizer's own algorithm, which does not reach the rows. A push after the step cannot be tried again without stepping the dense layers twice. Each outer step copies the stand-in.
 
 **Test.** `test_a_step_around_another_clips_the_rows`, `test_a_step_that_a_wrapper_leaves_out_pushes_nothing`, `test_a_step_that_has_cleared_what_it_never_pushed_raises`.
+
+**Attacked.** Run with seven algorithms of their own in steps that name another `step`, through `.data` and `_foreach` too. The rows moved once a step in each.

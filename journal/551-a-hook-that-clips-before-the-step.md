@@ -9,3 +9,5 @@
 **Cost.** Two more of PyTorch's private names.
 
 **Test.** `test_a_hook_that_clips_before_the_step_clips_the_rows`; planted: `push-before-other-hooks`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** Such a loop must leave the stand-in out, and clip with `torch.nn.utils`.
 
 **Test.** `test_a_hook_that_changes_the_stand_ins_gradient_is_refused`.
+
+**Attacked.** Run with writes through `.data`: [666](666-a-hook-that-clips-through-data.md).

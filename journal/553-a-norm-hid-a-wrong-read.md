@@ -9,3 +9,5 @@
 **Cost.** A loop that logs the largest gradient and then clips by hand is refused.
 
 **Test.** `test_a_scaling_by_what_the_stand_in_cannot_tell_is_refused`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

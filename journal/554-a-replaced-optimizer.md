@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_an_optimizer_that_replaces_an_attached_one_is_attached`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

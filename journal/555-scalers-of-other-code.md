@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_scalers_of_other_threads_do_not_break_a_pass`, `test_a_scaler_that_has_nothing_to_do_with_rows_is_left_alone`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

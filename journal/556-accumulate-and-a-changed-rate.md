@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_loop_with_accumulate_is_told_of_its_changed_rate`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

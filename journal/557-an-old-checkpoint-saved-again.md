@@ -9,3 +9,5 @@
 **Cost.** Such a `save` opens those tables once more.
 
 **Test.** `test_an_old_checkpoint_that_is_saved_again_counts_its_schedule_once`, `test_the_first_step_judges_an_old_rate_though_it_does_not_use_the_table`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

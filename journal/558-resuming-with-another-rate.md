@@ -11,3 +11,5 @@
 **Still open.** A lower rate without `initial_lr` is what a plateau leaves too, and `OneCycleLR` notes a rate of its own. So (made with 0.1, loaded into one made with 10) and (made with 10, lowered to 0.1) have the same state. A key of ours in the state would tell them apart, but `torch.distributed.checkpoint` then refuses every older checkpoint. A file of its own in `save` would serve those who use that, and was not tried.
 
 **Test.** `test_an_optimizer_that_is_resumed_with_another_rate_is_right_or_refused`; open: `test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_right_or_refused`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -10,3 +10,5 @@ since machines may share a file system, or may have swapped their addresses.
 **Cost.** Folders that a failed first start has left under another port must be removed by hand. The error names them.
 
 **Test.** `test_no_empty_cluster_is_formed_beside_the_data`.
+
+**Attacked.** Run with a host name and foreign folders: [665](665-ray-machines-with-names.md).

@@ -9,3 +9,5 @@
 **Cost.** One small task on each new machine. The cluster can have more nodes than `nodes`.
 
 **Test.** `test_machines_that_return_with_their_data_get_nodes`, and `test_a_machine_that_was_away_at_the_start_gets_its_node_though_tasks_have_its_cpus`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

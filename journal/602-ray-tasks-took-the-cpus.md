@@ -9,3 +9,5 @@
 **Cost.** One more idle process on each machine. A node with data may share its CPUs with tasks for a while.
 
 **Test.** `test_a_node_whose_actor_dies_is_started_again`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -10,3 +10,5 @@ No node that has ended is asked for the status, since what answers on its port m
 **Cost.** A restart in which no node can start takes two seconds longer to fail.
 
 **Test.** `test_a_majority_is_enough_to_start`. `test_a_second_start_does_not_take_the_nodes_of_the_first_for_its_own` guards what the old error did right.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -10,3 +10,5 @@ or a fault that all machines share would reserve some on every one.
 **Cost.** If such a node recovers, the cluster has one more than was asked for.
 
 **Test.** `test_a_spare_whose_node_cannot_start_gives_way_to_another`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -10,3 +10,5 @@
 **Cost.** Those two fire for a day after a cluster or a follower was removed on purpose.
 
 **Test.** `test_an_alert_fires_for_pods_that_are_gone`, and the last story of `alerts_test.yml`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_an_alert_fires_for_a_node_that_is_down_whatever_its_job_is_called`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** Larger tables need that variable. The changed file has not been run under Compose.
 
 **Test.** `test_the_nodes_of_the_compose_file_share_their_machines_memory`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

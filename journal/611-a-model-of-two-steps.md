@@ -9,3 +9,5 @@
 **Cost.** A module whose table is left out on purpose must be frozen.
 
 **Test.** `test_load_takes_all_rows_of_the_model_back_or_says_so`, `test_a_module_that_the_checkpoint_lacks_must_be_frozen`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

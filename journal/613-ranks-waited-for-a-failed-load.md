@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_load_raises_on_all_ranks_if_one_fails`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -10,3 +10,5 @@ To end them at once was tried, but a step may look its batch up twice. A loader 
 **Cost.** One copy and one comparison of a batch's IDs on the host. Labels that are overwritten through NumPy, under fresh IDs, go unseen.
 
 **Test.** `test_lookups_after_training_are_fresh`, `test_prefetch_serves_a_loader_that_fills_one_buffer_again`, and the three that follow them.
+
+**Attacked.** Run with repeated batches, arrays and computed IDs: [664](664-what-prefetch-took-for-overwriting.md).

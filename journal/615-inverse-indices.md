@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_the_collection_follows_inverse_indices`, which no longer accepts a refusal.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_forked_child_works_whatever_its_process_number`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** A child's first call may take a second to connect even if its timeout is shorter. Otherwise one with a timeout of 0 could never succeed.
 
 **Test.** The three in `test_timeouts.py`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

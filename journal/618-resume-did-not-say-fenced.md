@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_resume_tells_a_fenced_client_so_at_once`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** A loop over such a generator worked in 0.2.0, though no document offered it, and must now be changed.
 
 **Test.** `test_a_push_without_a_block_takes_no_number_from_a_generator`.
+
+**Attacked.** By reading, and by running its tests again. Nothing was found.

@@ -387,3 +387,11 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [636: A retiring replica waited for room that it had](636-a-retiring-replica-was-never-measured.md)
 - [637: `status` advised waiting for a load that could not end](637-status-advised-to-wait-for-a-load.md)
 - [638: No random seed waited for memory](638-seeds-that-lack-room.md)
+- [660: A checkpoint could change the classes of the process that loaded it](660-a-checkpoint-changed-classes.md)
+- [661: A checkpoint no longer loaded if its schedule called NumPy](661-a-rate-from-numpy.md)
+- [662: A save removed the dense half of a snapshot that was then finished](662-a-finished-save-lost-its-dense-half.md)
+- [663: Clearing a failed save away hid the one that had repeated it](663-a-cleared-attempt-hid-the-next.md)
+- [664: `prefetch` refused a batch that came twice, and missed a NumPy buffer](664-what-prefetch-took-for-overwriting.md)
+- [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
+- [666: A hook that clipped through `.data` left the rows unclipped](666-a-hook-that-clips-through-data.md)
+- [667: A restore from S3 failed on a link that the snapshot had got over](667-a-narrow-link-from-s3.md)

@@ -16,12 +16,15 @@ class S3:
         moto, serving = pytest.importorskip("moto.server"), pytest.importorskip("werkzeug.serving")
         application = moto.DomainDispatcherApplication(moto.create_backend_app)
         self.hang_after(0)
+        # Longer answers of `hanging_endpoint` break off there.
+        self.most_bytes: int | None = None
 
         def hanging(*request: Any) -> Any:
             if self._path in request[0]["PATH_INFO"] and next(self._countdown) <= 0:
                 self.hangs.set()
                 self.wake.wait()
-            return application(*request)
+            answer = application(*request)
+            return answer if self.most_bytes is None else [b"".join(answer)[: self.most_bytes]]
 
         self.servers = [
             serving.make_server("127.0.0.1", 0, it, threaded=True) for it in (application, hanging)

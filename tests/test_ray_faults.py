@@ -165,3 +165,18 @@ def test_a_second_start_does_not_take_the_nodes_of_the_first_for_its_own(
 ) -> None:
     with start(str(tmp_path), nodes=3, port=port), pytest.raises(embedps.Error, match="did not start"):
         start(str(tmp_path), nodes=3, port=port)
+
+
+def test_machines_that_ray_knows_by_name_find_their_data_among_other_folders(
+    machines: Any, tmp_path: Path, port: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    node = next(it for it in ray.nodes() if it["Resources"].get("CPU"))
+    monkeypatch.setattr(ray, "nodes", lambda: [{**node, "NodeManagerAddress": "localhost"}])
+    for other in "2024-01", "run-7":
+        (tmp_path / other / "log").mkdir(parents=True)
+    with start(str(tmp_path), port=port, init_arguments=["--replicas", "1"]) as cluster:
+        fill(cluster.address)
+    with reserve_port() as another, pytest.raises(embedps.Error, match="another port"):
+        start(str(tmp_path), port=another.getsockname()[1], init_arguments=["--replicas", "1"]).stop()
+    with start(str(tmp_path), port=port, init_arguments=["--replicas", "1"]) as cluster:
+        assert rows(cluster.address) == [1]

@@ -1,4 +1,4 @@
-"""An upload goes on for as long as it takes."""
+"""An upload or a download goes on for as long as it takes."""
 
 import numpy as np
 import pytest
@@ -26,3 +26,19 @@ def test_a_snapshot_gets_over_a_narrow_link_to_s3(s3: S3, remote: str, start_clu
         f"tc filter add dev lo parent 1: protocol ip u32 match ip dport {port} 0xffff flowid 1:1"
     )
     cluster.run("snapshot", remote)
+
+
+def test_a_download_goes_on_however_often_it_is_cut_off(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    """So it is on a narrow link, every 30 s. The library for S3 gives up after ten times or three minutes."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        table, random = client.table("t", 256), np.random.default_rng(0)
+        table.push(np.arange(1024), random.random((1024, 256), np.float32), PATIENCE_S).result(PATIENCE_S)
+        rows = table.pull(np.arange(1024))
+        cluster.run("snapshot", remote)
+        client.drop_table("t")
+        s3.most_bytes = 80 << 10
+        cluster.run("restore", remote)
+        assert np.array_equal(client.table("t").pull(np.arange(1024)), rows)

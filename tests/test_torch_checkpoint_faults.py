@@ -8,9 +8,10 @@ import threading
 import warnings
 from collections.abc import Callable
 from contextlib import suppress
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any
 
+import numpy as np
 import pytest
 
 import embedps
@@ -22,6 +23,7 @@ import torch
 from torch import distributed, nn
 from torch.distributed.checkpoint.api import CheckpointException
 
+from embedps import _snapshots
 from embedps.torch import Embedding, load, save
 from test_torch_flushes import IDS, REFUSALS, saved
 from test_torch_gradients import on_two_ranks
@@ -105,6 +107,13 @@ class _Creates:
         return os.makedirs, (self.path, 0o777, True)
 
 
+def swap_metadata(folder: Path, code: bytes) -> None:
+    (dense,) = folder.glob("dense-*")
+    (dense / ".metadata").write_bytes(code)
+    sums = json.loads((dense / "_sha256.json").read_text())
+    (dense / "_sha256.json").write_text(json.dumps({**sums, ".metadata": hashlib.sha256(code).hexdigest()}))
+
+
 def test_loading_a_checkpoint_runs_none_of_its_code(start_cluster: StartCluster, tmp_path: Path) -> None:
     """Whoever can write to a checkpoint's folder swaps the metadata of its dense half, and its checksum.
     `load`, which holds the cluster's secret, must not run that."""
@@ -112,12 +121,7 @@ def test_loading_a_checkpoint_runs_none_of_its_code(start_cluster: StartCluster,
     with start_cluster(1, replicas=1).connect() as client:
         client.table("t", dim=2)
         save(state, folder, client, tables=["t"]).result(PATIENCE_S)
-        (dense,) = folder.glob("dense-*")
-        (dense / ".metadata").write_bytes(code := pickle.dumps(_Creates(sign)))
-        sums = json.loads((dense / "_sha256.json").read_text())
-        (dense / "_sha256.json").write_text(
-            json.dumps({**sums, ".metadata": hashlib.sha256(code).hexdigest()})
-        )
+        swap_metadata(folder, pickle.dumps(_Creates(sign)))
         with suppress(Exception):
             load(state, folder, client)
     assert not sign.exists()
@@ -163,3 +167,67 @@ def test_a_save_is_repeated_beside_the_parts_of_a_job_that_was_killed(
         save({"rows": counter}, tmp_path, client, metadata={"step": 6})
     assert sorted(tmp_path.rglob("*")) == before
     assert load({"rows": counter}, tmp_path, client) == {"step": 5} and saved(client, counter) == 0
+
+
+def test_a_checkpoint_changes_none_of_the_classes_that_it_may_name(
+    client: embedps.Client, counter: Embedding, tmp_path: Path
+) -> None:
+    """This pickle gives all paths a method. With `__fspath__` it would choose what the job opens and runs."""
+    save({"rows": counter}, tmp_path, client).result(PATIENCE_S)
+    swap_metadata(tmp_path, b"cpathlib\nPurePath\n(N(Vplanted\nctorch.serialization\n_get_layout\ndtb.")
+    with pytest.raises(embedps.SnapshotError, match="nothing was restored"):
+        load({"rows": counter}, tmp_path, client)
+    assert not hasattr(PurePath, "planted")
+
+
+def test_numpys_numbers_are_plain_data(client: embedps.Client, counter: Embedding, tmp_path: Path) -> None:
+    """A schedule that calls `np.cos` makes the optimizer's rate one."""
+    values = {"rate": np.cos(1), "random": np.random.RandomState(1).get_state(), "flag": np.bool_(True)}
+    values |= {"none": np.zeros((0, 2), np.uint8), "square": np.arange(4, dtype=np.float16).reshape(2, 2).T}
+    with warnings.catch_warnings():
+        warnings.filterwarnings("error", "load will refuse")
+        save({"rows": counter, **values}, tmp_path / "numbers", client).result(PATIENCE_S)
+    state: dict[str, Any] = {"rows": counter, **dict.fromkeys(values)}
+    load(state, tmp_path / "numbers", client)
+    assert {key: repr(state[key]) for key in values} == {key: repr(it) for key, it in values.items()}
+    others = {"objects": np.array([None]), "records": np.zeros(1, "f4,f4"), "swapped": np.ones(1, ">f4")}
+    with pytest.warns(UserWarning, match="load will refuse .*objects.*records.*swapped"):
+        save({"rows": counter, **others}, tmp_path / "others", client).result(PATIENCE_S)
+
+
+def test_a_repeated_save_is_found_once_the_failed_one_is_cleared_away(
+    client: embedps.Client, counter: Embedding, name: str, tmp_path: Path
+) -> None:
+    client.snapshot(tmp_path, {"step": 5}, tables=[name], part=(0, 2)).result(PATIENCE_S)
+    save({"rows": counter}, tmp_path, client, metadata=5).result(PATIENCE_S)
+    for file in filter(Path.is_file, list(tmp_path.iterdir())):
+        file.unlink()
+    # Or it would succeed, and `load` would give the older one.
+    with pytest.raises(embedps.SnapshotError, match="finished snapshot"):
+        save({"rows": counter}, tmp_path, client, metadata=6)
+    assert load({"rows": counter}, tmp_path, client) == 5
+
+
+def _lose_touch_after_the_cut(rank: int, address: str, name: str, path: Path) -> None:
+    def lost(*_: Any, **__: Any) -> None:
+        raise RuntimeError("Connection closed by peer")
+
+    def cut(*arguments: Any) -> None:
+        snapshot(*arguments).result(PATIENCE_S)
+        patch.setattr(distributed, "all_gather_object", lost)
+
+    snapshot = _snapshots.snapshot
+    with embedps.connect(address) as client:
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(RuntimeError, match="by peer"):
+            patch.setattr(_snapshots, "snapshot", cut)
+            save({"dense": Faulty()}, path / "step", client, tables=[name])
+        distributed.barrier()
+        load({"dense": Faulty()}, path / "step", client)
+
+
+@pytest.mark.usefixtures("counter")
+def test_a_snapshot_that_gets_finished_keeps_its_dense_half(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    """The ranks lose each other after the cut, as if one was interrupted. Each still writes its part."""
+    on_two_ranks(_lose_touch_after_the_cut, tmp_path, cluster.address, name, tmp_path)

@@ -161,6 +161,9 @@ def test_an_optimizer_that_replaces_an_attached_one_is_attached(
 HOOKS: dict[str, Callable[[Any], Any]] = {
     "a new gradient": lambda grad: grad.clamp(-1, 1),
     "in place": lambda grad: grad.clamp_(-1, 1),
+    "through data": lambda grad: grad.data.clamp_(-1, 1).grad,
+    "sets data": lambda grad: setattr(grad, "data", grad.clamp(-1, 1)),
+    "only reads data": lambda grad: grad.data.norm().grad,
     "only looks": lambda grad: None,
     "only returns it": lambda grad: grad,
 }

@@ -140,3 +140,20 @@ def test_prefetch_refuses_other_ways_to_overwrite_a_batch(counter: Embedding, re
     with nullcontext() if reused == "nothing" else pytest.raises(ValueError, match="overwritten"):
         for row, batch in enumerate(prefetch(map(make, range(4)), lambda batch: {counter: batch["ids"]})):
             assert batch["ids"].item() == batch["labels"].item() == row
+
+
+@pytest.mark.parametrize("wrap", [np.asarray, torch.from_numpy], ids=["an array", "a tensor"])
+def test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed(counter: Embedding, wrap: Any) -> None:
+    array = np.zeros(1, np.int64)
+    batches = (wrap(np.add(array, 1, out=array)) for _ in range(4))
+    with pytest.raises(ValueError, match="overwritten"):
+        next(prefetch(batches, lambda batch: {counter: torch.as_tensor(batch) % 100}))
+
+
+def test_a_loop_may_change_a_batch_that_comes_again(client: embedps.Client, counter: Embedding) -> None:
+    one = {"ids": IDS, "features": torch.ones(2), "labels": torch.ones(2, dtype=torch.bfloat16)}
+    for batch in prefetch([one] * 4, lambda batch: {counter: batch["ids"]}):
+        batch["features"].relu_()
+        batch["labels"] = batch["labels"].clone()
+        counter(batch["ids"]).backward()
+    assert saved(client, counter) == -4

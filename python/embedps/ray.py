@@ -45,8 +45,10 @@ _ZONE_LABEL = "ray.io/availability-zone"
 _JOIN_NODES = 5
 # A node that has ended so often in so long a time cannot start. It is still tried, but is not counted on.
 _FAILING_ENDS, _FAILING_PERIOD_S = 3, 60.0
-# A node's folder is named after its IP address and port.
-_FOLDER_NAME = re.compile(r"([\d.]+|\[.+\])-\d+")
+# A node's folder is named after its address and port. Ray may know a machine by a host name, and then only
+# these entries tell its folder from anybody else's.
+_FOLDER_NAME, _IP_FOLDER_NAME = re.compile(r".+-\d+"), re.compile(r"(\d+(\.\d+){3}|\[.+\])-\d+")
+_SIGNS_OF_A_NODE = ("identity",), ("lock", "log")
 
 _log = logging.getLogger(__name__)
 
@@ -100,11 +102,14 @@ class _Machine(NamedTuple):
 def _folders_in(data: str) -> dict[str, int]:
     """The nodes' folders that are not empty, with their inodes. Runs on the machine that is asked about."""
     folders = Path(data).iterdir() if os.path.isdir(data) else ()
-    return {
-        str(folder): folder.stat().st_ino
-        for folder in folders
-        if _FOLDER_NAME.fullmatch(folder.name) and folder.is_dir() and os.listdir(folder)
-    }
+    return {str(folder): folder.stat().st_ino for folder in folders if _is_of_a_node(folder)}
+
+
+def _is_of_a_node(folder: Path) -> bool:
+    if _IP_FOLDER_NAME.fullmatch(folder.name):
+        return folder.is_dir() and bool(os.listdir(folder))
+    has_signs = any(all(os.path.exists(folder / it) for it in signs) for signs in _SIGNS_OF_A_NODE)
+    return has_signs and bool(_FOLDER_NAME.fullmatch(folder.name))
 
 
 class Cluster:

@@ -14,7 +14,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, Error, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode,
+    ClientConfigKey, Error, GetOptions, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode,
 };
 
 /// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
@@ -161,20 +161,35 @@ impl Folder {
 
     /// A remote file is downloaded to a temporary one, since it may be larger than the memory.
     pub(crate) async fn read(&self, name: &str) -> Result<File> {
-        let reading = async {
-            match self.store.get(&self.child(name)?).await?.payload {
-                GetResultPayload::File(file, _) => anyhow::Ok(file),
-                GetResultPayload::Stream(mut stream) => {
-                    let mut file = tempfile::tempfile()?;
-                    while let Some(bytes) = stream.try_next().await? {
-                        file.write_all(&bytes)?;
-                    }
-                    file.rewind()?;
-                    Ok(file)
-                }
-            }
+        self.open_or_download(name).await.with_context(|| format!("cannot read {name} in {}", self.location))
+    }
+
+    async fn open_or_download(&self, name: &str) -> Result<File> {
+        let path = self.child(name)?;
+        let answer = self.store.get(&path).await?;
+        let (version, size) = (answer.meta.e_tag.clone(), answer.meta.size);
+        let mut stream = match answer.payload {
+            GetResultPayload::File(file, _) => return Ok(file),
+            GetResultPayload::Stream(stream) => stream,
         };
-        reading.await.with_context(|| format!("cannot read {name} in {}", self.location))
+        let (mut file, mut has_moved) = (tempfile::tempfile()?, false);
+        while file.stream_position()? < size {
+            match stream.try_next().await {
+                Ok(bytes) => {
+                    file.write_all(&bytes.context("it ends early")?)?;
+                    has_moved = true;
+                }
+                // The library gives up after three minutes, even while the bytes move.
+                Err(_) if std::mem::take(&mut has_moved) => {
+                    let range = Some((file.stream_position()?..size).into());
+                    let rest = GetOptions { range, if_match: version.clone(), ..GetOptions::default() };
+                    stream = self.store.get_opts(&path, rest).await?.into_stream();
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        file.rewind()?;
+        Ok(file)
     }
 
     fn child(&self, name: &str) -> Result<Path> {

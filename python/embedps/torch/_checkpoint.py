@@ -20,7 +20,7 @@ from torch import Tensor
 from embedps import _native, _snapshots
 from embedps._arguments import as_seconds
 from embedps._client import Client
-from embedps._errors import SnapshotError
+from embedps._errors import Error, SnapshotError
 from embedps._handles import Handle
 from embedps._snapshots import PATIENCE_S, Location
 from embedps._table import Table, renew
@@ -78,15 +78,25 @@ def save(
     plan = ranks.together(prepare), f"{prefix}{uuid.uuid4().hex}", metadata
     folder, name, metadata = ranks.gather(plan)[0]
     dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
-    try:
-        dense.save(state_dict, ranks)
-        return ranks.together(
-            lambda: _snapshots.snapshot(client._connection, folder, metadata, names, part, timeout, name)
-        )
-    except Exception:
+
+    def cut() -> Handle[None]:
+        try:
+            return _snapshots.snapshot(client._connection, folder, metadata, names, part, timeout, name)
+        except (Error, TypeError, ValueError):
+            discard()
+            raise
+
+    def discard() -> None:
+        """Only if rank 0's part will never be written. Otherwise the snapshot may yet be finished."""
         if ranks.own == 0:
             dense.discard()
+
+    try:
+        dense.save(state_dict, ranks)
+    except Exception:
+        discard()
         raise
+    return ranks.together(cut)
 
 
 def load(
@@ -164,11 +174,12 @@ def _attempts(folder: str) -> Iterator[tuple[str, bool]]:
         files, place = fsspec.url_to_fs(folder)
         files.invalidate_cache(place)
         try:
-            names = [os.path.basename(it) for it in files.ls(place, detail=False)]
+            names = [os.path.basename(it.rstrip("/")) for it in files.ls(place, detail=False)]
         except FileNotFoundError:
             return
         parts = Counter(int(match[1]) for match in map(_MANIFEST.fullmatch, names) if match)
-        if not parts and _CLAIM not in names:
+        # Somebody may have removed the files of a failed one.
+        if not parts and {_CLAIM, _NEXT_ATTEMPT}.isdisjoint(names):
             return
         yield folder, any(found == count for count, found in parts.items())
         folder = os.path.join(folder, _NEXT_ATTEMPT)

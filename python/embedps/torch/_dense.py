@@ -12,7 +12,7 @@ import json
 import os
 import pickle
 import warnings
-from pathlib import Path, PurePath
+from pathlib import Path
 from typing import Any
 
 import fsspec
@@ -21,25 +21,10 @@ from fsspec.implementations.local import LocalFileSystem
 
 from embedps._errors import SnapshotError
 from embedps.torch._ranks import Ranks
+from embedps.torch._unpickling import read_metadata, read_plain
 
 # Written last, so it also says that the dense half is complete.
 CHECKSUMS = "_sha256.json"
-# All that the file `.metadata` is made of, but for dtypes and a path.
-_DESCRIPTIONS = {
-    "torch": {"Size"},
-    "torch.serialization": {"_get_layout"},
-    "torch.distributed.checkpoint.filesystem": {"_StorageInfo"},
-    "torch.distributed.checkpoint.metadata": {
-        "BytesStorageMetadata",
-        "ChunkStorageMetadata",
-        "Metadata",
-        "MetadataIndex",
-        "StorageMeta",
-        "TensorProperties",
-        "TensorStorageMetadata",
-        "_MEM_FORMAT_ENCODING",
-    },
-}
 _TO_TRUST = (
     "allow its classes with torch.serialization.add_safe_globals, or, if you trust everybody who can write "
     "to the folder, give load weights_only=False"
@@ -59,16 +44,6 @@ def is_stand_in(key: object) -> bool:
     return str(key).rpartition(".")[2] == "stand_in"
 
 
-class _MetadataUnpickler(pickle.Unpickler):
-    def find_class(self, module: str, name: str) -> Any:
-        if module.partition(".")[0] == "pathlib":
-            return PurePath
-        is_dtype = module == "torch" and isinstance(vars(torch).get(name), torch.dtype)
-        if not is_dtype and name not in _DESCRIPTIONS.get(module, ()):
-            raise pickle.UnpicklingError(f".metadata would run {module}.{name}, which no checkpoint needs")
-        return super().find_class(module, name)
-
-
 class Dense:
     def __init__(self, location: str) -> None:
         self._location = location
@@ -86,7 +61,7 @@ class Dense:
             def resolve_data(self, write_item: Any) -> Any:
                 if isinstance(data := super().resolve_data(write_item), io.BytesIO):
                     try:
-                        torch.load(io.BytesIO(data.getvalue()), "cpu", weights_only=True)
+                        read_plain(data.getvalue(), "cpu")
                     except pickle.UnpicklingError:
                         objects.append(write_item.index.fqn)
                 return data
@@ -154,7 +129,7 @@ class Dense:
             raise SnapshotError(
                 "before 2.6, PyTorch cannot load safely; upgrade it, or give weights_only=False"
             )
-        metadata = _MetadataUnpickler(io.BytesIO(self._files.cat_file(f"{self._folder}/.metadata"))).load()
+        metadata = read_metadata(self._files.cat_file(f"{self._folder}/.metadata"))
         is_local = isinstance(self._files, LocalFileSystem)
         reader: Any = FileSystemReader(self._folder) if is_local else FsspecReader(self._location)
         reader.read_metadata = lambda: metadata
@@ -221,7 +196,7 @@ def _planner(weights_only: bool, is_trial: bool) -> Any:
         def load_bytes(self, read_item: ReadItem, value: io.BytesIO) -> None:
             key = read_item.dest_index.fqn
             try:
-                loaded = torch.load(value, weights_only=weights_only)
+                loaded = read_plain(value.read()) if weights_only else torch.load(value, weights_only=False)
             except pickle.UnpicklingError as error:
                 raise SnapshotError(f"{key!r} is not plain data; {_TO_TRUST}") from error
             if not is_trial:

@@ -57,6 +57,8 @@ def prefetch(
         ahead.append((batch, _start_pulls(given)))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft())
+        for buffers in earlier:
+            buffers.note()
     while ahead:
         yield from _serve(*ahead.popleft())
 

@@ -69,6 +69,13 @@ def untied(stand_in: Tensor) -> Iterator[None]:
             _helds[stand_in] = held
 
 
+class _Versioned(Tensor):
+    """Its version also counts the writes that go through `.data`."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+    data: Any = property(Tensor.detach, Tensor.copy_)
+
+
 class _WatchedHook:
     """A hook of the user's on a stand-in. It sees none of the rows' gradients, so it must change nothing."""
 
@@ -77,6 +84,7 @@ class _WatchedHook:
 
     @torch.compiler.disable
     def __call__(self, grad: Tensor | None) -> None:
+        grad = None if grad is None else grad.as_subclass(_Versioned)
         version = None if grad is None else grad._version
         new = self.hook(grad)
         if grad is not None and ((new is not None and new is not grad) or grad._version != version):

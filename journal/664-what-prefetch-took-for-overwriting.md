@@ -1,0 +1,11 @@
+# 664: `prefetch` refused a batch that came twice, and missed a NumPy buffer
+
+**How it showed.** A loop over `[batch] * 4` that changed its features in place was refused. A loader that filled one array again was not, if the IDs were computed from it, so a batch was lost and another trained twice.
+
+**Cause.** [614](614-prefetched-rows-without-end.md) blamed the loader for all that happened since a batch came. And it saw writes through NumPy only in the IDs.
+
+**Fix.** The batch is looked at just before and after the loader's turn. Its arrays count too, and the first 1,024 elements of each one on the host are compared.
+
+**Cost.** That small copy of each tensor and array. A write through NumPy goes unseen if it leaves those elements and the IDs alone.
+
+**Test.** `test_a_loop_may_change_a_batch_that_comes_again`, `test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed`.

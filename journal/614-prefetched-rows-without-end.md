@@ -7,7 +7,7 @@
 **Fix.** The rows end when the module changes between `train()` and `eval()`, and when their table is restored. They also wear out: once they have served as many IDs as were named, they serve only lookups that train, and those up to four times as many.
 To end them at once was tried, but a step may look its batch up twice. A loader that overwrites a waiting batch is refused. That is seen by the versions of shared tensors, and by a copy of the IDs.
 
-**Cost.** One copy and one comparison of a batch's IDs on the host. Labels that are overwritten through NumPy, under fresh IDs, go unseen.
+**Cost.** One copy and one comparison of a batch's IDs on the host.
 
 **Test.** `test_lookups_after_training_are_fresh`, `test_prefetch_serves_a_loader_that_fills_one_buffer_again`, and the three that follow them.
 

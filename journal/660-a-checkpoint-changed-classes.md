@@ -9,3 +9,5 @@
 **Cost.** Only the unpickler that is written in Python can be made to check that, and it is slower.
 
 **Test.** `test_a_checkpoint_changes_none_of_the_classes_that_it_may_name`.
+
+**Attacked.** A further reader read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** A tuple that holds both a tensor and such a number is still refused.
 
 **Test.** `test_numpys_numbers_are_plain_data`.
+
+**Attacked.** A further reader read the change, and found nothing.

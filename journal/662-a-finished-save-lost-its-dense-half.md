@@ -9,3 +9,5 @@
 **Cost.** The half stays if only another rank's cut has failed.
 
 **Test.** `test_a_snapshot_that_gets_finished_keeps_its_dense_half`.
+
+**Attacked.** A further reader read the change, and found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_repeated_save_is_found_once_the_failed_one_is_cleared_away`.
+
+**Attacked.** A further reader read the change, and found nothing.

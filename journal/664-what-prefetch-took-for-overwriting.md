@@ -6,6 +6,8 @@
 
 **Fix.** The batch is looked at just before and after the loader's turn. Its arrays count too, and the first 1,024 elements of each one on the host are compared.
 
-**Cost.** That small copy of each tensor and array. A write through NumPy goes unseen if it leaves those elements and the IDs alone.
+**Cost.** That small copy of each tensor and array. All elements are compared at first, and for as long as batches share memory.
 
 **Test.** `test_a_loop_may_change_a_batch_that_comes_again`, `test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed`.
+
+**Attacked.** By reading: a write through NumPy went unseen if it left the IDs and the first elements alone. Hence the comparison of all, and `test_prefetch_notices_a_write_to_the_end_of_a_large_array`, which fails without it.

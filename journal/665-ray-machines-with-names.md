@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_machines_that_ray_knows_by_name_find_their_data_among_other_folders`.
+
+**Attacked.** A further reader read the change, and found nothing.

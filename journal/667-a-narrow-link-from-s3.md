@@ -9,3 +9,5 @@
 **Cost.** If S3 hangs in the middle of a file, the failure can take twice as long.
 
 **Test.** `test_a_download_goes_on_however_often_it_is_cut_off`.
+
+**Attacked.** A further reader read the change, and found nothing.

@@ -157,3 +157,15 @@ def test_a_loop_may_change_a_batch_that_comes_again(client: embedps.Client, coun
         batch["labels"] = batch["labels"].clone()
         counter(batch["ids"]).backward()
     assert saved(client, counter) == -4
+
+
+@pytest.mark.parametrize("first_change", [1, 3])
+def test_prefetch_notices_a_write_to_the_end_of_a_large_array(counter: Embedding, first_change: int) -> None:
+    labels = np.zeros(5000)
+
+    def make(step: int) -> Any:
+        labels[-1] = step >= first_change
+        return IDS.clone(), labels
+
+    with pytest.raises(ValueError, match="overwritten"):
+        list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))

@@ -1,6 +1,7 @@
 """Notices a loader that writes the next batch over one that `prefetch` has yet to yield."""
 
 import dataclasses
+import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any
@@ -9,7 +10,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-# So many leading elements are compared, since no version shows a write through NumPy or by another process.
+# No version shows a write through NumPy or by another process, so contents are compared: this many leading
+# elements, or all of them until the loader has shown that its batches share no memory.
 _SAMPLE = 1024
 
 
@@ -37,15 +39,15 @@ def _address(member: Any) -> int:
     return int(member.data_ptr() if isinstance(member, Tensor) else member.ctypes.data)
 
 
-def _mark(member: Any) -> tuple[int, bytes]:
+def _mark(member: Any, elements: int) -> tuple[int, bytes]:
     """It changes with the contents. A look at those would stall a GPU."""
     if isinstance(member, np.ndarray):
-        return 0, member.flat[:_SAMPLE].tobytes()
+        return 0, member.flat[:elements].tobytes()
     sample = b""
     if member.is_cpu:
         # Not all dtypes and subclasses have it.
         with suppress(TypeError, RuntimeError):
-            first = member.detach().take(torch.arange(min(member.numel(), _SAMPLE), device="cpu"))
+            first = member.detach().take(torch.arange(min(member.numel(), elements), device="cpu"))
             sample = first.view(torch.uint8).numpy().tobytes()
     return 0 if member.is_inference() else member._version, sample
 
@@ -58,17 +60,20 @@ class Buffers:
         self._copies = [(it, it.clone()) for it in self._ids if it.is_cpu and not it.is_floating_point()]
         self._members = list(_members(batch))
         self._marks: list[tuple[Any, tuple[int, bytes]]] = []
+        self._elements = _SAMPLE
 
-    def note(self) -> None:
+    def note(self, is_suspect: bool) -> None:
         """Just before the loader's turn. The loop itself may change a batch that comes twice."""
         self._members = list(_members(self._batch))
-        self._marks = [(it, _mark(it)) for it in (*self._members, *self._ids)]
+        self._elements = sys.maxsize if is_suspect else _SAMPLE
+        self._marks = [(it, _mark(it, self._elements)) for it in (*self._members, *self._ids)]
 
-    def refuse_reuse(self, later: "Buffers") -> None:
+    def refuse_reuse(self, later: "Buffers") -> bool:
+        """Otherwise says whether the two share memory."""
         # The slices of one tensor share a version, so only those are looked at that the later batch has too.
         shared = {*map(_address, (*later._members, *later._ids))}
         if (
-            any(_address(it) in shared and _mark(it) != then for it, then in self._marks)
+            any(_address(it) in shared and _mark(it, self._elements) != then for it, then in self._marks)
             or any(not it.equal(copy) for it, copy in self._copies)
             or (later._batch is self._batch and [*map(id, later._members)] != [*map(id, self._members)])
         ):
@@ -76,3 +81,4 @@ class Buffers:
                 "prefetch reads ahead, and the next batch has overwritten one that is yet to be used; "
                 "have the loader give each batch tensors of its own, such as with clone()"
             )
+        return any(_address(it) in shared for it, _ in self._marks)

@@ -51,14 +51,13 @@ def prefetch(
     for batch in batches:
         given = ids(batch)
         last = Buffers(batch, given)
-        for buffers in earlier:
-            buffers.refuse_reuse(last)
+        sharing = [buffers.refuse_reuse(last) for buffers in earlier]
         earlier.append(last)
         ahead.append((batch, _start_pulls(given)))
         if len(ahead) > depth:
             yield from _serve(*ahead.popleft())
         for buffers in earlier:
-            buffers.note()
+            buffers.note(is_suspect=len(sharing) < depth or any(sharing))
     while ahead:
         yield from _serve(*ahead.popleft())
 

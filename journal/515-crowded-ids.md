@@ -12,3 +12,5 @@ A longer cursor would not have mended tables with admission, and a secret key fo
 While a shard has a nearly full crowd, all its pushes are looked up one at a time, until those rows are deleted. A piece or a page with a crowd is larger than the node counts it. Crowds that 0.2.0 let in stay.
 
 **Test.** `test_a_shard_can_be_rebuilt_whatever_ids_were_pushed`, `test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved` and `crates/table/tests/crowds.rs`. `test_a_shard_is_rebuilt_whatever_ids_a_train_token_has_pushed` now makes the same IDs with `raw.py`.
+
+**Attacked.** With concurrent scans and an export of a full crowd, with strided IDs, and by reckoning what honest tables need. The bound was wrong both ways ([690](690-crowds-by-the-node.md)), which replaces the figures above. The test that moved to `raw.py` is as strict as before.

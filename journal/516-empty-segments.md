@@ -9,3 +9,5 @@
 **Cost.** None that was seen.
 
 **Test.** `test_ids_with_like_hashes_take_no_node_past_its_memory_limit`, `no_order_of_hashes_fills_the_index_with_empty_segments`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** Two binary searches for each section and stripe.
 
 **Test.** `test_pulls_of_tiny_sections_take_no_node_past_its_memory_limit`, `test_a_push_of_empty_sections_takes_no_node_past_its_memory_limit`, and two more in `test_hostile_tokens.py`, which now send the same requests with `raw.py`.
+
+**Attacked.** By reading only. The two tests that moved to `raw.py` send the same sections against the same limits.

@@ -9,3 +9,5 @@
 **Cost.** More checkpoints where entries are tiny or maps change often. Below 1 GiB the log has smaller files.
 
 **Test.** `test_no_log_takes_a_node_past_its_memory_limit_when_it_starts`.
+
+**Attacked.** With 1,000 tables of long names and 270 changes of the map on nodes of 96 MiB, one of them down, and then restarts: no push waited long, and no start took much. `directories-uncounted` is caught.

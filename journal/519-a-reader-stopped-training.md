@@ -11,3 +11,5 @@ That alone failed on an overloaded machine, where even the declines queued up ah
 **Cost.** Thousands of readers that start together may have to ask again for a large map. Readers that flood on many connections can keep the map from other readers.
 
 **Test.** `test_a_read_token_does_not_stop_training`, `a_flood_gets_its_share_of_the_time_and_no_more`.
+
+**Attacked.** With floods on 200 connections, which stopped training ([691](691-readers-on-many-connections.md)), and `status` beside other readers, which called nodes down ([692](692-status-beside-other-readers.md)). A hundred honest readers that start together were served within a second. Its test passed three times in three on a machine that was overloaded sevenfold.

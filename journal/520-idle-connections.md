@@ -9,3 +9,5 @@
 **Cost.** They grow anew with each large burst.
 
 **Test.** `test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory`.
+
+**Attacked.** By reading only. Nothing was found.

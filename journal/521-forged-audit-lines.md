@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal`.
+
+**Attacked.** By reading only. Nothing was found.

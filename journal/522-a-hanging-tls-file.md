@@ -9,3 +9,5 @@
 **Cost.** One more thread.
 
 **Test.** `test_a_secret_is_withdrawn_while_a_tls_file_hangs`, which now also withdraws a second secret once the thread hangs for certain.
+
+**Attacked.** By reading only. The test only gained a step, and `slip-keeps-secret` still plants what its test looks for.

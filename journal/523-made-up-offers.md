@@ -11,3 +11,5 @@ An offer of an open session still counts. No node can tell a worker that never s
 **Cost.** None.
 
 **Test.** `test_made_up_offers_do_not_stop_expiry`.
+
+**Attacked.** An open session is all that it takes to go on as before. That stays open ([693](693-open-offers-that-stop-expiry.md)).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_late_answer_from_an_earlier_session_does_not_count_for_the_next`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_leader_that_cannot_free_its_log_gives_way_and_is_not_handed_the_lead_again`, unchanged.
+
+**Attacked.** By reading only. Nothing was found.

@@ -395,3 +395,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
 - [666: A hook that clipped through `.data` left the rows unclipped](666-a-hook-that-clips-through-data.md)
 - [667: A restore from S3 failed on a link that the snapshot had got over](667-a-narrow-link-from-s3.md)
+- [690: The bound on like hashes was too high for small nodes and too low for large ones](690-crowds-by-the-node.md)
+- [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
+- [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
+- [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)

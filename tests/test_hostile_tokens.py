@@ -181,6 +181,16 @@ def test_idle_connections_of_a_read_token_keep_within_their_share_of_the_memory(
     )
 
 
+def steps(table: embedps.Table, end: float) -> int:
+    """How many a worker makes until then."""
+    count, ids, ones = 0, np.arange(1000), np.ones((1000, 4), np.float32)
+    while time.monotonic() < end:
+        table.pull(ids, PATIENCE_S)
+        table.push(ids, ones).result(PATIENCE_S)
+        count += 1
+    return count
+
+
 @pytest.mark.parametrize("op", [var(4, 0), var(5, 0, 0), var(11)], ids=["control", "map", "inspect"])
 def test_a_read_token_does_not_stop_training(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, op: bytes
@@ -209,23 +219,68 @@ def test_a_read_token_does_not_stop_training(
                 reader.socket.shutdown(2)
 
     with cluster.connect() as client, ThreadPoolExecutor(3) as pool:
-        table, ids, ones = client.table("t", dim=4), np.arange(1000), np.ones((1000, 4), np.float32)
-
-        def steps(end: float) -> int:
-            count = 0
-            while time.monotonic() < end:
-                table.pull(ids, PATIENCE_S)
-                table.push(ids, ones).result(PATIENCE_S)
-                count += 1
-            return count
-
-        alone = steps(time.monotonic() + 8)
+        table = client.table("t", dim=4)
+        alone = steps(table, time.monotonic() + 8)
         end = time.monotonic() + 9
         for node in cluster.nodes:
             pool.submit(flood, node, end)
         time.sleep(1)
-        beside = steps(end)
+        beside = steps(table, end)
     assert beside >= alone / 10, f"steps in 8 s: {alone} alone, and {beside} beside the reader"
+
+
+def test_a_read_token_does_not_stop_training_from_many_connections(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A reader keeps 100 connections full of empty pulls. A worker must keep a tenth of its steps."""
+    cluster = one_node(start_cluster, monkeypatch, 4096, shards=24)
+    read, burst, buffer = token(cluster, "read"), pull(0, b"") * 2000, bytearray(MIB)
+
+    def flood(readers: list[Raw], end: float) -> None:
+        unsent = dict.fromkeys(readers, b"")
+        while time.monotonic() < end:
+            for reader, rest in unsent.items():
+                rest = rest or burst
+                with suppress(BlockingIOError):
+                    unsent[reader] = rest[reader.socket.send(rest) :]
+                with suppress(BlockingIOError):
+                    assert reader.socket.recv_into(buffer)
+            time.sleep(0.1)
+
+    with cluster.connect() as client, ExitStack() as closing, ThreadPoolExecutor(1) as pool:
+        table = client.table("t", dim=4)
+        readers = [closing.enter_context(Raw(cluster.nodes[0], read, AS_READER)) for _ in range(100)]
+        for reader in readers:
+            reader.socket.setblocking(False)
+        alone = steps(table, time.monotonic() + 5)
+        end = time.monotonic() + 6
+        flooding = pool.submit(flood, readers, end)
+        time.sleep(1)
+        beside = steps(table, end)
+        flooding.result()
+    assert beside >= alone / 10, f"steps in 5 s: {alone} alone, and {beside} beside the reader"
+
+
+def test_status_with_a_read_token_calls_no_node_down_because_other_readers_ask_too(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Thirty readers ask for one report after another, which takes more time than read tokens have."""
+    cluster = one_node(start_cluster, monkeypatch, 1024, shards=128)
+    read, done = token(cluster, "read"), threading.Event()
+    cluster.environment.update(EMBEDPS_TOKEN=read)
+
+    def ask() -> None:
+        with Raw(cluster.nodes[0], read, AS_READER) as reader:
+            while not done.is_set():
+                reader.socket.sendall(frame(var(11)))
+                reader.receive()
+
+    with ThreadPoolExecutor(30) as pool, ExitStack() as ending:
+        ending.callback(done.set)
+        for _ in range(30):
+            pool.submit(ask)
+        time.sleep(2)
+        assert [cluster.status().get("healthy") for _ in range(10)] == [True] * 10
 
 
 def test_a_read_token_forges_no_line_of_the_audit_log_and_writes_to_no_terminal(
@@ -288,7 +343,7 @@ def test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_sav
         saved = [bool(table.pull(ids, PATIENCE_S).min() == 1) for ids in parts]
         ordinary = assign(np.arange(100))
     assert saved == [error is None for error in errors]
-    assert sum(saved) == (81 if admission else 10), "a crowd is not held to its bound"
+    assert sum(saved) == 10, "a crowd is not held to its bound"
     assert all("like hashes" in str(error) for error in errors if error)
     assert ordinary is None
 
@@ -385,3 +440,32 @@ def test_a_shard_is_rebuilt_whatever_ids_a_train_token_has_pushed(
     node.wipe()
     node.start()
     eventually(lambda: cluster.status().get("healthy"), "the replica to be rebuilt", timeout=40)
+
+
+def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Rows of one hash come in one page, and each thread of a small node makes such pages at once."""
+    cluster = one_node(start_cluster, monkeypatch, 128, shards=2)
+    (node,), read = cluster.nodes, token(cluster, "read")
+    with Raw(node, read, AS_READER) as reader:
+        ids = ids_with_hashes(np.arange(14_000), reader.seed())
+    ones = np.ones((500, 1024), np.float32)
+    with suppress(embedps.PushError), cluster.connect() as client:
+        table = client.table("t", dim=1024, lifetime=embedps.Lifetime(admit_after=2, candidates=2**14))
+        for part in np.split(ids, 28):
+            # To be saved and to be refused are both right.
+            table.assign(part, ones, timeout=PATIENCE_S).exception(PATIENCE_S)
+
+    def scan(nth: int) -> None:
+        with Raw(node, read, AS_READER) as reader:
+            first_pages = frame(var(17, nth % 2, 0, reader.table_id("t"), 0, 0)) * 8
+            for _ in range(5):
+                reader.socket.sendall(first_pages)
+                time.sleep(0.3)
+                for _ in range(8):
+                    reader.receive()
+
+    with ThreadPoolExecutor(24) as pool:
+        list(pool.map(scan, range(24)))
+    assert peak_mib(node) <= 128

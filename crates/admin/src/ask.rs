@@ -8,7 +8,7 @@ use std::time::Duration;
 use embedps_net::{Callee, Connection, Credentials, Error, Purpose};
 use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// For what a node answers from memory.
 pub(crate) const QUICK: Duration = Duration::from_secs(2);
@@ -23,6 +23,7 @@ const MAX_TURNS_PER_NODE: usize = 8;
 const MAX_SMALL_TURNS_PER_NODE: usize = 48;
 /// How often a request looks whether any bytes have come.
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
+const BUSY_PAUSE: Duration = Duration::from_millis(10);
 
 /// The node's answer, why it gave none, or why it was not heard.
 pub(crate) type Reply = Result<Result<Answer, Decline>, Error>;
@@ -174,8 +175,21 @@ impl Links {
         embedps_net::meet(seeds.to_vec(), Purpose::Client, &self.credentials, self.quick()).await
     }
 
+    /// Read tokens share a node's time for maps and reports. One that says so is not down, and is asked again.
     pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, limit: Duration) -> Reply {
-        timeout(limit, self.send(node, callee, op, false, &|| ())).await.unwrap_or(Err(Error::TimedOut))
+        let is_shared = matches!(op, Op::Map { .. } | Op::Inspect);
+        let mut reply = Err(Error::TimedOut);
+        let asking = async {
+            loop {
+                reply = self.send(node, callee, op.clone(), false, &|| ()).await;
+                if !(is_shared && matches!(reply, Ok(Err(Decline::Busy)))) {
+                    break;
+                }
+                sleep(BUSY_PAUSE).await;
+            }
+        };
+        let _ = timeout(limit, asking).await;
+        reply
     }
 
     /// A connection serves one request at a time, and is dropped with a request that gets no response.

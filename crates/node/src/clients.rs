@@ -90,7 +90,8 @@ async fn read_request(
         let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
         (read, Some(turn))
     } else {
-        (guest.read(reader).await, None)
+        let read = guest.read(reader).await;
+        (read, if guest.role == Role::Read { Some(open.inbox.intake.readers_turn().await) } else { None })
     };
     let (arrival, _quota) = read?;
     let room = open.inbox.room_for_request(&arrival.bytes).await;

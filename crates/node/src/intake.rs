@@ -9,6 +9,9 @@
 //! Smaller requests are let in by their bytes, so many for each *pass* over the tasks that are ready. Otherwise the rows would
 //! wait for thousands of connections, and the node would spend its time on declining what it had read too soon. All that a
 //! connection has buffered goes in together, so its answers share packets under a backlog too.
+//!
+//! Only so many small requests of read tokens wait for the driver at once, on however many connections they come. So the
+//! backlog of a flood stays in the readers' sockets, and is not ahead of the trainers.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -25,11 +28,14 @@ pub(crate) const LARGE_BYTES: usize = 64 << 10;
 const PASS_BYTES: usize = 4 * LARGE_BYTES;
 /// What it costs to attend to a connection at all.
 const VISIT_BYTES: usize = 256;
+/// The driver gets through these in under a millisecond.
+const READERS_TURNS: usize = 32;
 
 /// Its clones share the turns and the bytes, which are given in order of asking.
 #[derive(Clone)]
 pub(crate) struct Intake {
     turns: Arc<Semaphore>,
+    readers_turns: Arc<Semaphore>,
     pass: Arc<Pass>,
 }
 
@@ -45,7 +51,13 @@ pub(crate) type Turn = OwnedSemaphorePermit;
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
         let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
-        Self { turns: Arc::new(Semaphore::new(threads)), pass: Arc::new(pass) }
+        let [turns, readers_turns] = [threads, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
+        Self { turns, readers_turns, pass: Arc::new(pass) }
+    }
+
+    /// For a small request of a read token, which has been read.
+    pub(crate) async fn readers_turn(&self) -> Turn {
+        self.readers_turns.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Waits until so many bytes of smaller requests may come in. Nothing is held afterwards.

@@ -108,11 +108,13 @@ pub enum RowJob {
     },
     Measure {
         ticket: Ticket,
+        node_bytes: u64,
     },
     /// See [`embedps_table::Rows::weigh`].
     Weigh {
         ticket: Ticket,
         batch: Bytes,
+        node_bytes: u64,
     },
 }
 

@@ -136,14 +136,16 @@ impl RowWorker {
                 Some((ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() }))
             }
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
-            RowJob::Weigh { ticket, batch } => Some((ticket, RowResult::Weighed(rows.weigh(&batch)))),
-            RowJob::Measure { ticket } => {
+            RowJob::Weigh { ticket, batch, node_bytes } => {
+                Some((ticket, RowResult::Weighed(rows.weigh(&batch, node_bytes))))
+            }
+            RowJob::Measure { ticket, node_bytes } => {
                 let (bytes, change_bytes) = (rows.memory_bytes(), rows.change_bytes());
                 Some((
                     ticket,
                     RowResult::Measured {
                         bytes,
-                        largest_crowd: rows.largest_crowd(),
+                        largest_crowd: rows.largest_crowd(node_bytes),
                         staged_bytes: rows.staged_bytes(),
                         change_bytes,
                         rows: rows.row_counts(),

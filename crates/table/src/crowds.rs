@@ -16,10 +16,11 @@ pub const FULL_CROWD: u64 = 1 << 32;
 
 /// What a crowd may take in a piece or a page.
 const CROWD_BYTES: u64 = 4 << 20;
-/// Where a table has few buckets, each may take more, so that ordinary rows can grow to this in one shard...
-const TABLE_BYTES: u64 = 256 << 30;
-/// ...or to 32 GiB with the fewest.
-const MAX_CROWD_BYTES: u64 = 32 << 20;
+/// On a large node each may take more: so many times its even share of the node's memory. So ordinary rows fill the node
+/// first, even those that take three times as much in a page as they do in memory.
+const SHARES: u64 = 4;
+/// With the rest of its piece, this still fits a message.
+const MAX_CROWD_BYTES: u64 = 256 << 20;
 /// Narrower rows count as this much.
 const MIN_ROW_BYTES: u64 = 64;
 /// A store's bins multiply by this, twice, while it is small enough for its rows to be counted anew.
@@ -32,16 +33,20 @@ const MAX_BATCH_BINS: usize = 1024;
 pub(crate) struct Rule {
     /// The trailing bits of a cursor's hash, in which the rows of a crowd may differ.
     pub(crate) shift: u32,
-    pub(crate) max_rows: usize,
+    row_bytes: u64,
 }
 
 impl Rule {
     /// The definition must be valid.
     pub(crate) fn new(spec: &TableSpec) -> Self {
         let shift = spec.admission.map_or(0, |rule| admission::shift(rule.candidates));
-        let bytes = (TABLE_BYTES >> (u32::BITS - shift)).clamp(CROWD_BYTES, MAX_CROWD_BYTES);
-        let row_bytes = (8 + 4 * u64::from(spec.whole_row_floats())).max(MIN_ROW_BYTES);
-        Self { shift, max_rows: (bytes / row_bytes) as usize }
+        Self { shift, row_bytes: (8 + 4 * u64::from(spec.whole_row_floats())).max(MIN_ROW_BYTES) }
+    }
+
+    /// Of one crowd, on a node whose rows may take `node_bytes`.
+    pub(crate) fn max_rows(self, node_bytes: u64) -> usize {
+        let bytes = (node_bytes >> (u32::BITS - self.shift)) * SHARES;
+        (bytes.clamp(CROWD_BYTES, MAX_CROWD_BYTES) / self.row_bytes) as usize
     }
 
     #[inline]
@@ -49,8 +54,8 @@ impl Rule {
         order.cursor_hash(id) >> self.shift
     }
 
-    fn row_size(self) -> u64 {
-        FULL_CROWD.div_ceil(self.max_rows as u64)
+    fn row_size(self, node_bytes: u64) -> u64 {
+        FULL_CROWD.div_ceil(self.max_rows(node_bytes) as u64)
     }
 }
 
@@ -61,11 +66,14 @@ pub(crate) struct Crowds {
     bins: Vec<u32>,
     /// No bin has more.
     most_rows: u32,
+    /// What a crowd may have on any node.
+    allowed_rows: usize,
 }
 
 impl Crowds {
     pub(crate) fn new(spec: &TableSpec) -> Self {
-        Self { rule: Rule::new(spec), bins: vec![0], most_rows: 0 }
+        let rule = Rule::new(spec);
+        Self { rule, bins: vec![0], most_rows: 0, allowed_rows: rule.max_rows(0) }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
@@ -73,8 +81,8 @@ impl Crowds {
     }
 
     /// No crowd is larger.
-    pub(crate) fn largest(&self) -> u64 {
-        u64::from(self.most_rows) * self.rule.row_size()
+    pub(crate) fn largest(&self, node_bytes: u64) -> u64 {
+        u64::from(self.most_rows) * self.rule.row_size(node_bytes)
     }
 
     /// This crowd has no more.
@@ -96,7 +104,7 @@ impl Crowds {
 
     /// After rows have been removed. A low bound is as good as a lower one.
     pub(crate) fn lower_bound(&mut self) {
-        if self.largest() > FULL_CROWD / 2 {
+        if self.most_rows as usize > self.allowed_rows / 2 {
             self.most_rows = self.bins.iter().copied().max().unwrap_or(0);
         }
     }
@@ -105,7 +113,7 @@ impl Crowds {
     #[inline]
     pub(crate) fn is_outgrown(&self, rows: usize) -> bool {
         let most_bins = MAX_BINS.min((u32::MAX >> self.rule.shift) as usize + 1);
-        self.bins.len() < most_bins && rows > self.bins.len() * self.rule.max_rows / 8
+        self.bins.len() < most_bins && rows > self.bins.len() * self.allowed_rows / 8
     }
 
     /// Counts all of the store's IDs anew, in more bins.
@@ -120,15 +128,16 @@ impl Crowds {
     }
 }
 
-/// The most that the batch can add to any one crowd, as a part of [`FULL_CROWD`]. `seed` is the cluster's.
-pub fn most_crowding(batch: &[u8], tables: &TableSet, seed: u64) -> u64 {
+/// The most that the batch can add to any one crowd, as a part of [`FULL_CROWD`]. `seed` is the cluster's, and
+/// `node_bytes` as for [`crate::Rows::weigh`].
+pub fn most_crowding(batch: &[u8], tables: &TableSet, seed: u64, node_bytes: u64) -> u64 {
     let order = Order::new(seed);
     let mut bins = vec![0; (batch.len() / 16).next_power_of_two().min(MAX_BATCH_BINS)];
     let mask = bins.len() - 1;
     for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
         let Some(table) = tables.get(section.table).filter(|it| it.spec.validate().is_ok()) else { continue };
         let (rule, offset) = (Rule::new(&table.spec), mix(table.id.0) as u32);
-        let row_size = rule.row_size();
+        let row_size = rule.row_size(node_bytes);
         for id in section.ids {
             bins[(rule.crowd(order, u64::from_le_bytes(*id)) ^ offset) as usize & mask] += row_size;
         }

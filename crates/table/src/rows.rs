@@ -169,8 +169,8 @@ impl Rows {
         pass
     }
 
-    /// What the batch would add if it were applied next.
-    pub fn weigh(&self, batch: &[u8]) -> Growth {
+    /// What the batch would add if it were applied next. `node_bytes` is what all rows of the node may take.
+    pub fn weigh(&self, batch: &[u8], node_bytes: u64) -> Growth {
         let mut absent: BTreeMap<TableId, (Vec<u64>, Vec<u64>)> = BTreeMap::new();
         for section in sections(batch).flatten().filter(|section| section.action.creates_rows()) {
             let Some(table) = self.tables.get(&section.table) else { continue };
@@ -187,15 +187,15 @@ impl Rows {
         let mut growth = Growth::default();
         for (id, (updated, assigned)) in absent {
             let whole = self.tables[&id].whole();
-            growth.overcrowds |= whole.would_overcrowd(updated.iter().chain(&assigned).copied());
+            growth.overcrowds |= whole.would_overcrowd(updated.iter().chain(&assigned).copied(), node_bytes);
             growth.bytes += whole.new_rows(updated, assigned) as u64 * whole.spec().row_memory_bytes();
         }
         growth
     }
 
     /// No rows that a piece cannot part are more than this part of [`crate::FULL_CROWD`].
-    pub fn largest_crowd(&self) -> u64 {
-        self.tables.values().map(|table| table.whole().largest_crowd()).max().unwrap_or(0)
+    pub fn largest_crowd(&self, node_bytes: u64) -> u64 {
+        self.tables.values().map(|table| table.whole().largest_crowd(node_bytes)).max().unwrap_or(0)
     }
 
     /// As [`Rows::apply`], for an entry that ages the shard and deletes expired rows.

@@ -8,6 +8,7 @@ use embedps_table::{
 
 const SEED: u64 = 1;
 const TABLE: TableId = TableId(1);
+const NODE_BYTES: u64 = 8 << 30;
 
 /// The ID that has this hash.
 fn unhash(mut x: u64) -> u64 {
@@ -39,8 +40,8 @@ fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
         let mut index = 0;
         let refused = loop {
             let batch = section(Action::Assign, 1024, hashes(index));
-            let bound = rows.largest_crowd() + most_crowding(&batch, &tables, SEED);
-            if rows.weigh(&batch).overcrowds {
+            let bound = rows.largest_crowd(NODE_BYTES) + most_crowding(&batch, &tables, SEED, NODE_BYTES);
+            if rows.weigh(&batch, NODE_BYTES).overcrowds {
                 assert!(bound > FULL_CROWD, "a leader would not have looked this batch up");
                 break batch;
             }
@@ -52,9 +53,35 @@ fn no_crowd_outgrows_a_piece_unnoticed_and_deletions_make_room() {
         assert!((max_bytes * 7 / 8..=max_bytes).contains(&piece_bytes), "a piece has {piece_bytes} bytes");
 
         let (known, ordinary) = (hashes(0), (1..2000).map(mix));
-        assert!(!rows.weigh(&section(Action::Update, 1024, known.chain(ordinary))).overcrowds);
+        assert!(!rows.weigh(&section(Action::Update, 1024, known.chain(ordinary)), NODE_BYTES).overcrowds);
         rows.apply(index + 1, &section(Action::Delete, 0, (0..index).flat_map(hashes)));
-        assert!(!rows.weigh(&refused).overcrowds && rows.largest_crowd() < FULL_CROWD / 2);
+        assert!(
+            !rows.weigh(&refused, NODE_BYTES).overcrowds && rows.largest_crowd(NODE_BYTES) < FULL_CROWD / 2
+        );
+    }
+}
+
+/// One bucket stands for all 1,024, and gets its share of the IDs with which the table would fill the node.
+#[test]
+fn ordinary_rows_fill_a_large_node_before_any_crowd_is_full() {
+    for (dim, node_bytes) in [(1, 24 << 30), (64, 64 << 30), (1024, 64 << 30)] {
+        let (rows, tables) = shard(dim, Some(Admission { pushes: 2, candidates: 1 << 14 }));
+        let count = node_bytes / tables.tables[0].spec.row_memory_bytes() / 1024 * 5 / 4;
+        let batch = section(Action::Assign, dim, (0..count).map(|nth| mix(nth) >> 10));
+        assert!(!rows.weigh(&batch, node_bytes).overcrowds, "rows of {dim} are refused while there is room");
+    }
+}
+
+#[test]
+fn sequential_and_strided_ids_do_not_crowd() {
+    for stride in [1, 2, 3, 1000, 1 << 10, 1 << 20, 1 << 30, (1 << 30) + 1, 1 << 32, 1 << 44] {
+        let (_, tables) = shard(1, Some(Admission { pushes: 2, candidates: 1 << 14 }));
+        let count = 1 << 18;
+        let ids: Vec<u8> = (0..count).flat_map(|nth: u64| (nth * stride).to_le_bytes()).collect();
+        let batch =
+            [&Action::Assign.header(TABLE, 1, count as u32)[..], &ids, &vec![0; ids.len() / 2]].concat();
+        // A bucket has 256 of these on average, and room for 65,536.
+        assert!(most_crowding(&batch, &tables, SEED, 0) < FULL_CROWD / 256 * 3 / 2, "{stride}");
     }
 }
 
@@ -64,8 +91,8 @@ fn ordinary_ids_need_not_be_looked_up() {
         let (mut rows, tables) = shard(dim, None);
         for index in 1..=30 {
             let batch = section(Action::Update, dim, (index * count..(index + 1) * count).map(mix));
-            assert!(rows.largest_crowd() < FULL_CROWD / 4);
-            assert!(most_crowding(&batch, &tables, SEED) < FULL_CROWD / 32);
+            assert!(rows.largest_crowd(NODE_BYTES) < FULL_CROWD / 4);
+            assert!(most_crowding(&batch, &tables, SEED, NODE_BYTES) < FULL_CROWD / 32);
             rows.apply(index, &batch);
         }
     }

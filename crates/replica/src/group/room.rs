@@ -49,7 +49,7 @@ impl Weight {
         if *self == Self::Unknown {
             let ticket = cx.ticket();
             cx.cover("batch weighed");
-            cx.rows(shard, RowJob::Weigh { ticket, batch: batch.clone() });
+            cx.rows(shard, RowJob::Weigh { ticket, batch: batch.clone(), node_bytes: cx.limits.row_bytes });
             *self = Self::Asked(ticket);
         }
     }
@@ -80,7 +80,9 @@ impl Replica {
             return Some(Fit::TooMuch);
         }
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
-        let crowding = *next.crowding.get_or_insert_with(|| most_crowding(batch, self.tables_at_end(), seed));
+        let crowding = *next
+            .crowding
+            .get_or_insert_with(|| most_crowding(batch, self.tables_at_end(), seed, cx.limits.row_bytes));
         let fit = match next.weight {
             Weight::Known(growth) if growth.overcrowds => Some(Fit::Crowded),
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(crowding) => None,

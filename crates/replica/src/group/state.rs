@@ -348,7 +348,7 @@ impl Replica {
         if let Some(ticket) =
             self.row_work.measure(self.applied, || list_bytes(&self.state.tables.tables), || cx.ticket())
         {
-            cx.rows(self.shard, RowJob::Measure { ticket });
+            cx.rows(self.shard, RowJob::Measure { ticket, node_bytes: cx.limits.row_bytes });
         }
     }
 

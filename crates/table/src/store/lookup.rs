@@ -33,19 +33,19 @@ impl Whole<'_> {
     }
 
     /// No [crowd](crate::crowds) is larger.
-    pub(crate) fn largest_crowd(&self) -> u64 {
-        self.stores.iter().map(|store| store.crowds.largest()).max().unwrap_or(0)
+    pub(crate) fn largest_crowd(&self, node_bytes: u64) -> u64 {
+        self.stores.iter().map(|store| store.crowds.largest(node_bytes)).max().unwrap_or(0)
     }
 
     /// Whether rows for these IDs, which have none, would make some crowd too large. An ID may repeat.
-    pub(crate) fn would_overcrowd(&self, ids: impl Iterator<Item = u64>) -> bool {
+    pub(crate) fn would_overcrowd(&self, ids: impl Iterator<Item = u64>, node_bytes: u64) -> bool {
         let (order, rule) = (self.stores[0].order, self.stores[0].crowds.rule);
         let mut ids: Vec<_> = ids.collect();
         ids.sort_unstable_by_key(|id| order.hash(*id));
         ids.dedup();
         ids.chunk_by(|one, next| rule.crowd(order, *one) == rule.crowd(order, *next)).any(|new| {
             let (store, crowd) = (&self.stores[self.stripe_of(new[0])], rule.crowd(order, new[0]));
-            let Some(room) = rule.max_rows.checked_sub(new.len()) else { return true };
+            let Some(room) = rule.max_rows(node_bytes).checked_sub(new.len()) else { return true };
             store.crowds.most_rows(crowd) > room
                 && (store.index.ordered(u64::from(crowd << rule.shift) << u32::BITS))
                     .take_while(|slot| rule.crowd(order, slot.id) == crowd)

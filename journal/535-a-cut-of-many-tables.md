@@ -10,3 +10,5 @@
 
 **Test.** `test_a_snapshot_of_many_tables_is_not_given_up_while_no_row_changes`, and `test_a_snapshot_of_many_tables_leaves_the_node_taking_pushes`. The latter made 1,500 tables, which the catalog now refuses on that node.
 It makes 1,000, on 16 shards, since 64 took minutes on a busy machine. Those would stay under the limit anyway. So it also demands that the snapshot succeed, and leave the node at most 16 MiB larger, half of what the bug took.
+
+**Attacked.** The replaced test was run on the program from before the fix, and fails there (31 to 63 MiB). It demands more than the old one, on a smaller load.

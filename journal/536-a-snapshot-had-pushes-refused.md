@@ -11,3 +11,5 @@ To charge the worst case before each entry, as [440](440-new-rows-were-counted-t
 **Cost.** A few atomic operations for 256 IDs, during a snapshot. Of two snapshots, the one that asks is lost, which need not be the larger. While cuts hold memory, a full process refuses pushes a look or two later.
 
 **Test.** `test_a_snapshot_has_no_push_refused_when_one_step_touches_most_rows`, `a_cut_is_lost_before_it_outgrows_its_room`. Planted: `cut-outgrows-its-room`.
+
+**Attacked.** Four clients took twelve snapshots at once under a writer's steps, with ample memory and with so little that most were given up. No push was refused. Each that succeeded restored to one step on each shard, and replayed batches counted once.

@@ -17,3 +17,6 @@ The planted `restore-fills-a-node` took the first check out, which now does no h
 
 **Seen on the way.** A first version said so in every status and announcement. With that byte more, `more_workers_than_sessions_are_all_served` served one worker of eight nothing in its 5 s, on one seed.
 A note of its own costs nothing without a restore, and leaves that story as it was. On 60 further seeds, each for twice as long, workers took turns of 16 pushes, two or three in 20 s. One of 960 such spans had no turn, and that worker had had three in the span before. So the turns are uneven, but no seed starved a worker for good.
+
+**Attacked.** Restores of a cluster that had been 85% full succeeded right after the drop, also with a node that was paused or down for the drop and came back meanwhile. Of 14 restores that raced with large pushes, each replaced both tables or neither, as it said, and no push was refused.
+`restore-fills-a-node` and `restore-outlives-recover` are caught. Without the catalog, a crowded node held up all pushes: see [701](701-a-restore-that-could-not-be-dropped.md).

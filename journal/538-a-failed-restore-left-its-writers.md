@@ -10,3 +10,5 @@ That is a new kind of entry, so old logs replay as before. A restore that fails 
 **Cost.** The leader walks its writers at those times. A restore that fails for a shard that is down takes up to a second longer to say so.
 
 **Test.** `test_a_restore_that_fails_leaves_no_writers_behind`, `only_names_that_nobody_holds_and_whose_tables_are_gone_are_strays`. Planted: `held-name-forgotten`.
+
+**Attacked.** By reading, and by the replays of [536](536-a-snapshot-had-pushes-refused.md). A stray has no position in a table that is there or still to come, so no position that is needed goes with it.

@@ -14,3 +14,6 @@ the dead one's must come first, as the error says: no other can take its name. A
 **Test.** `test_the_folder_of_a_part_that_died_before_its_manifest_can_be_used_again`, `test_a_part_finishes_the_one_of_its_step_that_died_after_its_claim`, and `runs_of_two_steps_that_wake_in_any_order_finish_parts_of_one`,
 which tries 90 orders. Planted: `claim-taken-for-the-winner`. `test_a_part_that_is_killed_while_it_renames_its_files_leaves_the_folder_to_a_later_step` ended by asserting this bug, that part 1 of a later step is refused at its call.
 It now asserts that this part alone is refused and leaves no file, and that it succeeds once part 0 runs too.
+
+**Attacked.** Finishing the claimant's part for it let a second attempt mix two steps, and is undone: see [700](700-a-second-attempt-finished-a-dead-part.md). Errors of the storage just after the claim were judged by reading only.
+The test's new ending is as strict as the old. `stranger-part-published` and `claim-taken-for-the-winner` are caught.

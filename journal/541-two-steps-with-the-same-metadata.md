@@ -16,3 +16,5 @@ Until part 1 has succeeded, the calls are the same. So the folder, the cluster a
 - *Let the second run of part 0 spoil the folder.* That comes after part 1 has finished the snapshot. A job that restarts and repeats a call would destroy a good one, and in history 1 that run may never come.
 
 Only the caller knows which history it is in, and the metadata are how it says so. `embedps.torch.save` does that by itself, with a random name that all its ranks share.
+
+**Attacked.** By reading only. The argument holds, but 540 had opened one more way into this bug, which [700](700-a-second-attempt-finished-a-dead-part.md) closes.

@@ -399,3 +399,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
 - [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
 - [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)
+- [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
+- [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)

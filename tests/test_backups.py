@@ -252,9 +252,10 @@ def test_the_folder_of_a_part_that_died_before_its_manifest_can_be_used_again(
         assert client.restore(remote) == 2
 
 
-def test_a_part_finishes_the_one_of_its_step_that_died_after_its_claim(
-    s3: S3, remote: str, start_cluster: StartCluster
+def test_a_second_attempt_does_not_finish_a_part_that_died_after_its_claim(
+    s3: S3, name: str, remote: str, start_cluster: StartCluster
 ) -> None:
+    """No part of the first was finished. The second has the same metadata, and its part 0 is the slower."""
     cluster = start_cluster(1, shards=2, replicas=1)
     with cluster.connect() as client:
         count(table := client.table("t", 1)).result(PATIENCE_S)
@@ -264,9 +265,18 @@ def test_a_part_finishes_the_one_of_its_step_that_died_after_its_claim(
             assert s3.hangs.wait(PATIENCE_S)
             killed.kill()
         s3.let_pass(sys.maxsize)
-        client.snapshot(remote, 1, part=(1, 2)).result(PATIENCE_S)
         count(table).result(PATIENCE_S)
-        assert client.restore(remote) == 1 and (table.pull(IDS, PATIENCE_S) == 1).all()
+        error = client.snapshot(remote, 1, part=(1, 2), timeout=3).exception(PATIENCE_S)
+        if error is None:
+            client.restore(remote)
+            pytest.fail(f"the dead part is finished, and rows are of steps {np.unique(table.pull(IDS))}")
+        assert "part 0/2 before this one" in str(error)
+        early = client.snapshot(remote, 1, part=(1, 2))
+        eventually(lambda: any(it.startswith("rows-1") for it in s3.digests(name)), "part 1 to wait")
+        client.snapshot(remote, 1, part=(0, 2)).result(PATIENCE_S)
+        early.result(PATIENCE_S)
+        count(table).result(PATIENCE_S)
+        assert client.restore(remote) == 1 and (table.pull(IDS, PATIENCE_S) == 2).all()
 
 
 def test_of_three_snapshots_that_race_for_a_folder_one_succeeds_and_is_restored(

@@ -266,6 +266,46 @@ def test_a_restore_that_has_stopped_gives_its_memory_to_pushes(
     assert "at the memory limit" not in node.log.read_text()
 
 
+def test_a_restore_that_cannot_be_dropped_does_not_hold_up_push_after_push(
+    s3: S3, remote: str, start_cluster: StartCluster
+) -> None:
+    """It has stopped, and so has the catalog. Pushes that need its memory are refused, and the others go on."""
+    cluster = start_cluster(
+        2,
+        shards=1,
+        replicas=1,
+        serve_arguments=["--memory-limit", "256MiB"],
+        init_arguments=["--grace", "1h"],
+    )
+    cluster.wait_settled()
+    node, catalog, client = cluster.leader(0), cluster.catalog_leader(), cluster.connect()
+    assert node is not catalog
+    fill(client.table("first", 1024), 20_000)
+    count(second := client.table("second", 1)).result(PATIENCE_S)
+    client.snapshot(remote).result(PATIENCE_S)
+    client.drop_table("first")
+    table = client.table("other", 64, optimizer=embedps.Adam(lr=0.01), wire="int8")
+    eventually(lambda: node.status()["row_bytes"] < 1 << 20, "the drop")
+    s3.hang_at("-second-", after=0)
+    with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as restore:
+        try:
+            assert s3.hangs.wait(PATIENCE_S)
+        finally:
+            restore.kill()
+    catalog.kill()
+    ids = np.arange(4000)
+    while count(table, ids).exception(PATIENCE_S) is None:
+        ids += len(ids)
+    for _ in range(30):
+        count(table, ids)
+    count(second).result(PATIENCE_S)
+
+    catalog.start()
+    eventually(lambda: "no memory for a restore" in catalog.log.read_text(), "the catalog to drop it")
+    eventually(lambda: count(table, ids).exception(PATIENCE_S) is None, "its memory to be free")
+    close_quietly(client)
+
+
 def test_the_writers_of_a_restore_go_when_another_replaces_their_tables(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

@@ -213,7 +213,7 @@ BUGS = [
     Bug(
         "claim-taken-for-the-winner",
         "A part that agrees with the claim goes on before the first part has a manifest.",
-        [Edit(PUBLISH, "if first.part == *part", "@ || ours.check(&holding).is_ok()")],
+        [Edit(PUBLISH, "if first == *part", "@ || ours.check(&holding).is_ok()")],
         RustTest(PUBLISH, "runs_of_two_steps_that_wake_in_any_order_finish_parts_of_one", "of two steps are"),
     ),
     Bug(

@@ -8,7 +8,8 @@
 //! the first one.
 //!
 //! A snapshot's claim must not keep the folder for a run that has died. So it settles only *which part* is finished first.
-//! Runs of that part race for its manifest, whatever their step, and all other parts must agree with the winner.
+//! Runs of that part race for its manifest, whatever their step, and all other parts wait for the winner, and must agree with it.
+//! None finishes the claimant's part for it: even with the same metadata, it may be of a later attempt.
 
 use std::io::BufReader;
 
@@ -30,17 +31,9 @@ pub(crate) struct Claim {
     pub(crate) parts: u32,
     /// The source and the notes. A part that is the whole need agree with no other, and may be tried again with others.
     shared: Option<(String, Option<Notes>)>,
-    /// Only while no part is finished.
+    /// The part of a snapshot that must be finished before any other. Only while none is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    first: Option<First>,
-}
-
-/// The part of a snapshot that must be finished before any other.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct First {
-    pub(crate) part: Part,
-    /// The claimant's, whose files are all in place. So parts of its step need not wait for it.
-    pub(crate) manifest: String,
+    first: Option<Part>,
 }
 
 impl Claim {
@@ -58,14 +51,13 @@ impl Claim {
     }
 
     /// That of a run which asks for its part to be the first.
-    pub(crate) fn to_be_first<T: Subject>(manifest: &Manifest<T>) -> Result<Self> {
-        let first = First { part: manifest.part, manifest: String::from_utf8(manifest.encode()?.into())? };
-        Ok(Self { first: Some(first), ..Self::of(manifest) })
+    pub(crate) fn to_be_first<T: Subject>(manifest: &Manifest<T>) -> Self {
+        Self { first: Some(manifest.part), ..Self::of(manifest) }
     }
 
     /// Unless the folder is for another number of parts.
-    pub(crate) fn first_of(&self, parts: u32) -> Option<&First> {
-        self.first.as_ref().filter(|_| self.parts == parts)
+    pub(crate) fn first_of(&self, parts: u32) -> Option<Part> {
+        self.first.filter(|_| self.parts == parts)
     }
 
     /// Makes this claim. Returns the one that holds in the folder, for good.

@@ -86,17 +86,21 @@ impl Publisher<'_> {
 
     /// The claim that this manifest must agree with: that of the first part's manifest, or its own if it may be that one.
     async fn settle<T: Subject>(&self, manifest: &Manifest<T>, patience: Duration) -> Result<Claim> {
-        let (Self { folder, part }, ours) = (self, Claim::to_be_first(manifest)?);
+        let (Self { folder, part }, ours) = (self, Claim::to_be_first(manifest));
         let holding = ours.make::<T>(folder).await?;
         let Some(first) = holding.first_of(part.count) else { return Ok(holding) };
-        if first.part == *part {
+        if first == *part {
             return Ok(ours);
         }
-        let name = first.part.manifest_name();
-        if ours.check(&holding).is_ok() {
-            folder.create(&name, first.manifest.clone().into()).await?;
-        } else if !self.await_file(&name, patience).await? {
-            return Ok(holding);
+        let name = first.manifest_name();
+        if !self.await_file(&name, patience).await? {
+            if let Err(why) = ours.check(&holding) {
+                return Err(self.refusal::<T>(&holding, why));
+            }
+            bail!(
+                "the run of part {first} in {} has stopped just before its end; write part {first} before this one",
+                folder.location
+            );
         }
         Ok(Claim::of(&Manifest::<T>::read_part(folder, &name).await?))
     }
@@ -122,16 +126,18 @@ impl Publisher<'_> {
         if holding.parts != part.count {
             let _ = folder.delete_all(|name| name.starts_with(&part.draft_prefix())).await;
         }
-        ours.check(&holding).map_err(|why| {
-            let or =
-                holding.first_of(part.count).map(|first| format!(", or part {} before this one", first.part));
-            anyhow!(
-                "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder{}",
-                T::NOUN,
-                folder.location,
-                or.unwrap_or_default()
-            )
-        })
+        ours.check(&holding).map_err(|why| self.refusal::<T>(&holding, why))
+    }
+
+    fn refusal<T: Subject>(&self, holding: &Claim, why: anyhow::Error) -> anyhow::Error {
+        let Self { folder, part } = self;
+        let or = holding.first_of(part.count).map(|first| format!(", or part {first} before this one"));
+        anyhow!(
+            "part {part} does not belong to the {} in {}: {why}; write all parts into an empty folder{}",
+            T::NOUN,
+            folder.location,
+            or.unwrap_or_default()
+        )
     }
 
     /// Publishes the chosen manifest, unless the part is finished. Returns the finished part's.
@@ -157,14 +163,10 @@ impl Publisher<'_> {
         let publishing = async {
             let preparing = async {
                 self.rename_drafts(manifest).await?;
-                last_check.await
+                last_check.await?;
+                self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await
             };
-            let verdict = match preparing.await {
-                // If the storage fails here, the claim may be ours. Others may then publish these files, so they stay.
-                Ok(()) => self.agree::<T>(&Claim::of(manifest), self.settle(manifest, patience).await?).await,
-                failed => failed,
-            };
-            if let Err(error) = verdict {
+            if let Err(error) = preparing.await {
                 let ours = names(manifest);
                 let _ = folder.delete_all(|name| ours.contains(name)).await;
                 return Err(error);
@@ -314,8 +316,9 @@ mod tests {
                 let publisher = Publisher { folder: &folder, part: RUNS[run].0.parse().unwrap() };
                 if !turns[..at].contains(&run) {
                     let manifest = draft(&publisher, RUNS[run].1, "rows").await;
-                    let holding = publisher.settle(&manifest, Duration::ZERO).await.unwrap();
-                    cleared[run] = Claim::of(&manifest).check(&holding).ok().map(|()| manifest);
+                    let holding = publisher.settle(&manifest, Duration::ZERO).await;
+                    cleared[run] =
+                        holding.and_then(|it| Claim::of(&manifest).check(&it)).ok().map(|()| manifest);
                 } else if let Some(manifest) = &cleared[run] {
                     folder.create(&publisher.part.manifest_name(), manifest.encode().unwrap()).await.unwrap();
                     publisher.tidy().await.unwrap();

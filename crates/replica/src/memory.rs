@@ -21,7 +21,7 @@ use crate::Limits;
 
 /// A leader tells the charges of so many ticks apart. Older ones count together.
 const MAX_CHARGE_TICKS: usize = 64;
-/// A want waits so many ticks for a restore to be dropped, which takes a catalog that works.
+/// Wants wait for a restore to be dropped until so many ticks after it was given up. That takes a catalog that works.
 const MAX_WAITED_TICKS: u32 = 200;
 
 /// The node's account.
@@ -38,9 +38,24 @@ pub(crate) struct Memory {
     pub(crate) cut_room: CutRoom,
     /// The key of the last restore that has crowded this node, or another that has said so.
     pub(crate) unfit_restore: Option<u64>,
+    /// The key of the restore that has crowded this node and is still here, and for how many ticks.
+    given_up: Option<(u64, u32)>,
 }
 
 impl Memory {
+    /// At each tick, with the key of the restore whose rows are here. Says whether this node has given it up.
+    pub(crate) fn judge_restore(&mut self, key: Option<u64>, is_crowded: bool) -> bool {
+        let earlier = self.given_up.filter(|(earlier, _)| Some(*earlier) == key);
+        let earlier = earlier.map(|(key, ticks)| (key, ticks.saturating_add(1)));
+        self.given_up = earlier.or(key.filter(|_| is_crowded).map(|key| (key, 1)));
+        self.given_up.is_some()
+    }
+
+    /// If each want waited anew, the pushes behind them would never have their turn.
+    fn may_await_drop(&self) -> bool {
+        self.given_up.is_none_or(|(_, ticks)| ticks < MAX_WAITED_TICKS)
+    }
+
     pub(crate) fn tick(&mut self, counted_bytes: u64, unmeasured_bytes: u64) {
         (self.counted_bytes, self.unmeasured_bytes) = (counted_bytes, unmeasured_bytes);
     }
@@ -116,8 +131,8 @@ impl Allotment {
     }
 
     /// A restore has taken so much of what would be free.
-    pub(crate) fn beside_restore(self, staged_bytes: u64) -> Self {
-        Self { staged_bytes, ..self }
+    pub(crate) fn beside_restore(self, staged_bytes: u64, memory: &Memory) -> Self {
+        Self { staged_bytes: if memory.may_await_drop() { staged_bytes } else { 0 }, ..self }
     }
 
     pub(crate) fn is_awaited(&self) -> bool {
@@ -140,14 +155,13 @@ pub(crate) struct Promise {
     want: Option<Want>,
     /// The size that the rows may reach. So the promise is used up as they grow, and nothing counts twice.
     row_bytes: u64,
-    waited_ticks: u32,
     room: Room,
 }
 
 impl Promise {
     pub(crate) fn hear(&mut self, want: Option<Want>) {
         if want != self.want {
-            (self.want, self.row_bytes, self.waited_ticks, self.room.answer) = (want, 0, 0, None);
+            (self.want, self.row_bytes, self.room.answer) = (want, 0, None);
         }
     }
 
@@ -162,11 +176,8 @@ impl Promise {
             return false;
         };
         let fits = allotment.covers(want.bytes);
-        if !fits
-            && self.waited_ticks < MAX_WAITED_TICKS
-            && allotment.covers(want.bytes.saturating_sub(allotment.staged_bytes))
-        {
-            (self.waited_ticks, allotment.is_awaited) = (self.waited_ticks + 1, true);
+        if !fits && allotment.covers(want.bytes.saturating_sub(allotment.staged_bytes)) {
+            allotment.is_awaited = true;
             return false;
         }
         if fits {
@@ -248,10 +259,11 @@ mod tests {
         let answer = |bytes, ticks| {
             let mut promise = Promise::default();
             promise.hear(Some(Want { id: 1, after: 0, bytes }));
-            let mut allotment = Allotment::new(0, 1);
+            let (mut memory, mut allotment) = (Memory::default(), Allotment::new(0, 1));
             for _ in 0..ticks {
-                allotment = Allotment::new(800, 4).beside_restore(100);
+                allotment = Allotment::new(800, 4).beside_restore(100, &memory);
                 promise.renew(0, 0, &mut allotment);
+                memory.judge_restore(Some(7), allotment.is_awaited());
             }
             (promise.room().answer.map(|(_, fits)| fits), allotment.is_awaited())
         };
@@ -260,6 +272,16 @@ mod tests {
             [(Some(true), false), (None, true), (Some(false), false)]
         );
         assert_eq!(answer(600, MAX_WAITED_TICKS + 1), (Some(false), false));
+    }
+
+    #[test]
+    fn a_restore_stays_given_up_until_it_is_gone() {
+        let mut memory = Memory::default();
+        assert!(!memory.judge_restore(Some(7), false) && memory.judge_restore(Some(7), true));
+        assert!(
+            (0..MAX_WAITED_TICKS).all(|_| memory.judge_restore(Some(7), false)) && !memory.may_await_drop()
+        );
+        assert!(!memory.judge_restore(Some(8), false) && memory.may_await_drop());
     }
 
     #[test]

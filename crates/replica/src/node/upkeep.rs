@@ -78,7 +78,7 @@ impl Node {
         let freed_bytes = staged_bytes / 2 + staged_bytes / 2 / shards.max(1) as u64;
         let mut allotment = Allotment::new(cx.memory.free_bytes(&cx.limits), shards)
             .with_shares_up_to(cx.limits.share_bytes)
-            .beside_restore(freed_bytes);
+            .beside_restore(freed_bytes, &cx.memory);
         replicas.values_mut().for_each(|replica| allotment.keep(replica.review_promise()));
         replicas.values_mut().for_each(|replica| replica.give_room(cx, &mut allotment));
 
@@ -86,9 +86,11 @@ impl Node {
             || cx.memory.is_process_tight(&cx.limits)
             || allotment.is_awaited();
         // Keys are drawn at random, so only the newest tables tell which restore is the present one.
-        let restores =
-            replicas.values().filter(|_| is_crowded && staged_bytes > 0).filter_map(Replica::restore);
-        if let Some((_, key)) = restores.max() {
+        let restores = replicas.values().filter(|_| staged_bytes > 0).filter_map(Replica::restore);
+        let key = restores.max().map(|(_, key)| key);
+        if cx.memory.judge_restore(key, is_crowded)
+            && let Some(key) = key
+        {
             self.give_up_restore(key);
         }
     }

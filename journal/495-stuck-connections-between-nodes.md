@@ -10,3 +10,5 @@ waits for the socket, so neither a full inbox nor a pause of the node itself is 
 **Cost.** A change of the protocol, and a small packet each way on each connection every 3 s. A node that is paused for over 10 s must connect anew, and its peers log that.
 
 **Test.** `test_nodes_replace_connections_among_themselves_that_carry_nothing`, the scenario `stuck-nodes`, and the unit tests of `net/life.rs`.
+
+**Attacked.** By reading, and by running the tests of silences and partitions. Nothing was found between nodes. Copies and commands over narrow links were tried too: see [675](675-a-page-that-outlasted-its-deadline.md) and [678](678-a-copy-that-drowned-in-its-repeats.md).

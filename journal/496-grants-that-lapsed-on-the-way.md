@@ -10,3 +10,5 @@ being saved. Keeping the grant while its bytes arrive was rejected: one slow wor
 **Cost.** A push that comes within its grant can be told `Busy`, if a late one has just taken the reserve. While quick workers keep the reserve full, a slow one may need several tries. The reserve's bound is as before.
 
 **Test.** `test_large_pushes_that_outlast_their_grants_are_saved`, and `a_push_that_has_outlasted_its_grant_goes_before_one_of_any_shard_that_has_not_arrived`.
+
+**Attacked.** One worker pushed 10 MiB at 10 MB/s among three or eight quick ones that never rested. Each of six such pushes was saved within about 4 s, after at most one more try.

@@ -9,3 +9,5 @@
 **Cost.** A change of the protocol. A connection that gets stuck towards the node alone in the middle of a request, behind a proxy that does not pass on the node's hanging up, takes up to 22 s to replace.
 
 **Test.** `test_a_push_that_drains_slowly_through_a_proxy_is_acknowledged`.
+
+**Attacked.** 9 MiB at 150 KB/s got through without a second try. At 30 KB/s nothing did: see [676](676-a-proxy-that-stayed-full.md). The change to `tests/raw.py` skips only pulses, and eases nothing.

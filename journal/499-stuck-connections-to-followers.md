@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_worker_finds_a_new_leader_though_its_connections_to_the_followers_carry_nothing`.
+
+**Attacked.** By reading, and by running its test. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** Now and then a request goes to a former leader, which declines it. Hints bear on time alone.
 
 **Test.** `test_a_push_ends_after_a_rollback_though_the_last_leader_that_it_knew_is_gone`, and `a_leader_of_a_lower_term_is_believed_once_the_known_one_is_gone_or_silent`.
+
+**Attacked.** By reading only. The hint chooses where a request goes and nothing else. The claims that a node must hold before it serves rows do not depend on it, so it can give no old rows.

@@ -11,3 +11,5 @@ Passing pushes on over the control lane was rejected, since votes would wait beh
 **Cost.** One more field in each status. Followers cannot tell a detour from an entry node's everyday work, so such a leader may give way though all workers could reach it directly.
 
 **Test.** `a_leader_that_no_push_reaches_gives_way`, `a_worker_goes_round_the_followers_that_cannot_pass_its_pushes_on`, and `one_follower_that_can_pass_nothing_on_deposes_no_leader`.
+
+**Attacked.** By reading, and with `--lasting` seeds. The new obstacle needs a blocked lane at a majority, where any confirmation in 2 s clears it. Nothing was found.

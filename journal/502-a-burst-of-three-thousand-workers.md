@@ -16,3 +16,6 @@ to 160 MB, and stayed there. So a standing grant is also at least 4 KiB, or an e
 
 The first was replaced. It passed with half of the fix, since it only compared two backlogs, and would have failed a node that caught up within 20 s. And on a busy machine its throttle gave the node a third of its share, while the load kept to the
 wall clock. Now the load keeps to the node's CPU time, with the same margin of 1.5, and the backlog must be gone by the time that this margin pays for the burst.
+
+**Attacked.** The new test has the old one's load, burst and margin, and asks more: the backlog must go, not just shrink. It passed three times of three on a machine that was overloaded four times or more,
+in 2 to 8 minutes. Larger parts and hundreds of shards are [still open](679-open-a-burst-of-larger-parts.md).

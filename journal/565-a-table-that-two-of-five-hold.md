@@ -10,3 +10,5 @@ so after 2 s a client opened the table from a node's. Two lost disks then took i
 **Cost.** Such a client waits for the catalog, also for an old table. Clusters with one or three replicas are as before.
 
 **Test.** `without_a_regrowing_catalog_of_five_no_table_is_opened`, and the planted bug `opens-what-a-minority-holds`.
+
+**Attacked.** By reading only. Nothing was found. With four replicas the rule holds in the same way.

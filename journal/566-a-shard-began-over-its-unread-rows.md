@@ -11,3 +11,5 @@ Beginning in memory would not help: a sole voter must remember whom it has promo
 **Cost.** If the errors last and no other node can begin, the operator must add one, or erase those rows with `--force`. The refusal says so.
 
 **Test.** `test_only_force_starts_a_shard_anew_over_what_its_node_cannot_read`, `test_an_empty_shard_starts_beside_the_node_that_cannot_read_it`, and the planted bug `begins-over-unread-rows`.
+
+**Attacked.** By reading only. Nothing was found.

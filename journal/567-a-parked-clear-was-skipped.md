@@ -10,3 +10,5 @@ No node is known to have met it, since a replica writes a new `Meta` between its
 **Cost.** None.
 
 **Test.** `a_clear_among_parked_entries_still_forgets_the_meta`.
+
+**Attacked.** By reading only. The skipped `Clear` now does all that an applied one does, but to the entries, which the parked files decide. Nothing was found.

@@ -401,3 +401,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)
 - [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
 - [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
+- [675: Snapshots and exports never ended over a narrow link](675-a-page-that-outlasted-its-deadline.md)
+- [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
+- [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
+- [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
+- [679: Open: one burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)

@@ -35,20 +35,31 @@ def throttle(node: Node, cores: float, stop: threading.Event) -> None:
 
 @pytest.mark.timeout(1200)
 def test_a_node_gains_on_a_burst_of_three_thousand_workers(start_cluster: StartCluster) -> None:
+    assert_gains_on_a_burst(start_cluster, workers=3000, period_s=22, shards=48, rows=300)
+
+
+@pytest.mark.open_bug("One burst of parts over 4 KiB can leave a small node behind for good", always=False)
+@pytest.mark.timeout(1200)
+def test_a_node_gains_on_a_burst_of_larger_parts(start_cluster: StartCluster) -> None:
+    assert_gains_on_a_burst(start_cluster, workers=1000, period_s=12, shards=12, rows=1000)
+
+
+def assert_gains_on_a_burst(
+    start_cluster: StartCluster, workers: int, period_s: int, shards: int, rows: int
+) -> None:
     """The node has half as much CPU again as the steady load takes. Then each worker adds four steps, once.
     It must catch up as if a step that waits cost no more than any other. From the burst on, the load keeps
     to the node's own clock of CPU time, so that a busy machine slows both alike."""
-    workers, period_s = 3000, 22
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cluster = start_cluster(
         1,
-        shards=48,
+        shards=shards,
         replicas=1,
         serve_arguments=["--memory-limit", "256MiB"],
         init_arguments=["--durability", "memory"],
         prepare=lambda node: setattr(node, "threads", 1),
     )
-    node, ids, gradients = cluster.nodes[0], np.arange(300), np.full((300, 16), -1, np.float32)
+    node, ids, gradients = cluster.nodes[0], np.arange(rows), np.full((rows, 16), -1, np.float32)
     with ThreadPoolExecutor(50) as pool, contextlib.ExitStack() as closing:
         clients = list(pool.map(lambda _: cluster.connect(), range(workers)))
         closing.callback(lambda: list(pool.map(give_up, clients)))

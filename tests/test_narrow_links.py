@@ -3,6 +3,7 @@
 import contextlib
 import secrets
 from collections.abc import Sequence
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -73,3 +74,23 @@ def test_a_push_that_drains_slowly_through_a_proxy_is_acknowledged(
     with worker(cluster) as client:
         proxies.bytes_per_s = 150e3
         assert_all_are_saved([client], megabytes=2.4)
+
+
+def test_a_push_that_keeps_a_slow_proxy_full_is_acknowledged(
+    start_cluster: StartCluster, proxies: Proxies
+) -> None:
+    """The proxy has no room for over 4 s at a time. The kernel must not end the connection for that."""
+    cluster = start_cluster(1, shards=1, replicas=1, prepare=proxies.attach)
+    with worker(cluster) as client:
+        proxies.bytes_per_s = 20e3
+        assert_all_are_saved([client], megabytes=0.4)
+
+
+def test_a_snapshot_ends_though_its_page_outlasts_every_timeout(
+    start_cluster: StartCluster, proxies: Proxies, tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, shards=1, replicas=1, prepare=proxies.attach)
+    with worker(cluster) as client:
+        assert_all_are_saved([client], megabytes=0.9)
+    proxies.answer_bytes_per_s = 70e3
+    cluster.run("snapshot", str(tmp_path / "snapshot"), "--timeout", "8s")

@@ -37,6 +37,8 @@ class Proxies:
         self.wires: list[Wire] = []
         # Of what each client sends to each node.
         self.bytes_per_s: float | None = None
+        # Of what each node sends on each connection of a client.
+        self.answer_bytes_per_s: float | None = None
 
     def attach(self, node: Node) -> None:
         behind = self.closing.enter_context(reserve_port()).getsockname()
@@ -68,8 +70,9 @@ class Proxies:
                     if wire.is_stuck:
                         continue
                     (node if source is caller else caller).sendall(data)
-                    if self.bytes_per_s and source is caller and wire.kind in CLIENTS:
-                        time.sleep(len(data) / self.bytes_per_s)
+                    bytes_per_s = self.bytes_per_s if source is caller else self.answer_bytes_per_s
+                    if bytes_per_s and wire.kind in CLIENTS:
+                        time.sleep(len(data) / bytes_per_s)
 
 
 @pytest.fixture

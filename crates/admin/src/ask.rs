@@ -1,11 +1,12 @@
-//! One request to one node, with a short timeout, over a connection that is kept for the next.
+//! One request to one node, with a short timeout, over a connection that is kept for the next. An answer that has begun to
+//! arrive may take any time, unless it stands still for that timeout.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use embedps_net::{Callee, Connection, Credentials, Error, Purpose};
+use embedps_net::{Callee, Connection, Credentials, Error, PULSE_BYTES, Purpose};
 use embedps_protocol::{Address, Answer, ClusterId, Decline, Identity, Op, Request, Response};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -36,6 +37,14 @@ pub(crate) struct Links {
     connecting: Mutex<Option<Duration>>,
 }
 
+/// What a request has seen of its node.
+#[derive(PartialEq, Eq)]
+enum Sign {
+    Connected,
+    PartOfAnswer,
+    Answer,
+}
+
 /// What the requests to one node share.
 struct Peer {
     turns: Semaphore,
@@ -51,14 +60,18 @@ pub(crate) struct Pulse(Mutex<Instant>);
 
 impl Pulse {
     pub(crate) fn new() -> Self {
-        Self(Mutex::new(Instant::now()))
+        Self::at(Instant::now())
+    }
+
+    pub(crate) fn at(last: Instant) -> Self {
+        Self(Mutex::new(last))
     }
 
     pub(crate) fn last(&self) -> Instant {
         *lock(&self.0)
     }
 
-    fn beat(&self, at: Instant) {
+    pub(crate) fn beat(&self, at: Instant) {
         let mut last = lock(&self.0);
         *last = at.max(*last);
     }
@@ -95,7 +108,7 @@ impl Links {
         op: Op,
         limit: Duration,
     ) -> Reply {
-        let asking = self.send(node, Callee::Member(Some(cluster)), op, true, &|| ());
+        let asking = self.send(node, Callee::Member(Some(cluster)), op, true, &|_| ());
         timeout(limit, asking).await.unwrap_or(Err(Error::TimedOut))
     }
 
@@ -109,7 +122,7 @@ impl Links {
         silence: Duration,
     ) -> Reply {
         let peer = self.peer(node);
-        let hear = || {
+        let hear = |_| {
             let now = Instant::now();
             pulse.beat(now);
             peer.pulse.beat(now);
@@ -177,24 +190,46 @@ impl Links {
 
     /// Read tokens share a node's time for maps and reports. One that says so is not down, and is asked again.
     pub(crate) async fn call(&self, node: &Address, callee: Callee, op: Op, limit: Duration) -> Reply {
+        self.call_and_watch(node, callee, op, limit, || ()).await
+    }
+
+    /// `on_part` is called whenever an answer that is not yet whole has grown.
+    pub(crate) async fn call_and_watch(
+        &self,
+        node: &Address,
+        callee: Callee,
+        op: Op,
+        limit: Duration,
+        on_part: impl Fn(),
+    ) -> Reply {
+        let pulse = Pulse::new();
+        let hear = |sign| {
+            if sign == Sign::PartOfAnswer {
+                pulse.beat(Instant::now());
+                on_part();
+            }
+        };
         let is_shared = matches!(op, Op::Map { .. } | Op::Inspect);
         let mut reply = Err(Error::TimedOut);
         let asking = async {
             loop {
-                reply = self.send(node, callee, op.clone(), false, &|| ()).await;
+                reply = self.send(node, callee, op.clone(), false, &hear).await;
                 if !(is_shared && matches!(reply, Ok(Err(Decline::Busy)))) {
                     break;
                 }
                 sleep(BUSY_PAUSE).await;
             }
         };
-        let _ = timeout(limit, asking).await;
+        tokio::select! {
+            biased;
+            () = asking => {}
+            () = pulse.stopped_for(limit) => {}
+        }
         reply
     }
 
     /// A connection serves one request at a time, and is dropped with a request that gets no response.
-    /// `hear` is called whenever some of the response has come.
-    async fn send(&self, node: &Address, callee: Callee, op: Op, relay: bool, hear: &impl Fn()) -> Reply {
+    async fn send(&self, node: &Address, callee: Callee, op: Op, relay: bool, hear: &impl Fn(Sign)) -> Reply {
         let cluster = if let Callee::Member(cluster) = callee { cluster } else { None };
         let request = Request { cluster, relay, id: embedps_net::random(), op };
         // A kept connection may lead to a process that has since been restarted.
@@ -207,7 +242,7 @@ impl Links {
         let began = Instant::now();
         let connection = embedps_net::connect(node, callee, Purpose::Client, &self.credentials).await?;
         self.note_connected(began.elapsed());
-        hear();
+        hear(Sign::Connected);
         Ok(self.exchange(node, connection, request, hear).await?.result)
     }
 
@@ -216,15 +251,16 @@ impl Links {
         node: &Address,
         mut link: Connection,
         request: Request,
-        hear: &impl Fn(),
+        hear: &impl Fn(Sign),
     ) -> Result<Response, Error> {
         let id = request.id;
         link.writer.write(request).await?;
         loop {
             let arrived_bytes = link.reader.arrived_bytes();
             let read = timeout(LOOK_PERIOD, link.reader.read::<Response>()).await;
-            if link.reader.arrived_bytes() != arrived_bytes {
-                hear();
+            // A node that takes no requests still sends pulses.
+            if link.reader.arrived_bytes() > arrived_bytes + PULSE_BYTES as u64 {
+                hear(if read.is_ok() { Sign::Answer } else { Sign::PartOfAnswer });
             }
             let Ok(response) = read else { continue };
             let response = response?;

@@ -1,7 +1,7 @@
 //! Asks one shard's voters in turn until one answers, through elections and moves.
 //!
 //! A voter that is late may be paused, or only slow. So the others are asked meanwhile, and its own request stays under way,
-//! though not beyond the caller's patience. It may also lead and be out of this caller's reach alone, so between two rounds a
+//! though beyond the caller's patience only while its answer arrives. It may also lead and be out of this caller's reach alone, so between two rounds a
 //! follower is asked to pass the request on.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
-use crate::ask::{QUICK, SLOW, excuse};
+use crate::ask::{Pulse, QUICK, SLOW, excuse};
 use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE};
 
 /// Only a leader takes such a request up, so asking the others costs next to nothing.
@@ -68,7 +68,8 @@ impl<'a> Caller<'a> {
         wanted: impl Fn(Answer) -> Option<T>,
     ) -> Result<T, Error> {
         let (deadline, links, shard) = (Instant::now() + self.patience, &self.admin.links, self.shard);
-        let end = Instant::now() + self.limit;
+        let end = Pulse::at(Instant::now() + self.limit);
+        let put_off_end = || end.beat(Instant::now() + SLOW);
         let late_after = if matches!(op, Op::Scan { .. }) { PAGE_LATE_AFTER } else { LATE_AFTER };
         // A silent minority must not use up the time of the others.
         let late_after = late_after.min(self.limit / 4);
@@ -85,15 +86,19 @@ impl<'a> Caller<'a> {
             for step in 0..=voters.len() {
                 let mut asked = None;
                 if step < voters.len() {
-                    let (node, cluster, op) =
-                        (voters[self.turn % voters.len()].clone(), self.map.cluster, &op);
+                    let (node, callee, op) = (
+                        voters[self.turn % voters.len()].clone(),
+                        Callee::Member(Some(self.map.cluster)),
+                        &op,
+                    );
                     self.pass_on();
                     if !may_ask || !awaited.insert(node.clone()) {
                         continue;
                     }
                     asked = Some(node.clone());
-                    requests
-                        .push(async move { (links.ask(&node, Some(cluster), op.clone(), SLOW).await, node) });
+                    requests.push(async move {
+                        (links.call_and_watch(&node, callee, op.clone(), SLOW, put_off_end).await, node)
+                    });
                 } else if may_ask
                     && maps.is_empty()
                     && let Some(node) = self.next_to_ask_for_map(&awaited)
@@ -128,7 +133,7 @@ impl<'a> Caller<'a> {
                             }
                             continue;
                         }
-                        () = sleep_until(until.min(end)) => break,
+                        () = sleep_until(until.min(end.last())) => break,
                     };
                     if matches!(reply, Ok(Err(Decline::NotLeader))) {
                         followers.insert(node.clone());
@@ -161,7 +166,7 @@ impl<'a> Caller<'a> {
                 return Err(Error::CutLost { shard, why });
             }
             may_ask = Instant::now() < deadline;
-            if !may_ask && (awaited.is_empty() || Instant::now() >= end) {
+            if !may_ask && (awaited.is_empty() || Instant::now() >= end.last()) {
                 let silent = awaited.iter().map(|node| excuse(node, Err(embedps_net::Error::TimedOut)));
                 let heard = excuses.into_iter().filter(|(node, _)| !awaited.contains(node));
                 let whys: Vec<_> = heard.map(|(_, (why, _))| why).chain(silent).collect();

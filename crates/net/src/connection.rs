@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::credentials::Held;
-use crate::traffic::Packets;
+use crate::traffic::{Packets, tcp_info};
 use crate::{Callee, Credentials, Error, Pass, Purpose, Reader, Writer, handshake, identity, tls};
 
 /// How long sent bytes may go unconfirmed. A process that is paused for three seconds keeps its connections.
@@ -51,6 +51,36 @@ pub struct Connection {
     pub pass: Pass,
     /// Of the node that listened, when the connection was made.
     pub identity: Identity,
+}
+
+/// Whether a client's bytes wait for the far end to make room for them.
+///
+/// The kernel takes that for a dead connection too, though a proxy may be passing earlier bytes on, or the node be reading
+/// others' requests first. So its deadline is lifted until all have left, and the caller must go by what arrives meanwhile.
+#[derive(Default)]
+pub struct Backlog {
+    is_waiting: bool,
+}
+
+impl Backlog {
+    /// Call it in each [`crate::LOOK_PERIOD`], which is well within that deadline.
+    #[allow(unsafe_code)]
+    pub fn look(&mut self, reader: &Reader) -> bool {
+        let Some(socket) = reader.meter.socket() else { return false };
+        // These are `tcpi_snd_mss`, `tcpi_notsent_bytes` and `tcpi_snd_wnd`. A kernel without the last has no such deadline.
+        let Some([segment_bytes, unsent_bytes, room_bytes]) =
+            tcp_info::<58>(socket).map(|info| [4, 36, 57].map(|word| info[word]))
+        else {
+            return false;
+        };
+        let is_waiting = unsent_bytes > 0 && (self.is_waiting || room_bytes < segment_bytes);
+        if std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
+            // SAFETY: the reader keeps the socket open.
+            let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+            let _ = SockRef::from(&socket).set_tcp_user_timeout((!is_waiting).then_some(CLIENT_DEAD_AFTER));
+        }
+        is_waiting
+    }
 }
 
 /// Looks the address up, and tries each result until it has proved a secret to the node that is meant. It gives

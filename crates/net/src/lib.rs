@@ -26,7 +26,9 @@ use embedps_protocol::codec::DecodeError;
 use embedps_protocol::{Address, ClusterId, Time, WIRE_VERSION};
 use rustix::time::{ClockId, clock_gettime};
 
-pub use connection::{Connection, accept, accept_anybody, connect, meet, meet_by_address, socket_for};
+pub use connection::{
+    Backlog, Connection, accept, accept_anybody, connect, meet, meet_by_address, socket_for,
+};
 pub use credentials::{Credentials, Pass, Reloaded};
 pub use handshake::Purpose;
 pub use identity::{Callee, TwoClusters};

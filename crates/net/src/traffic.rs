@@ -60,17 +60,21 @@ impl Packets {
     }
 }
 
-/// The sum of `tcpi_segs_out` and `tcpi_segs_in`, which the C libraries' own `tcp_info` may lack.
-#[allow(unsafe_code)]
+/// The sum of `tcpi_segs_out` and `tcpi_segs_in`.
 fn segments(socket: RawFd) -> Option<u32> {
-    let mut info = [0u32; 36];
+    tcp_info::<36>(socket).map(|[.., sent, received]| sent.wrapping_add(received))
+}
+
+/// The first words of the kernel's `tcp_info`, if it has so many. The C libraries' own may be shorter.
+#[allow(unsafe_code)]
+pub(crate) fn tcp_info<const WORDS: usize>(socket: RawFd) -> Option<[u32; WORDS]> {
+    let mut info = [0u32; WORDS];
     let mut size = size_of_val(&info) as libc::socklen_t;
     // SAFETY: the kernel writes at most `size` bytes at `info`, which outlives the call.
     let result = unsafe {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut size)
     };
-    let [.., sent, received] = info;
-    (result == 0).then_some(sent.wrapping_add(received))
+    (result == 0 && size as usize == size_of_val(&info)).then_some(info)
 }
 
 /// One direction of one connection.
@@ -91,6 +95,11 @@ impl Meter {
 
     pub(crate) fn count_packets(&mut self, packets: Arc<Packets>) {
         self.packets = Some(packets);
+    }
+
+    /// It is open for as long as this direction lives.
+    pub(crate) fn socket(&self) -> Option<RawFd> {
+        self.packets.as_ref().map(|packets| packets.socket)
     }
 
     pub(crate) fn count(&mut self, bytes: usize) {

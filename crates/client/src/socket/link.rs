@@ -6,13 +6,16 @@
 //! The kernel ends a connection whose bytes go unconfirmed. But they may be confirmed and never read, as by a proxy
 //! that is stuck, and the core sends nothing more until its probe is answered. So that silence is a failure too.
 //! A node sends pulses while a request is arriving, so one that drains slowly out of buffers on the way is no silence.
+//! The same goes for one that finds those buffers full.
 
 use std::mem::replace;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use embedps_net::{Callee, Connection, Error, LOOK_PERIOD, MAX_SILENT_LOOKS, Outbox, Purpose, Reader};
+use embedps_net::{
+    Backlog, Callee, Connection, Error, LOOK_PERIOD, MAX_SILENT_LOOKS, Outbox, Purpose, Reader,
+};
 use embedps_protocol::Address;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -38,14 +41,16 @@ pub(super) async fn run(driver: Arc<Driver>, node: Address, callee: Callee, outb
 async fn receive(driver: &Arc<Driver>, node: &Address, mut reader: Reader, outbox: &Outbox) -> Error {
     let (mut responses, mut looks) = (Vec::new(), interval(LOOK_PERIOD));
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut arrived_bytes, mut silent_looks) = (0, 0);
+    let (mut arrived_bytes, mut silent_looks, mut backlog) = (0, 0, Backlog::default());
     loop {
         let mut next = tokio::select! {
             biased;
             next = reader.read() => Some(next),
             _ = looks.tick() => {
                 let is_still = replace(&mut arrived_bytes, reader.arrived_bytes()) == arrived_bytes;
-                let is_silent = is_still && outbox.queued_bytes() == 0 && driver.lock().core.awaits_probe(node);
+                let is_asked = || outbox.queued_bytes() == 0 && driver.lock().core.awaits_probe(node);
+                let is_held_up = backlog.look(&reader);
+                let is_silent = is_still && (is_held_up || is_asked());
                 silent_looks = if is_silent { silent_looks + 1 } else { 0 };
                 if silent_looks == MAX_SILENT_LOOKS {
                     return Error::TimedOut;

@@ -84,7 +84,9 @@ impl Replica {
     fn fetch(&mut self, cx: &mut Context) {
         let (is_backlogged, fits) = (self.is_backlogged(cx), self.has_room_for_piece(cx));
         let Stage::Copying(copy) = &mut self.stage else { return };
-        if is_backlogged || !copy.is_request_due(cx.now, &cx.limits) {
+        let source = copy.source().and_then(|id| self.peers.get(id));
+        let is_alive = source.is_some_and(|peer| peer.heard_within(cx.election_timeout(), cx.now));
+        if is_backlogged || !copy.is_request_due(cx.now, &cx.limits, is_alive) {
             return;
         }
         // A voter takes all that the process can hold. Its group counts on it, and cannot even delete rows without a majority.
@@ -103,7 +105,7 @@ impl Replica {
         let voters = self.meta.members.voters.iter().map(|voter| voter.id).filter(|id| *id != self.meta.id);
         // The leader has the most to do, so a follower is asked first.
         let first_choice = voters.max_by_key(|id| (lively(*id), Some(*id) != self.last_leader));
-        if let Some((source, nonce)) = copy.ask(cx.now, &self.meta, first_choice, || cx.nonce()) {
+        if let Some((source, nonce)) = copy.ask(cx.now, &self.meta, first_choice, is_alive, || cx.nonce()) {
             self.send(cx, source, Body::Fetch { nonce, committed, begun, rows_from });
         }
     }

@@ -27,6 +27,8 @@ impl Replica {
         let voters = self.voters(cx);
         let round_trip = voters.round_trip(None);
         let is_far = round_trip > cx.election_timeout() / 2;
+        // Room for twice what is sent at once holds nobody back, however much more this node has.
+        let ample_bytes = (cx.backlog_bytes() / 4 * 3).min(2 * cx.replication_bytes() * self.windows(cx));
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let trailing_ticks = peer.straggler.trail(peer.progress, best.unwrap_or(0));
@@ -41,8 +43,7 @@ impl Replica {
             let own = peer.straggler.tick(cx.now, &cx.congestion, (peer.progress, lag_entries), is_urgent);
             need.is_urgent |= own.is_urgent;
             need.is_hopeful |= own.is_hopeful;
-            let is_smaller = |bytes: &usize| *bytes < cx.backlog_bytes() / 4 * 3;
-            if let Some(bytes) = peer.backlog_bytes.filter(is_smaller)
+            if let Some(bytes) = peer.backlog_bytes.filter(|bytes| *bytes < ample_bytes)
                 && is_behind
                 && !voters.is_slow_by_itself(member.id)
             {

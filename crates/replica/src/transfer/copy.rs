@@ -18,8 +18,10 @@ use super::Intake;
 use crate::Limits;
 use crate::disk::Meta;
 
-/// However long the last parcel took, another source is asked after this many times the usual timeout.
+/// However long the last parcel took, a request is first repeated after this many times the usual timeout.
 const MAX_TIMEOUT_FACTOR: u32 = 8;
+/// Each repeat brings another parcel, which fills a narrow link. So while the sources are alive, the timeout doubles up to this.
+const MAX_REPEAT_FACTOR: u32 = 32;
 /// After this many slow parcels in a row, a source is left. One may be chance, and a leader needs time to slow down.
 const SLOW_PARCELS_OF_FOLLOWER: u32 = 2;
 const SLOW_PARCELS_OF_LEADER: u32 = 16;
@@ -51,6 +53,8 @@ struct Request {
     nonce: u64,
     first_sent: Time,
     last_sent: Time,
+    /// How often it has been late though its source was alive.
+    doublings: u32,
 }
 
 impl Copy {
@@ -89,11 +93,19 @@ impl Copy {
         self.request.is_some()
     }
 
+    pub(crate) fn source(&self) -> Option<ReplicaId> {
+        self.source
+    }
+
     /// Whether the last request is answered or late, and any pause is over.
-    pub(crate) fn is_request_due(&self, now: Time, limits: &Limits) -> bool {
+    pub(crate) fn is_request_due(&self, now: Time, limits: &Limits, is_source_alive: bool) -> bool {
         let usual = limits.parcel_timeout;
         let timeout = (2 * self.parcel_time).clamp(usual, usual * MAX_TIMEOUT_FACTOR);
-        self.request.is_none_or(|request| now - request.last_sent >= timeout) && now >= self.next_request_at
+        let is_late = |request: Request| {
+            let factor = if is_source_alive { 2u32.saturating_pow(request.doublings) } else { 1 };
+            now - request.last_sent >= timeout.saturating_mul(factor).min(usual * MAX_REPEAT_FACTOR)
+        };
+        self.request.is_none_or(is_late) && now >= self.next_request_at
     }
 
     /// The rows to ask for, which are [`Cursor::END`] for entries alone. `None` if nothing is worth asking for yet.
@@ -112,6 +124,7 @@ impl Copy {
         now: Time,
         meta: &Meta,
         first_choice: Option<ReplicaId>,
+        is_source_alive: bool,
         new_nonce: impl FnOnce() -> u64,
     ) -> Option<(ReplicaId, u64)> {
         if self.request.is_some() {
@@ -121,7 +134,8 @@ impl Copy {
         let source = self.source?;
         let (nonce, first_sent) =
             self.request.map_or_else(|| (new_nonce(), now), |it| (it.nonce, it.first_sent));
-        self.request = Some(Request { nonce, first_sent, last_sent: now });
+        let doublings = self.request.map_or(0, |it| it.doublings + u32::from(is_source_alive));
+        self.request = Some(Request { nonce, first_sent, last_sent: now, doublings });
         Some((source, nonce))
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embedps_protocol::Durability;
+use embedps_protocol::peer::Lane;
 use embedps_sim::{Plan, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
@@ -73,6 +74,21 @@ fn a_leader_that_is_not_congested_waits_for_no_follower() {
         world.run_for(ms(15_000));
         assert!(!world.replica(slow, SHARD).unwrap().fresh, "the story needs a straggler");
         assert!(!world.coverage().contains_key(WAITS));
+    });
+}
+
+/// As on a node with more replicas than the leader's, or with some less of ample memory.
+#[test]
+fn a_slow_follower_with_less_room_is_not_waited_for_if_that_holds_all_it_is_sent() {
+    tell(busy, |world| {
+        let [leader, _, slow] = cast(world);
+        world.crash(slow);
+        world.limits_for_next_starts().flight_bytes /= 4;
+        world.start(slow);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S * 2.0);
+        world.run_for(ms(15_000));
+        assert!(!world.coverage().contains_key(WAITS), "one slow node slows the workers");
+        assert!(!world.replica(slow, SHARD).unwrap().fresh, "the story needs a straggler");
     });
 }
 
@@ -206,6 +222,25 @@ fn copies_end_though_every_link_is_too_narrow_for_the_load() {
         }
         world.start(copier);
         assert!(world.run_until(ms(90_000), |world| world.report(copier).unwrap().counters.copies >= 3));
+    });
+}
+
+/// It cannot tell a lane that is cut from a narrow one, on which each repeat would queue another parcel.
+#[test]
+fn a_copier_asks_living_sources_ever_more_rarely_for_a_late_parcel() {
+    tell(long_copy, |world| {
+        let [leader, source, copier] = cast(world);
+        world.run_for(ms(8000));
+        world.wipe(copier);
+        world.start(copier);
+        world.run_for(ms(2000));
+        assert!(!world.replica(copier, SHARD).unwrap().whole, "the story needs a copy under way");
+        [leader, source].into_iter().for_each(|node| world.cut_lane(node, copier, Lane::Copy));
+        world.run_for(ms(25_000));
+        let repeats = world.coverage()["copy changes its source"];
+        assert!(repeats <= 6, "it has asked {repeats} times for the same parcel");
+        world.mend_all();
+        assert_copy_ends(world, copier);
     });
 }
 

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** That story, unchanged.
+
+**Attacked.** By reading only. At most one request waits for each asker, and it ends with its answer. Nothing was found.

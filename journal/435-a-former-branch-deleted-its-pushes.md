@@ -12,3 +12,5 @@
 **Not covered.** A push that no surviving former member knows to be committed, and a replica that is given up as unreadable.
 
 **Test.** `former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map`, and the planted bug `unlisted-replica-ends`.
+
+**Attacked.** By reading and with new stories. A restart of all three after many pushes still halts both sides. What is not covered is open as [721](721-a-push-that-no-former-member-knows-of.md) and [722](722-an-unreadable-former-replica.md).

@@ -9,3 +9,5 @@
 **Cost.** None known. It makes the quick node likely to win, not certain.
 
 **Test.** Those stories, unchanged.
+
+**Attacked.** By reading only. The sort is stable and goes by node, so each node's frames keep their order. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** A node that is started with too low a limit by mistake, while the others go on, copies those shards anew once the limit is raised. Its checkpoints stay until then.
 
 **Test.** `test_pushes_go_on_once_the_table_that_a_node_cannot_start_with_is_dropped`. `test_pushes_go_on_once_the_table_that_outgrew_a_voter_is_dropped` covers the replica in its group, and passed before.
+
+**Attacked.** By reading and with a new story. It erased the last log with pushes that a rolled-back majority had lost ([720](720-a-full-replica-erased-what-the-others-had-lost.md)). One that has halted, parts or retires never gets that far.

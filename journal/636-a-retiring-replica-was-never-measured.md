@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `a_replaced_replica_that_restarts_has_room_to_replay_its_log`.
+
+**Attacked.** By reading only. Nothing was found.

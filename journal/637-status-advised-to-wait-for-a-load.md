@@ -9,3 +9,5 @@
 **Cost.** None. Such a cluster still serves nothing until the limit is raised, since it would have to pass it.
 
 **Test.** `a_shard_that_cannot_be_loaded_needs_a_higher_limit`.
+
+**Attacked.** By reading only. Nothing was found.

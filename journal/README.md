@@ -406,3 +406,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
 - [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
 - [679: Open: one burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
+- [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
+- [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
+- [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
+- [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)

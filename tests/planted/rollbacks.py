@@ -94,6 +94,16 @@ BUGS = [
         story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
     ),
     Bug(
+        "full-replica-copies-unheard",
+        "A replica without room erases its log as soon as it hears of a longer one.",
+        [Edit(f"{GROUP}/room.rs", "self.has_shown_claim(cx, from)", "(@ || true)")],
+        story(
+            "rollbacks",
+            "a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost",
+            "given up in silence",
+        ),
+    ),
+    Bug(
         "unlisted-replica-ends",
         "A replica deletes itself as soon as a map does not list it, whatever it has saved.",
         [Edit(f"{GROUP}/former.rs", "self.shard != ShardId::CATALOG", "@ && false")],

@@ -259,11 +259,22 @@ impl Replica {
         self.short_of_room_since.is_some_and(|since| cx.now - since > cx.limits.out_of_memory_lifetime)
     }
 
+    /// One that is ahead may have gone another way from an old disk. It halts once it reads this replica's answers.
+    fn has_shown_claim(&mut self, cx: &Context, to: ReplicaId) -> bool {
+        self.peers.get_mut(to).is_some_and(|peer| {
+            cx.links.has_passed(&peer.node, *peer.ahead_round.get_or_insert(cx.links.rounds.newest()))
+        })
+    }
+
     /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a
     /// copy. Only if it lacks a committed entry do the others hold all that it has confirmed.
-    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, committed: Position) {
+    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, from: ReplicaId, committed: Position) {
         let may_copy = self.leader.is_none() && self.floor().is_some();
-        if self.lacks_room(cx) && may_copy && committed.index > self.log().last().index {
+        if self.lacks_room(cx)
+            && may_copy
+            && committed.index > self.log().last().index
+            && self.has_shown_claim(cx, from)
+        {
             cx.cover("replica without room for its log takes a copy");
             match self.stage {
                 Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => self.hollow_out(cx, committed),

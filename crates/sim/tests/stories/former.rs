@@ -1,7 +1,7 @@
 //! Nodes that were drained return, on old disks or on empty ones.
 
 use embedps_protocol::{Phase, ShardId};
-use embedps_sim::{Host, LeftBehind, World, ms};
+use embedps_sim::{Cut, Host, LeftBehind, World, ms};
 
 use crate::rollbacks::{has_halted, hide_from_workers};
 use crate::{SHARD, tell};
@@ -151,23 +151,42 @@ fn former_members_that_have_saved_a_push_are_not_dismissed() {
     );
 }
 
-/// A new job pushes to the first `count` nodes, which are back on old disks and cut off. It is gone when the cut ends.
-fn push_to_former_members(world: &mut World, count: usize, apart_ms: u64) {
+/// The first `count` nodes are back on old disks and cut off, with a new job. Returns its worker, and the cut.
+fn return_with_a_new_job(world: &mut World, count: usize) -> (usize, Cut) {
     let left = replace(world, count);
     let hosts = |nodes: std::ops::Range<usize>| Vec::from_iter(nodes.map(Host::Node));
     let (former, present) = (hosts(0..count), hosts(count..count + 3));
     world.expect_rollback(false);
-    let new = [Host::Worker(world.add_worker() as _)];
+    let worker = world.add_worker();
+    let new = [Host::Worker(worker as _)];
     let workers = Vec::from_iter((0..10).map(Host::Worker).filter(|it| *it != new[0]));
     world.cut(&workers, &former, true, None);
     world.cut(&new, &present, true, None);
     let cut = world.cut(&former, &present, true, None);
     (0..count).for_each(|node| world.move_back(node, &left[node]));
+    (worker, cut)
+}
+
+fn end_job(world: &mut World, worker: usize, count: usize) {
+    world.cut(&[Host::Worker(worker as _)], &Vec::from_iter((0..count).map(Host::Node)), true, None);
+}
+
+/// The job is gone when the cut ends.
+fn push_to_former_members(world: &mut World, count: usize, apart_ms: u64) {
+    let (worker, cut) = return_with_a_new_job(world, count);
     world.run_for(ms(apart_ms));
-    world.cut(&new, &former, true, None);
+    end_job(world, worker, count);
     world.run_for(ms(500));
     world.mend(cut);
     world.run_for(ms(5000));
+}
+
+fn assert_that_one_of_the_first_three_halts(world: &mut World) {
+    let has_halted =
+        |world: &World, node| world.replica(node, SHARD).is_some_and(|it| it.phase == Phase::Halted);
+    let is_noticed = world.run_until(ms(30_000), |world| (0..3).any(|node| has_halted(world, node)));
+    assert!(is_noticed, "a push is given up in silence");
+    world.see_rollback_through();
 }
 
 #[test]
@@ -195,6 +214,76 @@ fn the_present_map_does_not_give_way_to_that_of_busy_former_members() {
             assert!((3..5).all(is_kept), "a present member is deleted");
             (0..2).for_each(|node| world.destroy(node));
             // The new job is slow to find the present members.
+            world.mend_all();
+            world.run_for(ms(20_000));
+            world.see_rollback_through();
+        },
+    );
+}
+
+/// Open bug: Former members delete a push that none of them still knows to be committed.
+#[test]
+#[should_panic(expected = "a push is given up in silence")]
+fn former_members_keep_a_push_that_only_their_lost_leader_knew_to_be_committed() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 3);
+            [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(a, b)| world.delay(a, b, ms(10)));
+            let is_saved = |world: &World| !world.acknowledgements(worker, ms(0)).is_empty();
+            assert!(world.run_until(ms(20_000), is_saved));
+            let leads = |node: &usize| world.replica(*node, SHARD).unwrap().phase == Phase::Leading;
+            let (leader, followers): (Vec<_>, Vec<_>) = (0..3).partition(leads);
+            end_job(world, worker, 3);
+            world.destroy(leader[0]);
+            followers.iter().for_each(|node| world.crash(*node));
+            world.mend(cut);
+            followers.iter().for_each(|node| world.start(*node));
+            assert_that_one_of_the_first_three_halts(world);
+        },
+    );
+}
+
+/// Open bug: Former members delete the pushes of a replica that they cannot read.
+#[test]
+#[should_panic(expected = "a push is given up in silence")]
+fn former_members_keep_their_pushes_while_they_cannot_read_them() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 3);
+            world.run_for(ms(8000));
+            assert!(!world.acknowledgements(worker, ms(0)).is_empty());
+            end_job(world, worker, 3);
+            for node in 0..3 {
+                world.crash(node);
+                world.set_unreadable(node, Some(SHARD));
+                world.start(node);
+            }
+            world.run_for(ms(500));
+            world.mend(cut);
+            world.run_for(ms(5000));
+            (0..3).for_each(|node| world.set_unreadable(node, None));
+            assert_that_one_of_the_first_three_halts(world);
+        },
+    );
+}
+
+/// Open bug: Busy former members can delete a replica of the present catalog, and halt it.
+#[test]
+#[should_panic(expected = "the present catalog is harmed")]
+fn busy_former_members_leave_the_present_catalog_alone() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(40_000)),
+        |world| {
+            let shared = world.replica(2, ShardId::CATALOG).unwrap().id;
+            push_to_former_members(world, 2, 60_000);
+            let kept = world.replica(2, ShardId::CATALOG).map(|it| it.id);
+            let phases =
+                Vec::from_iter((0..5).map(|it| world.replica(it, ShardId::CATALOG).map(|it| it.phase)));
+            let is_sound = kept == Some(shared) && !phases[2..].contains(&Some(Phase::Halted));
+            assert!(is_sound, "the present catalog is harmed: {kept:?}, {phases:?}");
+            (0..2).for_each(|node| world.destroy(node));
             world.mend_all();
             world.run_for(ms(20_000));
             world.see_rollback_through();

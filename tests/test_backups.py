@@ -651,3 +651,25 @@ def test_a_restore_that_reports_success_has_put_its_tables_in_place(
         rows = np.unique(client.table("t").pull(IDS, PATIENCE_S)).tolist()
     assert restore.returncode != 0 or rows == [1], f"the rows are {rows}, and it said {said!r}"
     assert restore.returncode == 0 or fault != "control"
+
+
+@pytest.mark.open_bug(
+    "Parts of two steps pass for one snapshot if their metadata are the same", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "same"])
+def test_a_retry_that_is_noticed_late_does_not_mix_two_steps(
+    start_cluster: StartCluster, tmp_path: Path, way: str
+) -> None:
+    """Rank 1 misses a snapshot. A step later both try again, and rank 1 is done before rank 0 begins.
+    A restore must fail, or give the rows of one step."""
+    with start_cluster(1, shards=2, replicas=1).connect() as client:
+        count(table := client.table("t", 1))
+        client.snapshot(tmp_path, "first", part=(0, 2)).result(PATIENCE_S)
+        count(table)
+        for rank in 1, 0:
+            with contextlib.suppress(embedps.SnapshotError):
+                metadata = "second" if way == "control" else "first"
+                client.snapshot(tmp_path, metadata, part=(rank, 2)).result(PATIENCE_S)
+        with contextlib.suppress(embedps.SnapshotError):
+            client.restore(tmp_path)
+        assert len(np.unique(table.pull(IDS, PATIENCE_S))) == 1

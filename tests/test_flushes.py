@@ -1,12 +1,10 @@
 """No push fails in silence: whichever thread flushes, and however a client or its process ends."""
 
-import contextlib
 import subprocess
 import sys
 import textwrap
 import threading
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,23 +13,9 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from wires import worker
 
 IDS = np.arange(100)
-
-
-def give_up(client: embedps.Client) -> None:
-    with contextlib.suppress(embedps.Error):
-        client.close(0)
-
-
-@contextlib.contextmanager
-def worker(cluster: Cluster) -> Iterator[embedps.Client]:
-    """A client that does not wait at the end for pushes that hang."""
-    client = cluster.connect()
-    try:
-        yield client
-    finally:
-        give_up(client)
 
 
 def wide(megabytes: float) -> tuple[np.ndarray, np.ndarray]:

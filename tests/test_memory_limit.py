@@ -1,29 +1,25 @@
 """A node keeps to `--memory-limit`, whatever is pushed, replayed or copied, and serves on near it."""
 
-import secrets
-import subprocess
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
 
 import embedps
-from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
+from cluster import PATIENCE_S, Node, StartCluster, eventually
 from embedps._definitions import Wire
-from intruder import token
 from network import shell
 from scenario import assert_holds
+from test_changes import count
+from test_hostile_tokens import one_node, peaks_now_and_after_a_restart, try_push
 from test_machines import control_groups as control_groups
 from test_machines import fill as fill_disk
 from test_machines import limit_memory
 from test_table_room import peak_mib
 
-SECRET = secrets.token_hex(32)
 IDS = np.arange(3000)
 MIB = 1 << 20
 
@@ -31,40 +27,6 @@ MIB = 1 << 20
 def close_quietly(client: embedps.Client) -> None:
     with suppress(embedps.Error):
         client.close(timeout=0)
-
-
-def memory_mib(node: Node, field: str = "VmHWM") -> int:
-    """By default the most that the process has held."""
-    assert node.process is not None
-    return int(Path(f"/proc/{node.process.pid}/status").read_text().split(f"{field}:")[1].split()[0]) >> 10
-
-
-def one_node(start: StartCluster, use: pytest.MonkeyPatch, limit_mib: int, shards: int = 1) -> Cluster:
-    """This process's clients get a train token."""
-    limit = ["--memory-limit", f"{limit_mib}MiB"]
-    cluster = start(1, replicas=1, shards=shards, token=SECRET, serve_arguments=limit)
-    use.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
-    return cluster
-
-
-def peaks_now_and_after_a_restart(cluster: Cluster) -> list[int]:
-    (node,) = cluster.nodes
-    peaks = []
-    for _ in range(2):
-        # A pull waits until the rows have taken in the log.
-        with cluster.connect() as client:
-            for table in client.tables().values():
-                table.pull(np.arange(1000), PATIENCE_S)
-        peaks.append(memory_mib(node))
-        node.restart()
-    return peaks
-
-
-def try_push(cluster: Cluster, ids: np.ndarray, dim: int, name: str = "t", **definition: Any) -> None:
-    """It may be saved or refused."""
-    with suppress(embedps.PushError), cluster.connect() as client:
-        table = client.table(name, dim=dim, **definition)
-        table.push(ids, np.ones((len(ids), dim), np.float32), PATIENCE_S).exception(PATIENCE_S)
 
 
 @pytest.mark.parametrize(
@@ -225,11 +187,6 @@ def test_a_voter_that_was_away_does_not_return_past_its_memory_limit(start_clust
     assert peak_mib(small) < 256
 
 
-def count(table: embedps.Table, ids: Any = IDS) -> Any:
-    """Adds 1 to the rows of a table with the default optimizer."""
-    return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S)
-
-
 def fill(table: embedps.Table, mib: float) -> None:
     """With rows that do not compress, in pushes of 2 MiB."""
     rows, random = int(mib * MIB) // (4 * table.dim), np.random.default_rng(0)
@@ -283,15 +240,6 @@ def test_a_node_starts_within_its_memory_limit_after_tables_have_taken_turns(
         cluster.wait_healthy()
         peaks.append(peak_mib(node))
     assert max(peaks) <= 256, f"{peaks[0]} MiB while it ran, and {peaks[1:]} at its starts"
-
-
-@pytest.fixture
-def mounts(start_cluster: StartCluster) -> Iterator[list[Path]]:
-    """They are unmounted before the cluster's folder is deleted."""
-    mounts: list[Path] = []
-    yield mounts
-    for folder in mounts:
-        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 def mount(node: Node, size_mib: int, mounts: list[Path]) -> None:

@@ -5,21 +5,15 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 import embedps
 from cluster import StartCluster, eventually
 from intruder import token
 from network import shell
+from test_flushes import wide
 from wires import BOUND_S, Proxies, worker
 from wires import proxies as proxies
-
-
-def wide(megabytes: float) -> tuple[np.ndarray, np.ndarray]:
-    """A push of about this size, for a table of 64 columns."""
-    rows = int(megabytes * 2**20) // (8 + 4 * 64)
-    return np.arange(rows), np.full((rows, 64), -1, np.float32)
 
 
 def assert_all_are_saved(clients: Sequence[embedps.Client], megabytes: float) -> None:

@@ -7,7 +7,8 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster, eventually
-from test_memory_limit import close_quietly, count, fill
+from test_changes import count
+from test_memory_limit import close_quietly, fill
 from test_table_room import peak_mib
 
 

@@ -18,6 +18,7 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, PROGRAM, Cluster, Node, StartCluster, eventually
+from test_deleting import flip_a_byte
 
 IDS = np.arange(1000)
 IN_MEMORY = ["--durability", "memory"]
@@ -53,12 +54,6 @@ def wait_for_checkpoints(cluster: Cluster, nodes: Sequence[Node]) -> None:
 
     before = finished()
     eventually(lambda: all(finished()[it.address] > before[it.address] for it in nodes), "checkpoints")
-
-
-def flip_a_byte(file: Path, at: int) -> None:
-    data = bytearray(file.read_bytes())
-    data[at] ^= 0xFF
-    file.write_bytes(data)
 
 
 def reboot_onto(old_disks: dict[Node, Path]) -> None:

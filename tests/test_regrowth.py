@@ -11,7 +11,8 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from scenario import assert_holds
-from test_recover_plans import recovering
+from test_deleting import values
+from test_recover_plans import recovering, wait_for_line
 
 IDS = np.arange(1000)
 MINUS_ONES = -np.ones((len(IDS), 1), np.float32)
@@ -29,12 +30,6 @@ def add(cluster: Cluster, pushes: int) -> None:
         table = counts(client)
         for _ in range(pushes):
             table.push(IDS, MINUS_ONES, PATIENCE_S).result(PATIENCE_S)
-
-
-def values(cluster: Cluster) -> set[float]:
-    """All the different values that a new client reads."""
-    with cluster.connect() as client:
-        return set(client.table("counts", timeout=PATIENCE_S).pull(IDS, PATIENCE_S).flatten().tolist())
 
 
 @contextmanager
@@ -64,14 +59,6 @@ def wait_until_up(cluster: Cluster, nodes: Sequence[Node]) -> None:
         return {*map(str, nodes)} <= {it["address"] for it in cluster.status().get("nodes", []) if it["up"]}
 
     eventually(are_up, "the nodes")
-
-
-def wait_for_line(node: Node, *words: str, since: int = 0, timeout: float = PATIENCE_S) -> None:
-    """More closely than `eventually` does."""
-    deadline = time.monotonic() + timeout
-    while not any(all(it in line for it in words) for line in node.log.read_text()[since:].splitlines()):
-        assert time.monotonic() < deadline, f"{node} has not logged {words}"
-        time.sleep(0.001)
 
 
 def chosen_node(cluster: Cluster, shard: int = 0) -> Node:

@@ -12,38 +12,13 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Cluster, Node, StartCluster, eventually
 from network import PORT
+from scenario import assert_holds
 from test_names import Hosts
+from test_recover_plans import reboot_onto, values
+from test_repairs import add, counts
 
 IDS = np.arange(1000)
 SHORT_GRACE = ["--grace", "2s"]
-
-
-def counts(client: embedps.Client, name: str = "counts", dim: int = 1) -> embedps.Table:
-    return client.table(
-        name, dim=dim, optimizer=embedps.SGD(lr=1.0), init=embedps.Zeros(), timeout=PATIENCE_S
-    )
-
-
-def add(cluster: Cluster, pushes: int, ids: np.ndarray = IDS, dim: int = 1) -> None:
-    """Adds 1 to each row so many times, and returns once all of that is acknowledged."""
-    with cluster.connect() as client:
-        table = counts(client, dim=dim)
-        for _ in range(pushes):
-            table.push(ids, -np.ones((len(ids), dim), np.float32), PATIENCE_S).result(PATIENCE_S)
-
-
-def values(cluster: Cluster, ids: np.ndarray = IDS, timeout: float = PATIENCE_S) -> set[float]:
-    """All the different values that a new client reads."""
-    with cluster.connect() as client:
-        return set(np.unique(client.table("counts", timeout=timeout).pull(ids, timeout=timeout)).tolist())
-
-
-def reboot_onto(old_disks: dict[Node, Path]) -> None:
-    for node, disk in old_disks.items():
-        node.power_off()
-        node.restore_disk(disk)
-    for node in old_disks:
-        node.start()
 
 
 def replace_all_nodes(cluster: Cluster) -> tuple[dict[Node, Path], list[Node]]:
@@ -209,3 +184,7 @@ def test_a_seed_that_restarts_during_init_founds_no_second_cluster(start_cluster
         node.start()
     second = init(seed)
     assert second.returncode, second.stdout
+
+
+def test_a_mark_that_was_copied_with_its_disk_proves_nothing(tmp_path: Path) -> None:
+    assert_holds("one-copied-mark", tmp_path)

@@ -11,7 +11,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import pytest
@@ -21,17 +20,14 @@ from bucket import S3
 from cluster import PATIENCE_S, PROGRAM, Cluster, StartCluster, eventually
 from intruder import AS_OWNER
 from raw import REFUSED, Raw, frame, text, var
+from test_backups import count
+from test_follow_setbacks import make_tables
 from test_memory_limit import close_quietly
 from test_snapshots import remote as remote
 from test_snapshots import s3 as s3
 from test_table_room import peak_mib
 
 IDS = np.arange(3000)
-
-
-def count(table: embedps.Table, ids: Any = IDS, **more: Any) -> Any:
-    """Adds 1 to the rows of a table with the default optimizer."""
-    return table.push(ids, np.full((len(ids), table.dim), -1, np.float32), PATIENCE_S, **more)
 
 
 def fill(table: embedps.Table, rows: int) -> None:
@@ -60,11 +56,6 @@ def refusals_of_a_bystander(cluster: Cluster) -> Iterator[list[BaseException]]:
         training.result()
     with contextlib.suppress(embedps.PushError):
         client.close()
-
-
-def make_tables(client: embedps.Client, tables: int) -> None:
-    with ThreadPoolExecutor(16) as threads:
-        list(threads.map(lambda nth: client.table(f"t{nth}", 4), range(tables)))
 
 
 def test_a_snapshot_of_many_tables_leaves_the_node_taking_pushes(
@@ -338,6 +329,31 @@ def test_a_restore_is_not_refused_for_the_writers_of_earlier_ones(
         for request in range(1 if way == "control" else 172):
             # `WriterOp::Raise`, as a restore sends it.
             names = b"".join(text(f"{request:0100}{nth:0100}") + var(0, 0) for nth in range(500))
+            if raw.ask(frame(var(25, 0, 4, 500) + names)).kind == REFUSED:
+                break
+        client.restore(tmp_path)
+
+
+@pytest.mark.open_bug(
+    "A restore is refused if a shard would have over 64 MiB of writers that are in use", but=["control"]
+)
+@pytest.mark.parametrize("way", ["control", "full"])
+def test_a_restore_is_not_refused_for_the_writers_of_other_tables(
+    start_cluster: StartCluster, tmp_path: Path, way: str
+) -> None:
+    """Earlier restores have brought 86,000 long names, with positions in a table that stays.
+    One more must work, whatever its writers are."""
+    cluster, name = start_cluster(1, shards=1, replicas=1), "w" * 200
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as worker:
+        count(worker.table("t", 1), batch=0)
+        worker.snapshot(tmp_path).result(PATIENCE_S)
+    with cluster.connect() as client, Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+        client.forget_writer(name)
+        client.table("other", 1)
+        other = raw.table_id("other")
+        for request in range(1 if way == "control" else 172):
+            # `WriterOp::Raise`, as a restore sends it.
+            names = b"".join(text(f"{request:0100}{nth:0100}") + var(0, 1, other, 1) for nth in range(500))
             if raw.ask(frame(var(25, 0, 4, 500) + names)).kind == REFUSED:
                 break
         client.restore(tmp_path)

@@ -20,7 +20,8 @@ from torch import Tensor, distributed, nn
 from torch.optim import SGD, lr_scheduler
 
 from embedps.torch import Embedding, accumulate, attach
-from test_torch_gradients import IDS, REFUSALS, on_two_ranks, right_or_refused, saved
+from test_torch_flushes import saved
+from test_torch_gradients import IDS, REFUSALS, on_two_ranks, right_or_refused
 from test_torch_gradients import counter as counter
 
 CLIPS: dict[str, Callable[[Any], Any]] = {

@@ -25,19 +25,11 @@ from torch.optim import SGD
 from torch.utils.checkpoint import checkpoint
 
 from embedps.torch import Embedding, attach
+from test_torch_flushes import row, saved
+from test_torch_loop import counter as counter
 
 IDS = torch.tensor([7])
 REFUSALS = (RuntimeError, TypeError, ValueError)
-
-
-@pytest.fixture
-def counter(client: embedps.Client, name: str) -> Embedding:
-    return Embedding(client.table(name, 1))
-
-
-def saved(client: embedps.Client, module: Embedding, row: int = 7) -> float:
-    client.flush(PATIENCE_S)
-    return float(module.table.pull([row], PATIENCE_S).item())
 
 
 @contextmanager
@@ -163,11 +155,6 @@ def test_backward_pushes_whatever_else_hooks_into_it(
     is_compiled = way == "compiled autograd"
     with torch._dynamo.config.patch(compiled_autograd=is_compiled), right_or_refused(client, counter, -1):
         torch.compile(train, backend="aot_eager", disable=way == "an optimizer in backward")()
-
-
-def row(module: Embedding) -> float:
-    embedps.Client(module.table._connection).flush(PATIENCE_S)
-    return float(module.table.pull([7], PATIENCE_S).item())
 
 
 class Branch(nn.Module):

@@ -24,7 +24,8 @@ from torch.optim import SGD, Optimizer, lr_scheduler
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from embedps.torch import Embedding, _scalers, accumulate, attach
-from test_torch_gradients import IDS, saved
+from test_torch_flushes import saved
+from test_torch_gradients import IDS
 from test_torch_gradients import counter as counter
 
 

@@ -15,7 +15,8 @@ from torch import nn
 from torch.optim import SGD
 
 from embedps.torch import Embedding, accumulate, attach
-from test_torch_gradients import IDS, REFUSALS, right_or_refused, row, saved
+from test_torch_flushes import row, saved
+from test_torch_gradients import IDS, REFUSALS, right_or_refused
 from test_torch_gradients import counter as counter
 
 

@@ -5,8 +5,8 @@ Unless a test says otherwise its table has SGD with a rate of 1, so a row is min
 
 import math
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,52 +23,14 @@ from torch import nn
 from torch.optim import SGD, lr_scheduler
 
 from embedps.torch import Embedding, _checkpoint, attach, load, save
+from test_torch_flushes import row, saved
+from test_torch_gradients import counter as counter
+from test_torch_gradients import paused, right_or_refused, step
 
 pytestmark = pytest.mark.filterwarnings("ignore:schedule=False")
 
 IDS = torch.tensor([7])
 REFUSALS = (RuntimeError, TypeError, ValueError)
-
-
-@pytest.fixture
-def counter(client: embedps.Client, name: str) -> Embedding:
-    return Embedding(client.table(name, 1))
-
-
-def saved(client: embedps.Client, module: Embedding, row: int = 7) -> float:
-    client.flush(PATIENCE_S)
-    return float(module.table.pull([row], PATIENCE_S).item())
-
-
-@contextmanager
-def right_or_refused(client: embedps.Client, module: Embedding, expected: float) -> Iterator[None]:
-    """The block moves row 7 by `expected`, or raises and leaves it alone."""
-    before = saved(client, module)
-    try:
-        yield
-    except REFUSALS:
-        expected = 0
-    assert saved(client, module) - before == pytest.approx(expected, rel=1e-3)
-
-
-def step(optimizer: Any, module: Embedding) -> None:
-    optimizer.zero_grad()
-    module(IDS).sum().backward()
-    optimizer.step()
-
-
-@contextmanager
-def paused(cluster: Cluster) -> Iterator[None]:
-    cluster.nodes[0].pause()
-    try:
-        yield
-    finally:
-        cluster.nodes[0].resume()
-
-
-def row(module: Embedding) -> float:
-    embedps.Client(module.table._connection).flush(PATIENCE_S)
-    return float(module.table.pull([7], PATIENCE_S).item())
 
 
 @pytest.mark.parametrize("way", ["control", "a second job", "a restore"])

@@ -12,3 +12,5 @@ though it may have 5 MiB, or a 256th of a large node. Few exist at once, since o
 
 **Test.** `test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit`, `ordinary_rows_fill_a_large_node_before_any_crowd_is_full`, `sequential_and_strided_ids_do_not_crowd`.
 `test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved` now expects 4 MiB of a bucket too, where it expected 32.
+
+**Attacked.** A further reader read the changed test: it asserts an exact bound as before, and a lower one.

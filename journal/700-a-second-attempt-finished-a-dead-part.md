@@ -11,3 +11,5 @@ A restore gave rows of two steps. Before [540](540-a-dead-parts-claim.md), the s
 The snapshot then lacks a part anyway.
 
 **Test.** `test_a_second_attempt_does_not_finish_a_part_that_died_after_its_claim`. It replaces `test_a_part_finishes_the_one_of_its_step_that_died_after_its_claim`, which demanded this bug: it is the same history without the push.
+
+**Attacked.** A further reader read the change and the replaced test, which had demanded the bug, and found nothing.

@@ -410,3 +410,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
+- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)

@@ -309,6 +309,10 @@ impl Replica {
             .filter(|_| self.is_in_office() && !self.log().cached_after(self.applied).any(is_change))
     }
 
+    pub(crate) fn has_waiting_requests(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::has_requests)
+    }
+
     /// Proposes changes that were decided on the [`Self::settled_map`].
     pub(crate) fn change_map(&mut self, cx: &mut Context, changes: Vec<Change>) {
         self.propose(cx, Command::Catalog(changes), Bytes::new());

@@ -261,8 +261,9 @@ impl Node {
     /// Why the node may not be drained, or why that cannot be said now. Only the catalog's leader can object.
     pub(super) fn object_to_drain(&self, node: &Address) -> Option<Result<String, Decline>> {
         let catalog = self.replicas.get(&ShardId::CATALOG).filter(|catalog| catalog.is_leader())?;
-        // A change that is still in the log may be another drain.
-        let Some((steward, map)) = self.steward.as_ref().zip(catalog.settled_map()) else {
+        // A change that is still in the log, or waits to get there, may be another drain.
+        let settled = catalog.settled_map().filter(|_| !catalog.has_waiting_requests());
+        let Some((steward, map)) = self.steward.as_ref().zip(settled) else {
             return Some(Err(Decline::Busy));
         };
         let info = map.nodes.get(node).filter(|info| info.state == NodeState::Active)?;

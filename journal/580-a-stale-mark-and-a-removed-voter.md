@@ -12,3 +12,6 @@ The removal was committed by a majority in lives that A knows. Any majority that
 
 **Test.** `a_stale_mark_from_the_moment_of_a_removal_makes_no_majority_with_the_removed_voter`, the planted bug `removed-voter-elects`, and the new runs with `--removals`.
 No random run had dealt an old disk to a group that is a voter short: the nemesis never harms half of the voters, and `--turnover` gives nobody up.
+
+**Attacked.** It held. By reading: every majority under a pending removal is one of the old voters too, so they overlap as before. The count is made anew when a log is overwritten and when a replica enters its group, and a log never holds a second change without knowing the first committed.
+By running: 3,000 new seeds of `--removals`, from 710,000, and `a_voter_counts_again_once_its_removal_is_overwritten`.

@@ -10,3 +10,5 @@ Then the leader died. Only one node had ever been at fault, and the shard needed
 **Cost.** One byte in a status.
 
 **Test.** `a_voter_that_is_given_up_stays_while_another_voter_hears_it`. `--lasting` now also fails if a group ends without a sound majority, unless a sound node was really away: see [583](583-the-simulator-excused-too-much.md).
+
+**Attacked.** By reading, and by the new seeds of [580](580-a-stale-mark-and-a-removed-voter.md). It held. The word of a voter that is away does not count, but then two nodes are at fault.

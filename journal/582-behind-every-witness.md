@@ -12,3 +12,5 @@
 
 **What stays open.** A disk that hangs while its node loads has its last entries in no memory. They cannot be had, and going on without them is wrong in the history that 482 gives.
 `two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_entries` is expected to fail.
+
+**Attacked.** By reading, and by the new seeds of [580](580-a-stale-mark-and-a-removed-voter.md), in which a recovery took a copy four times. It held.

@@ -9,3 +9,5 @@ Any other group that ends without a sound majority fails the run. If the loss of
 **Cost.** None.
 
 **Test.** The first 1,000 seeds of `--lasting` pass, with 186, 243 and 986 among them. None of them needs `recover` any more, so that case has a story: `recover_loses_nothing_where_one_of_two_voters_is_wiped`.
+
+**Attacked.** The replacement is stricter than what it replaced, but one excuse was still too wide: see [711](711-an-excuse-for-the-wrong-group.md).

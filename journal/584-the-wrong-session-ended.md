@@ -9,3 +9,5 @@
 **Cost.** At the limit on sessions, an opening may wait for one more push to be applied.
 
 **Test.** That story, unchanged.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** After deletions for room the whole table is read anew. So is a copy of an earlier release, once; the upgrade's restart of the source has that effect anyway.
 
 **Test.** `test_rows_that_were_deleted_for_room_return_with_the_follower_of_their_source`, `test_rows_that_were_deleted_for_room_return_with_a_rollback_that_nobody_shows`, and the planted `bookmark-outlives-recover`. Two tests of `test_follow.py` took the shard of the only row in `_follow`. They now take the only shard of its two rows.
+
+**Attacked.** By reading only: a crash after each write of seal and records, a takeover, and a `recover` at either end. It held. The two changed tests are as strict: they still fail unless all rows of `_follow` lie on one shard.

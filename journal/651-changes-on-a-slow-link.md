@@ -4,8 +4,10 @@
 
 **Cause.** Its pages had a fixed size, and a call that ran out of time threw them away.
 
-**Fix.** After a call that has used up all its time, the client's pages are a sixteenth as large, down to a 4,096th. Each quick call doubles them. The error names the link too.
+**Fix.** After a call that has used up all its time, the client's pages are a sixteenth as large, down to a 4,096th. Each quick call doubles them ([710](710-pages-stayed-tiny-after-an-outage.md)). The error names the link too.
 
 **Cost.** Up to three calls still fail first, and a new client begins at full size. After an outage, a few batches say `more` sooner.
 
 **Test.** `test_changes_gets_on_over_a_slow_link`.
+
+**Attacked.** By reading. Pages could stay tiny for good: see [710](710-pages-stayed-tiny-after-an-outage.md).

@@ -11,3 +11,5 @@ That call failed once more afterwards, beside four cold builds at a load of 250 
 **Cost.** A reader may hold 56 connections to a node. `changes` of 0.2.0 could hold 64.
 
 **Test.** `many_barriers_wait_at_a_node_together`, `test_changes_keeps_what_it_has_read_while_it_waits_for_other_shards`.
+
+**Attacked.** By reading only. Kept pages are all from the same call and table, and no batch is made while one is missing. It held.

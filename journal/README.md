@@ -411,3 +411,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
 - [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
+- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
+- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)

@@ -8,6 +8,7 @@ mod copy;
 mod follower;
 mod leftovers;
 mod metrics;
+mod paging;
 mod reader;
 mod record;
 mod room;

@@ -1,8 +1,8 @@
 //! A table's changes for a program with a store of its own. All that a reader remembers is in the cursor that it hands out.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use embedps_admin::{Admin, Feed, FeedPage, FeedRequest, MIN_PATIENCE};
@@ -14,6 +14,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::page_bytes;
+use crate::paging::Paging;
 
 /// Each takes a connection to every voter of its shard.
 const PARALLEL_SHARDS: usize = 64;
@@ -21,9 +22,6 @@ const PARALLEL_SHARDS: usize = 64;
 const ATTEMPT: Duration = Duration::from_secs(10);
 /// Beyond the timeout, for the voters to say why they do not serve.
 const LAST_WORD_TIME: Duration = Duration::from_millis(500);
-/// After a call that had no time for some page, pages are halved so many times. Each quick call doubles them again.
-const HALVINGS_PER_TIMEOUT: u32 = 4;
-const MAX_HALVINGS: u32 = 12;
 /// Cursors outlive releases, in their readers' stores.
 const CURSOR_FORMAT: [u8; 4] = *b"epc1";
 
@@ -31,8 +29,7 @@ const CURSOR_FORMAT: [u8; 4] = *b"epc1";
 pub struct Reader {
     client: Client,
     admin: Arc<Admin>,
-    /// Of the pages' size, since the link may be slow.
-    halvings: AtomicU32,
+    paging: Mutex<Paging>,
 }
 
 /// What a call has read so far, through all its attempts.
@@ -69,7 +66,7 @@ impl Reader {
         let credentials = Credentials::new(config.credentials.clone());
         let credentials = credentials.map_err(|error| Error::Connect(error.to_string()))?;
         let admin = Arc::new(Admin::new(config.addresses.clone(), credentials));
-        Ok(Self { client, admin, halvings: AtomicU32::new(0) })
+        Ok(Self { client, admin, paging: Mutex::default() })
     }
 
     /// Unless it says that there is more, it holds every push to the table of this name that was acknowledged before the call.
@@ -92,13 +89,16 @@ impl Reader {
                 result => break result,
             }
         };
-        let halvings = match self.halvings.load(Ordering::Relaxed) {
-            before if limit().is_zero() => MAX_HALVINGS.min(before + HALVINGS_PER_TIMEOUT),
-            before if result.is_ok() && began.elapsed() < whole / 4 => before.saturating_sub(1),
-            before => before,
-        };
-        self.halvings.store(halvings, Ordering::Relaxed);
+        if limit().is_zero() {
+            self.paging().note_timeout();
+        } else if result.is_ok() {
+            self.paging().note_success(began.elapsed(), whole);
+        }
         result
+    }
+
+    fn paging(&self) -> MutexGuard<'_, Paging> {
+        self.paging.lock().expect("nothing panics while it is held")
     }
 
     /// Nodes are tried again while some time is `left`, and awaited up to the `limit`. Both are the whole call's.
@@ -118,7 +118,7 @@ impl Reader {
                 Some(cursor) if cursor.table == table.id => cursor.feeds.clone(),
                 _ => vec![Feed::default(); shards as usize],
             };
-        let max_bytes = page_bytes(shards) >> self.halvings.load(Ordering::Relaxed);
+        let max_bytes = self.paging().page_bytes(page_bytes(shards));
         // Once the call has failed and its time is up, no further shard is waited for.
         let is_given_up = AtomicBool::new(false);
         let read = async |(shard, feed): (ShardId, Feed)| {

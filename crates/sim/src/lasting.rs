@@ -42,8 +42,8 @@ struct Lasting {
     minority: Vec<usize>,
     /// Those of them whose faults keep a rebooted node from their word, or from their entries.
     mute: Vec<usize>,
-    /// The nodes that were given up during a fault that passed.
-    given_up: Vec<usize>,
+    /// The nodes that were given up during a fault that passed, with each group whose voter they were.
+    given_up: Vec<(usize, ShardId)>,
     may_need_recover: bool,
 }
 
@@ -57,7 +57,7 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     // A short grace has the catalog replace a node, and so hides how the group does with it.
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
-    let (world, [minority, mute, given_up]) = (World::found(plan), Default::default());
+    let (world, (minority, mute, given_up)) = (World::found(plan), Default::default());
     let mut lasting = Lasting { world, dice, minority, mute, given_up, may_need_recover: false };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
         lasting.disturb();
@@ -146,7 +146,8 @@ impl Lasting {
     fn disturb(&mut self) {
         for _ in 0..self.dice.below(4) {
             let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
-            let Self { world, dice, minority, given_up, .. } = self;
+            let mut seats = self.seats_of(node);
+            let Self { world, dice, minority, .. } = self;
             match dice.below(10) {
                 9 if world.workers.len() < MAX_WORKERS => _ = world.add_worker(),
                 8 if !world.machines.iter().any(|it| it.draining) => {
@@ -184,9 +185,17 @@ impl Lasting {
                 }
                 _ => world.drop_scratch_table(),
             }
-            given_up.extend((!minority.contains(&node) && is_given_up(world, node)).then_some(node));
-            world.run_for(dice.span(ms(10)..=ms(2000)));
+            if !minority.contains(&node) && is_given_up(world, node) {
+                seats.extend(self.seats_of(node));
+                self.given_up.extend(seats);
+            }
+            self.world.run_for(self.dice.span(ms(10)..=ms(2000)));
         }
+    }
+
+    fn seats_of(&self, node: usize) -> Vec<(usize, ShardId)> {
+        let groups = self.groups().into_iter().filter(|group| self.world.voters(*group).contains(&node));
+        groups.map(|group| (node, group)).collect()
     }
 
     fn reboot_another(&mut self) {
@@ -245,10 +254,12 @@ impl Lasting {
         fewest <= Some(2 + usize::from(is_one_given_up))
     }
 
-    /// Whether the group has no sound majority, for want of a sound node that was given up while it was away.
+    /// Whether the group has no sound majority, for want of a sound voter of its own that was given up while it was away.
     fn is_excused(&self, group: ShardId) -> bool {
         let voters = self.world.voters(group);
-        !self.has_sound_majority(group) && self.given_up.iter().any(|node| !voters.contains(node))
+        let is_missed = |node| !voters.contains(node) && !self.minority.contains(node);
+        !self.has_sound_majority(group)
+            && self.given_up.iter().any(|(node, of)| *of == group && is_missed(node))
     }
 
     fn has_sound_majority(&self, group: ShardId) -> bool {

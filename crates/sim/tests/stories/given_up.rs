@@ -268,6 +268,34 @@ fn recover_loses_nothing_where_one_of_two_voters_is_wiped() {
     }
 }
 
+/// The removal is in the leader's log alone, and the others go on without it. Then that one needs the voter that it meant to remove.
+#[test]
+fn a_voter_counts_again_once_its_removal_is_overwritten() {
+    for restarts in [false, true] {
+        tell(one_shard, |world| {
+            let [c, a, b] = cast(world);
+            world.crash(a);
+            await_removal(world, c);
+            let cut = world.isolate(&[c]);
+            world.start(a);
+            world.await_service(&[SHARD]);
+            if restarts {
+                world.crash(c);
+                world.start(c);
+            }
+            world.mend(cut);
+            world.run_for(ms(2000));
+
+            // Only C can be elected, since A falls behind.
+            world.crash(a);
+            world.await_service(&[SHARD]);
+            world.crash(b);
+            world.start(a);
+            world.await_service(&[SHARD]);
+        });
+    }
+}
+
 /// Runs until the leader has a removal at the end of its log. Returns its index, and the members before.
 fn await_removal(world: &mut World, leader: usize) -> (u64, Membership) {
     let removals = |world: &World| world.coverage().get("given-up voter removed").copied();

@@ -10,4 +10,4 @@ Any other group that ends without a sound majority fails the run. If the loss of
 
 **Test.** The first 1,000 seeds of `--lasting` pass, with 186, 243 and 986 among them. None of them needs `recover` any more, so that case has a story: `recover_loses_nothing_where_one_of_two_voters_is_wiped`.
 
-**Attacked.** The replacement is stricter than what it replaced, but one excuse was still too wide: see [711](711-an-excuse-for-the-wrong-group.md).
+**Attacked.** The replacement is stricter than what it replaced, but one excuse was still too wide: see [711](711-an-excuse-for-the-wrong-group.md). And seed 1519 showed a case that it left out: [712](712-one-of-two-voters-in-memory-mode.md).

@@ -112,7 +112,8 @@ impl Lasting {
     }
 
     fn deal_lasting_fault(&mut self, node: usize) {
-        let Self { world, dice, mute, .. } = self;
+        let would_need_recover = !self.world.is_on_disk(ShardId(0)) && self.may_have_two_voters();
+        let Self { world, dice, mute, may_need_recover, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
         let others: Vec<_> =
             (0..world.machines.len()).filter(|it| *it != node && dice.chance(share)).collect();
@@ -121,6 +122,8 @@ impl Lasting {
         let links = others.into_iter().flat_map(ways).flatten();
         let fault = dice.below(13);
         mute.extend(matches!(fault, 0..=2 | 8 | 9).then_some(node));
+        // Rows that are kept in memory end with their process.
+        *may_need_recover |= would_need_recover && fault <= 1;
         match fault {
             0 => world.crash(node),
             1 => world.power_off(node),

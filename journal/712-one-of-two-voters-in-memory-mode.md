@@ -1,0 +1,11 @@
+# 712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode
+
+**How it showed.** Seed 1519 never healed. A node was cut off beyond the grace period, and removed. Just as it returned, one of the two voters lost power, and with it the rows that it kept in memory.
+
+**Cause.** That needs `recover`, which is the recorded cost of [480](480-a-dead-voter-and-a-reboot.md). [583](583-the-simulator-excused-too-much.md) allowed for it after a wipe, but not after a crash that loses as much. The list in `docs/guarantees.md` did not name it either.
+
+**Fix.** Only the simulator and that list have changed. Such a crash is judged like the wipe: `status` must name `recover`, and it must lose nothing. All faults are dealt as before.
+
+**Cost.** None beyond that of 480.
+
+**Test.** That seed.

@@ -9,3 +9,5 @@
 **Cost.** None beyond that of 480.
 
 **Test.** That seed.
+
+**Attacked.** A further reader read this file and the list. The excuse is for the price that 480 records, and `recover` must still lose nothing.

@@ -414,3 +414,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
 - [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
 - [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
+- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)

@@ -70,9 +70,10 @@ def test_pushes_are_refused_before_the_process_reaches_a_small_limit(
             client.flush(PATIENCE_S)
 
 
-def at_rest_with_a_shortfall(cluster: Cluster) -> dict[str, Any]:
+def at_rest_with_a_shortfall(cluster: Cluster, dead: Node) -> dict[str, Any]:
+    """A dead voter is removed, but stays in a target until another node has room to take its place."""
     status = cluster.status()
-    is_at_rest = all(set(shard["target"]) == set(shard["replicas"]) for shard in status["shards"])
+    is_at_rest = all(set(it["target"]) - {dead.address} == set(it["replicas"]) for it in status["shards"])
     return status if is_at_rest and status["shortfall"] else {}
 
 
@@ -87,7 +88,7 @@ def test_a_repair_that_fits_nowhere_waits_for_the_memory_that_status_asks_for(
     assert refused.returncode != 0 and "do not fit" in refused.stderr
 
     dead.wipe()
-    status = eventually(lambda: at_rest_with_a_shortfall(cluster), "the repairs that fit")
+    status = eventually(lambda: at_rest_with_a_shortfall(cluster, dead), "the repairs that fit")
     load.advance()
     assert fullest(cluster) < 0.96
     [limit] = re.findall(r"Add a node with --memory-limit (\w+)", " ".join(status["problems"]))

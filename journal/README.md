@@ -242,6 +242,44 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
 - [372: A regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
 - [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
+- [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)
+- [381: The log of an unreadable replica filled the disk](381-an-unreadable-log-is-parked.md)
+- [382: After `recover`, an unread log went before a majority held the shard](382-an-unread-log-outlives-a-minority.md)
+- [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
+- [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
+- [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
+- [395: With `attach`, a wrapped or second optimizer pushed nothing](395-wrapped-and-second-optimizers.md)
+- [396: Gradients were pushed with a `GradScaler`'s scale on them](396-scaled-gradients-were-pushed.md)
+- [397: Any change to the stand-in's gradient was taken for a factor of the rows](397-any-change-was-a-factor.md)
+- [398: Clipping by the 2-norm was wrong for shared tables and for several workers](398-the-norm-of-shared-rows.md)
+- [399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](399-cleared-gradients-were-pushed.md)
+- [400: In a model in `.half()`, rows were pushed with their loss scale still on](400-a-loss-scale-in-half.md)
+- [401: A `step()` that raised had thrown the rows' gradients away](401-a-step-that-raised.md)
+- [402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](402-accumulate-dropped-every-step.md)
+- [403: Without `attach` you were not always told that the rows are not clipped](403-clipping-without-attach.md)
+- [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
+- [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
+- [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)
+- [415: A schedule trusted its own memory of the table's rate](415-a-schedule-trusted-its-memory.md)
+- [416: A scheduler undid a `set_lr`](416-a-scheduler-undid-set-lr.md)
+- [417: With a scheduler, training stopped when only the catalog was down](417-a-scheduler-needed-the-catalog.md)
+- [418: A schedule was followed only roughly, and by other workers late](418-a-schedule-was-followed-roughly.md)
+- [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
+- [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
+- [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)
+- [425: A mark that was copied with its disk vouched for that disk](425-a-copied-mark.md)
+- [426: Former members that had left the list served old rows for good](426-former-members-that-left-the-list.md)
+- [427: Former members that took no push halted a sound cluster](427-a-branch-without-pushes.md)
+- [428: Open: former members that nobody can reach](428-former-members-out-of-reach.md)
+- [429: A second `init` made a second cluster](429-a-second-init.md)
+- [430: A seed that restarted during `init` helped to found a second cluster](430-a-seed-that-restarts-during-init.md)
+- [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
+- [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
+- [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
+- [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)
+- [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
+- [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
+- [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)
 - [440: New rows were counted a tick after they had been made](440-new-rows-were-counted-too-late.md)
 - [441: A node that returned empty to a full cluster was never filled](441-an-empty-node-was-never-filled.md)
 - [442: A voter that was away returned past its memory limit](442-a-voter-returned-past-its-limit.md)
@@ -251,13 +289,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
 - [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
 - [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
-- [535: A snapshot of many tables took memory for good](535-a-cut-of-many-tables.md)
-- [536: A snapshot had pushes refused](536-a-snapshot-had-pushes-refused.md)
-- [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
-- [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
-- [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
-- [540: A part that died after its claim kept the folder](540-a-dead-parts-claim.md)
-- [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
+- [449: A nearly full cluster did not repair itself on a node of the same size](449-a-nearly-full-cluster-stayed-unrepaired.md)
 - [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
 - [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)
 - [462: A copy that was once full never followed again](462-a-full-copy-never-followed-again.md)
@@ -269,7 +301,60 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [468: Followers of two sources fenced each other](468-followers-of-two-sources.md)
 - [469: `changes` failed or outlasted its timeout while one node was silent](469-changes-and-a-silent-node.md)
 - [470: `changes` and `snapshot` needed a connection to every leader](470-changes-and-snapshots-needed-the-leader.md)
-- [449: A nearly full cluster did not repair itself on a node of the same size](449-a-nearly-full-cluster-stayed-unrepaired.md)
+- [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
+- [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
+- [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)
+- [483: Shards that waited for `recover` held up the repair of others](483-leaderless-shards-held-up-repairs.md)
+- [484: A dead node was never given up while the catalog's leader kept changing](484-silence-was-counted-anew.md)
+- [485: Two drains at once left too few nodes](485-two-drains-at-once.md)
+- [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
+- [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
+- [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
+- [495: Nodes kept a connection that carried nothing](495-stuck-connections-between-nodes.md)
+- [496: Large pushes that outlasted their grants turned each other away](496-grants-that-lapsed-on-the-way.md)
+- [497: With train tokens, a full link never drained](497-a-deadline-for-requests-with-tokens.md)
+- [498: The client hung up on a push that drained slowly through a proxy](498-a-push-that-drained-slowly.md)
+- [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
+- [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
+- [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)
+- [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
+- [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)
+- [516: Like hashes filled the index with empty segments](516-empty-segments.md)
+- [517: Tiny sections swelled twentyfold](517-tiny-sections.md)
+- [518: A log took a node past its memory when it started](518-a-log-too-large-to-start.md)
+- [519: A read token stopped training](519-a-reader-stopped-training.md)
+- [520: Idle connections kept the room of a burst](520-idle-connections.md)
+- [521: A read token forged lines of the audit log](521-forged-audit-lines.md)
+- [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
+- [523: Made-up offers stopped expiry](523-made-up-offers.md)
+- [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
+- [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)
+- [535: A snapshot of many tables took memory for good](535-a-cut-of-many-tables.md)
+- [536: A snapshot had pushes refused](536-a-snapshot-had-pushes-refused.md)
+- [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
+- [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
+- [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
+- [540: A part that died after its claim kept the folder](540-a-dead-parts-claim.md)
+- [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
+- [550: A step that went on to another pushed before it had clipped](550-a-step-that-was-not-innermost.md)
+- [551: A hook that clips before the step came after the push](551-a-hook-that-clips-before-the-step.md)
+- [552: Clipping by `register_hook` on every parameter left the rows unclipped](552-a-hook-on-the-stand-in.md)
+- [553: A norm for the log let a wrong scaling through](553-a-norm-hid-a-wrong-read.md)
+- [554: An optimizer that replaced an attached one was not attached](554-a-replaced-optimizer.md)
+- [555: Watching every `GradScaler` broke code that had nothing to do with it](555-scalers-of-other-code.md)
+- [556: A loop with `accumulate` was not told that the rows ignore its scheduler](556-accumulate-and-a-changed-rate.md)
+- [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
+- [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
+- [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
+- [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
+- [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
+- [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
+- [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
+- [580: One stale mark and a removed voter made a majority](580-a-stale-mark-and-a-removed-voter.md)
+- [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
+- [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
+- [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
+- [584: A session was ended before its first push, in place of another](584-the-wrong-session-ended.md)
 - [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
 - [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
 - [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)
@@ -288,105 +373,22 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
 - [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
 - [620: The checks of the second round of fixes](620-the-second-checks.md)
-- [415: A schedule trusted its own memory of the table's rate](415-a-schedule-trusted-its-memory.md)
-- [416: A scheduler undid a `set_lr`](416-a-scheduler-undid-set-lr.md)
-- [417: With a scheduler, training stopped when only the catalog was down](417-a-scheduler-needed-the-catalog.md)
-- [418: A schedule was followed only roughly, and by other workers late](418-a-schedule-was-followed-roughly.md)
-- [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
-- [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
-- [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)
-- [395: With `attach`, a wrapped or second optimizer pushed nothing](395-wrapped-and-second-optimizers.md)
-- [396: Gradients were pushed with a `GradScaler`'s scale on them](396-scaled-gradients-were-pushed.md)
-- [397: Any change to the stand-in's gradient was taken for a factor of the rows](397-any-change-was-a-factor.md)
-- [398: Clipping by the 2-norm was wrong for shared tables and for several workers](398-the-norm-of-shared-rows.md)
-- [399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](399-cleared-gradients-were-pushed.md)
-- [400: In a model in `.half()`, rows were pushed with their loss scale still on](400-a-loss-scale-in-half.md)
-- [401: A `step()` that raised had thrown the rows' gradients away](401-a-step-that-raised.md)
-- [402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](402-accumulate-dropped-every-step.md)
-- [403: Without `attach` you were not always told that the rows are not clipped](403-clipping-without-attach.md)
-- [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
-- [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
-- [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)
-- [495: Nodes kept a connection that carried nothing](495-stuck-connections-between-nodes.md)
-- [496: Large pushes that outlasted their grants turned each other away](496-grants-that-lapsed-on-the-way.md)
-- [497: With train tokens, a full link never drained](497-a-deadline-for-requests-with-tokens.md)
-- [498: The client hung up on a push that drained slowly through a proxy](498-a-push-that-drained-slowly.md)
-- [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
-- [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
-- [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)
 - [621: With one node down, the others filled their disks with log for it](621-log-for-an-absent-node.md)
 - [622: A small disk filled for good with the default log](622-a-small-disk-filled-for-good.md)
 - [623: A node exited if it had more replicas than descriptors](623-more-replicas-than-descriptors.md)
 - [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
 - [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)
-- [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)
-- [381: The log of an unreadable replica filled the disk](381-an-unreadable-log-is-parked.md)
-- [382: After `recover`, an unread log went before a majority held the shard](382-an-unread-log-outlives-a-minority.md)
-- [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
-- [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
-- [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
-- [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
-- [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
-- [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
-- [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
-- [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
-- [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)
-- [483: Shards that waited for `recover` held up the repair of others](483-leaderless-shards-held-up-repairs.md)
-- [484: A dead node was never given up while the catalog's leader kept changing](484-silence-was-counted-anew.md)
-- [485: Two drains at once left too few nodes](485-two-drains-at-once.md)
-- [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
-- [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
-- [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
-- [580: One stale mark and a removed voter made a majority](580-a-stale-mark-and-a-removed-voter.md)
-- [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
-- [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
-- [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
-- [584: A session was ended before its first push, in place of another](584-the-wrong-session-ended.md)
 - [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
-- [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
-- [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)
-- [516: Like hashes filled the index with empty segments](516-empty-segments.md)
-- [517: Tiny sections swelled twentyfold](517-tiny-sections.md)
-- [518: A log took a node past its memory when it started](518-a-log-too-large-to-start.md)
-- [519: A read token stopped training](519-a-reader-stopped-training.md)
-- [520: Idle connections kept the room of a burst](520-idle-connections.md)
-- [521: A read token forged lines of the audit log](521-forged-audit-lines.md)
-- [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
-- [523: Made-up offers stopped expiry](523-made-up-offers.md)
-- [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
-- [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)
-- [550: A step that went on to another pushed before it had clipped](550-a-step-that-was-not-innermost.md)
-- [551: A hook that clips before the step came after the push](551-a-hook-that-clips-before-the-step.md)
-- [552: Clipping by `register_hook` on every parameter left the rows unclipped](552-a-hook-on-the-stand-in.md)
-- [553: A norm for the log let a wrong scaling through](553-a-norm-hid-a-wrong-read.md)
-- [554: An optimizer that replaced an attached one was not attached](554-a-replaced-optimizer.md)
-- [555: Watching every `GradScaler` broke code that had nothing to do with it](555-scalers-of-other-code.md)
-- [556: A loop with `accumulate` was not told that the rows ignore its scheduler](556-accumulate-and-a-changed-rate.md)
-- [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
-- [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
-- [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
-- [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
 - [627: A follower with less room than its leader never caught up under load](627-a-follower-with-less-room.md)
-- [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
-- [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
-- [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
-- [425: A mark that was copied with its disk vouched for that disk](425-a-copied-mark.md)
-- [426: Former members that had left the list served old rows for good](426-former-members-that-left-the-list.md)
-- [427: Former members that took no push halted a sound cluster](427-a-branch-without-pushes.md)
-- [428: Open: former members that nobody can reach](428-former-members-out-of-reach.md)
-- [429: A second `init` made a second cluster](429-a-second-init.md)
-- [430: A seed that restarted during `init` helped to found a second cluster](430-a-seed-that-restarts-during-init.md)
-- [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
-- [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
-- [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
-- [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)
-- [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
-- [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
-- [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)
+- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
+- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)
 - [635: A node that could not load its rows stopped all pushes, even once they were dropped](635-a-node-that-could-not-load.md)
 - [636: A retiring replica waited for room that it had](636-a-retiring-replica-was-never-measured.md)
 - [637: `status` advised waiting for a load that could not end](637-status-advised-to-wait-for-a-load.md)
 - [638: No random seed waited for memory](638-seeds-that-lack-room.md)
+- [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
+- [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
+- [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
 - [660: A checkpoint could change the classes of the process that loaded it](660-a-checkpoint-changed-classes.md)
 - [661: A checkpoint no longer loaded if its schedule called NumPy](661-a-rate-from-numpy.md)
 - [662: A save removed the dense half of a snapshot that was then finished](662-a-finished-save-lost-its-dense-half.md)
@@ -395,23 +397,21 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
 - [666: A hook that clipped through `.data` left the rows unclipped](666-a-hook-that-clips-through-data.md)
 - [667: A restore from S3 failed on a link that the snapshot had got over](667-a-narrow-link-from-s3.md)
+- [675: Snapshots and exports never ended over a narrow link](675-a-page-that-outlasted-its-deadline.md)
+- [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
+- [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
+- [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
+- [679: Open: one burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
 - [690: The bound on like hashes was too high for small nodes and too low for large ones](690-crowds-by-the-node.md)
 - [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
 - [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
 - [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)
 - [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
 - [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
-- [675: Snapshots and exports never ended over a narrow link](675-a-page-that-outlasted-its-deadline.md)
-- [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
-- [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
-- [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
-- [679: Open: one burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
+- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
+- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
+- [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
 - [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
 - [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
-- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
-- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
-- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
-- [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
-- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)

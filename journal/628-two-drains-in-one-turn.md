@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `test_of_two_drains_at_once_that_leave_too_few_nodes_one_is_refused`, unchanged. It failed just before the fix, and passed six runs of six with it.
+
+**Attacked.** By reading, and by running its test. A drain that is accepted is in the leader's line before the next request is judged, and stays in sight from there through the log, so no gap is left. The command asks again when it is told to.
+Any waiting request puts a drain off, so a catalog whose line never empties would make it time out. That was not tried.

@@ -7,3 +7,6 @@
 **Fix.** The test now requires that the replicas are the target without the dead node. Its load, limits and other assertions are as they were.
 
 **Cost.** None.
+
+**Attacked.** A second reader compared both conditions and ran the test. The old one could hold only while the dead node stayed a voter, which 480 ends. The new one is as strict: every live node of a target must be a replica, and no other may be.
+It also demands the dead voter's removal from every shard.

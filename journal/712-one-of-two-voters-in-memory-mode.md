@@ -11,3 +11,6 @@
 **Test.** That seed.
 
 **Attacked.** A further reader read this file and the list. The excuse is for the price that 480 records, and `recover` must still lose nothing.
+A reader of the code found it as strict as the wipe's, but wider than its case. Faults, the watch and its demand for service are unchanged, and `recover`'s own plan must name exactly the stuck groups.
+But one flag serves the whole run: once any group may have two voters at such a crash, any stuck group may be recovered, and healing has up to 32 s more. So a group that wrongly came to need `recover` in such a run would now pass, if it lost nothing.
+A flag for each group would close that. Of seeds 1500 to 1649, only 1519 ran `recover`.

@@ -2,9 +2,11 @@
 
 import contextlib
 import secrets
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import embedps
@@ -57,6 +59,28 @@ def test_workers_with_train_tokens_get_their_pushes_through_a_full_link(
     )
     with contextlib.ExitStack() as closing:
         assert_all_are_saved([closing.enter_context(worker(cluster)) for _ in range(40)], megabytes=4)
+
+
+@pytest.mark.open_bug("Slow pushes of workers with tokens keep the others' pulls waiting", but=["secret"])
+@pytest.mark.parametrize("role", ["secret", "train"])
+def test_a_pull_does_not_wait_for_the_slow_pushes_of_others(
+    start_cluster: StartCluster, proxies: Proxies, monkeypatch: pytest.MonkeyPatch, role: str
+) -> None:
+    """The pushes would take over a minute to arrive. The node is idle, and so is the link of the pull."""
+    secret, small = secrets.token_hex(32), ["--memory-limit", "256MiB"]
+    cluster = start_cluster(
+        1, shards=1, replicas=1, token=secret, serve_arguments=small, prepare=proxies.attach
+    )
+    monkeypatch.setenv("EMBEDPS_TOKEN", secret if role == "secret" else token(cluster, role))
+    with contextlib.ExitStack() as closing:
+        reader, *writers = [closing.enter_context(worker(cluster)).table("wide", dim=64) for _ in range(5)]
+        reader.pull(np.arange(5000))
+        proxies.bytes_per_s = 100e3
+        for table in writers:
+            table.push(*wide(10))
+        for _ in range(4):
+            time.sleep(1)
+            reader.pull(np.arange(5000), timeout=15)
 
 
 def test_a_push_that_drains_slowly_through_a_proxy_is_acknowledged(

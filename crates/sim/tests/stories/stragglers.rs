@@ -92,6 +92,51 @@ fn a_slow_follower_with_less_room_is_not_waited_for_if_that_holds_all_it_is_sent
     });
 }
 
+/// Two workers fill the leader's room for entries, and one does not.
+fn filling_the_leader(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+    (plan.limits.flight_bytes, plan.limits.replication_bytes) = (2000, 8000);
+}
+
+/// Open bug: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace.
+#[test]
+#[should_panic = "one slow node slows the workers"]
+fn a_slow_follower_with_an_eighth_of_the_room_leaves_the_workers_half_their_pace() {
+    tell(filling_the_leader, |world| {
+        let [leader, _, slow] = cast(world);
+        let usual = entries_in(world, ms(10_000));
+        world.crash(slow);
+        world.limits_for_next_starts().flight_bytes /= 8;
+        world.start(slow);
+        world.narrow(leader, slow, NARROW_BYTES_PER_S * 2.0);
+        world.run_for(ms(30_000));
+        let meanwhile = entries_in(world, ms(10_000));
+        assert!(meanwhile > usual / 2, "one slow node slows the workers: {meanwhile} for {usual}");
+        world.close_worker(1);
+    });
+}
+
+/// Open bug: A follower can stay behind while the load fills its leader's room for entries.
+#[test]
+#[should_panic = "a sound follower stays behind"]
+fn a_follower_with_its_leaders_room_catches_up_under_a_load_that_fills_it() {
+    // About one restart in ten shows it.
+    for outage_ms in (0..600).step_by(30) {
+        tell(filling_the_leader, |world| {
+            let [_, _, follower] = cast(world);
+            world.run_for(ms(5000));
+            world.crash(follower);
+            world.run_for(ms(outage_ms));
+            world.start(follower);
+            world.run_for(ms(60_000));
+            let [ahead, own] =
+                [cast(world)[0], follower].map(|node| world.replica(node, SHARD).unwrap().applied);
+            assert!(ahead < own + 200, "a sound follower stays behind: at {own} of {ahead}");
+            world.close_worker(1);
+        });
+    }
+}
+
 #[test]
 fn a_follower_that_answers_is_sent_from_memory_what_a_small_disk_has_dropped() {
     tell(

@@ -1,4 +1,4 @@
-# 730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace
+# 730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace
 
 **How it showed.** In the simulator, under a load that fills the leader. A follower with an eighth of the room and a narrow link left the workers 231 entries of their usual 2,113. With the leader's room it left them two thirds or more.
 

@@ -415,11 +415,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
-- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
-- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
-- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
-- [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
-- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)
-- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
-- [731: Slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
-- [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
+- [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
+- [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
+- [732: Open: a follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)

@@ -15,3 +15,17 @@ It also mended two mistakes of the checker. A second reader, who had written nei
 
 - In `full-memory`, "an earlier batch was not saved" is excused only where that shard really lacked one. Three doctored records test that, of which two must fail.
 - In `unequal-memory` the large pushes carry no receipts, which had filled the small node. Their sums still show a push that is lost or doubled, and the scenario still showed its bug.
+
+No GPU was at hand, so the changes to the PyTorch layer have still run only on a CPU.
+
+## Speed
+
+564d07e and 7e5192d ran in turn on an idle machine with 32 cores, with `embedps bench --rows 4000000 --seconds 12 --workers 12 --no-pause`.
+
+| million rows a second | 564d07e | 7e5192d |
+|---|---|---|
+| on disk | 1.34, 1.04, 1.05 | 1.03, 1.02, 1.83 |
+| with `--durability memory` | 3.54, 3.43, 4.10 | 3.51, 3.24, 4.02 |
+
+In memory each pair is 1 to 6% slower, which is within the spread of either. The disk's own spread hides any difference there.
+The runs with a killed node gave no figures on either commit, and are still to be made.

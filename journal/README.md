@@ -418,3 +418,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
 - [732: Open: a follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
+- [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)

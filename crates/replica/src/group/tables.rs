@@ -29,7 +29,9 @@ impl Replica {
         let Some(map) = cx.map.clone().filter(|_| self.shard != ShardId::CATALOG) else { return };
         let (tables, claim) = (self.tables_at_end(), self.tables_claim_at_end());
         // Once its claim is forgotten it needs the catalog, which may be down, to take the next change.
-        let needs_claim = claim.map_or(!tables.tables.is_empty(), |claim| map.is_forgetting(&claim));
+        // A malformed map can be forgetting its own claim, and to take that again would never end.
+        let is_fading = |claim: Claim| claim != map.claim() && map.is_forgetting(&claim);
+        let needs_claim = claim.map_or(!tables.tables.is_empty(), is_fading);
         let is_due = map.tables.version > tables.version || (needs_claim && map.tables == *tables);
         // Without a claim it has no tables yet, or has them from release 0.2.0 and has not been led since.
         if is_due && claim.is_none_or(|claim| self.may_follow(&map, claim)) {

@@ -471,7 +471,7 @@ def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
     assert peak_mib(node) <= 128
 
 
-@pytest.mark.open_bug("A train token can stop a shard's expiry")
+@pytest.mark.open_bug("A train token can stop a shard's expiry", always=False)
 def test_offers_of_an_open_session_do_not_stop_expiry(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -14,6 +14,8 @@ use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 /// Time enough for several elections.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(500);
+/// How long a drain that has emptied its node waits for every map to say so.
+const MAP_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Has every replica on the node rebuilt elsewhere, and waits for that however long it takes.
@@ -29,7 +31,7 @@ impl Admin {
         }
         self.set_node_state(map.clone(), node, NodeState::Draining).await?;
 
-        let mut confirmed = false;
+        let (mut confirmed, mut empty_since) = (false, None);
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
@@ -38,7 +40,16 @@ impl Admin {
                 status.groups().filter(|group| group.members.iter().any(|member| member.node == *node));
             let held = held.count().max(survey.reports.get(node).map_or(0, |report| report.replicas.len()));
             if held == 0 {
-                return Ok(());
+                // A node whose map still has a replica there would call it back, even with an empty folder.
+                let is_placed = map.placements().any(|(_, it)| {
+                    it.target.contains(node) || it.members.members().any(|member| member.node == *node)
+                });
+                let is_known = !is_placed && survey.reports.values().all(|it| it.map_version >= map.version);
+                if is_known || empty_since.get_or_insert_with(Instant::now).elapsed() > MAP_PATIENCE {
+                    return Ok(());
+                }
+                sleep(DRAIN_POLL).await;
+                continue;
             }
             let state = map.nodes.get(node).map(|info| info.state);
             if confirmed && state == Some(NodeState::Active) {

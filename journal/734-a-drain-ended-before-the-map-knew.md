@@ -8,4 +8,4 @@
 
 **Cost.** A drain takes a moment longer. If the catalog is down, or a node gets no map, it ends after 10 s all the same, and the node can then still be called back.
 
-**Test.** `test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names`, unchanged, which shows it only in some runs.
+**Test.** `test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names`, unchanged, which failed in 1 run of 6 before the fix, and in none of 15 with it.

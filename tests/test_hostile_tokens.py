@@ -471,7 +471,7 @@ def test_scans_of_rows_with_like_hashes_take_no_node_past_its_memory_limit(
     assert peak_mib(node) <= 128
 
 
-@pytest.mark.open_bug("A train token can stop a shard's expiry", always=False)
+@pytest.mark.open_bug("A train token can stop a shard's expiry")
 def test_offers_of_an_open_session_do_not_stop_expiry(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -482,6 +482,8 @@ def test_offers_of_an_open_session_do_not_stop_expiry(
         offer = frame(var(23, 0) + trainer.open_session(0) + var(0, 0, 100))
         table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
         table.pull(IDS, PATIENCE_S)
+        # A leader notes no offer until it has begun to count the seconds.
+        time.sleep(0.5)
         trainer.ask(offer)
         table.push(IDS, np.full((len(IDS), 1), -1, np.float32), PATIENCE_S).result(PATIENCE_S)
         for _ in range(5):

@@ -66,7 +66,11 @@ async fn a_read_token_writes_nothing_to_a_log() {
     let table = cluster.create_tables(1, 1, 4).await;
     cluster.assert_serves(&table).await;
     let ends = async || Vec::from_iter(cluster.report(0).await.replicas.iter().map(|it| it.last.index));
-    let before = ends().await;
+    // The catalog writes by itself a moment after a push, to record how far the shard has got.
+    let mut before = Vec::new();
+    while std::mem::replace(&mut before, ends().await) != before {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    }
 
     for answer in cluster.insist(SHARD, Role::Read, vec![Op::Barrier { shard: SHARD }; 100]).await {
         assert!(

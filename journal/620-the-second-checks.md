@@ -31,4 +31,14 @@ No GPU was at hand, so the changes to the PyTorch layer have still run only on a
 | with `--durability memory` | 3.54, 3.43, 4.10 | 3.51, 3.24, 4.02 |
 
 In memory each pair is 1 to 6% slower, which is within the spread of either. The disk's own spread hides any difference there.
-The runs with a killed node gave no figures on either commit, and are still to be made.
+
+564d07e and 1e819be then ran in turn with `--rows 2000000 --workers 12 --fault kill`, at a set pace of 1.01 million rows a second. No step failed, and each run kept the promises.
+
+| | 564d07e | 1e819be |
+|---|---|---|
+| longest wait around the fault, ms | 59, 34, 27 | 30, 26, 36 |
+| longest acknowledgement after the kill, ms | 469, 463, 485 | 473, 464, 492 |
+| p99 acknowledgement away from it, ms | 24, 30, 380 | 39, 25, 375 |
+| all replicas back after, s | 5.9, 5.4, 5.6 | 4.6, 4.1, 6.3 |
+| servers' CPU, ns a row | 1,764, 1,752, 1,957 | 1,931, 1,577, 2,007 |
+| the whole command with setup and checks, s | 68, 67, 72 | 70, 74, 75 |

@@ -6,6 +6,8 @@
 
 **Fix.** `drain` also waits until the map places nothing on the node, and every node that answers has that map.
 
-**Cost.** A drain takes a moment longer. If the catalog is down, or a node gets no map, it ends after 10 s all the same, and the node can then still be called back.
+**Cost.** A drain takes a moment longer. If the catalog is down, or a node gets no map, it ends after 10 s all the same, says so, and the node can then still be called back.
 
 **Test.** `test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names`, unchanged, which failed in 1 run of 6 before the fix, and in none of 15 with it.
+
+**Attacked,** by reading only. The 10 s were not counted anew if a replica showed up again, and their end was silent. Both are changed, and neither change has a test.

@@ -421,3 +421,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
 - [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
 - [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
+- [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)

@@ -247,7 +247,8 @@ def test_a_restore_that_has_stopped_gives_its_memory_to_pushes(
         s3.hang_at("-second-", after=0)
         with subprocess.Popen([PROGRAM, "restore", remote], env=cluster.environment) as restore:
             try:
-                assert s3.hangs.wait(PATIENCE_S) and node.status()["row_bytes"] > 75 << 20
+                assert s3.hangs.wait(PATIENCE_S)
+                eventually(lambda: node.status()["row_bytes"] > 75 << 20, "the node to measure the rows")
             finally:
                 restore.kill()
         table = client.table("other", 64, optimizer=adam, wire="int8")

@@ -45,12 +45,19 @@ impl Admin {
                     it.target.contains(node) || it.members.members().any(|member| member.node == *node)
                 });
                 let is_known = !is_placed && survey.reports.values().all(|it| it.map_version >= map.version);
-                if is_known || empty_since.get_or_insert_with(Instant::now).elapsed() > MAP_PATIENCE {
+                if is_known {
+                    return Ok(());
+                }
+                if empty_since.get_or_insert_with(Instant::now).elapsed() > MAP_PATIENCE {
+                    progress(&format!(
+                        "{node} is empty, but not every node knows that yet; do not use its address for another cluster while `embedps status` lists it"
+                    ));
                     return Ok(());
                 }
                 sleep(DRAIN_POLL).await;
                 continue;
             }
+            empty_since = None;
             let state = map.nodes.get(node).map(|info| info.state);
             if confirmed && state == Some(NodeState::Active) {
                 return Err(Error::Invalid(format!("somebody has called off the draining of {node}")));

@@ -9,4 +9,4 @@ its large push again and again. That worker's rows must be there when the push l
 or fill the line so that its offers are declined. Each is also what an honest worker does after a fault. A cure needs offers and declined pushes that keep just their own rows, which is a change of the protocol.
 Until then rows expire late, and never early.
 
-**Test.** `test_offers_of_an_open_session_do_not_stop_expiry`, marked as open. It waits half a second before its first offer. Without that, its offers could come before the leader had begun to count, and the bug did not show.
+**Test.** `test_offers_of_an_open_session_do_not_stop_expiry`, marked as open. It waits for a row to expire before its first offer. Without that, its offers could come before the leader had begun to count, and the bug did not show.

@@ -422,3 +422,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
 - [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
 - [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
+- [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)

@@ -219,12 +219,11 @@ def test_a_follower_with_a_train_token_follows_all_of_many_tables(
         make_tables(client, 600)
     follower = follow(source, destination, "--to-token-file", str(tmp_path / "token"))
     eventually(lambda: follower.metrics().count("lag_seconds{") == 600, "the follower to begin")
-    with contextlib.suppress(AssertionError):
-        eventually(lambda: "inf" not in follower.metrics().lower(), "", 30)
-    never = len(re.findall(r"lag_seconds\S+ \+?inf", follower.metrics(), re.IGNORECASE))
-    follower.kill()
-    follower.log.write_text(follower.log.read_text()[-2000:])
-    assert never == 0, f"{never} tables have never been level"
+    try:
+        eventually(lambda: len(re.findall(r"lag_seconds\S+ \d", follower.metrics())) == 600, "every lag", 30)
+    finally:
+        follower.kill()
+        follower.log.write_text(follower.log.read_text()[-2000:])
 
 
 @pytest.mark.parametrize("tables", [1, 24], ids=["control", "24 tables"])

@@ -481,9 +481,9 @@ def test_offers_of_an_open_session_do_not_stop_expiry(
     with cluster.connect() as client, Raw(cluster.nodes[0], token(cluster, "train"), AS_TRAINER) as trainer:
         offer = frame(var(23, 0) + trainer.open_session(0) + var(0, 0, 100))
         table = client.table("t", 1, lifetime=embedps.Lifetime(expire_after=2))
-        table.pull(IDS, PATIENCE_S)
-        # A leader notes no offer until it has begun to count the seconds.
-        time.sleep(0.5)
+        # A leader notes no offer until it has begun to count the seconds, as a row that expires shows.
+        table.push([len(IDS)], np.ones((1, 1), np.float32), PATIENCE_S).result(PATIENCE_S)
+        eventually(lambda: not table.pull([len(IDS)], PATIENCE_S).any(), "a row to expire")
         trainer.ask(offer)
         table.push(IDS, np.full((len(IDS), 1), -1, np.float32), PATIENCE_S).result(PATIENCE_S)
         for _ in range(5):

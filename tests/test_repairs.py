@@ -215,8 +215,10 @@ def test_status_from_far_away_finds_a_healthy_cluster(
 
 
 def a_dies_and_b_reboots_at_once(a: Node, b: Node, c: Node) -> None:
-    a.wipe()
+    a.kill()
     b.power_off()
+    # Only now, since a busy disk can take longer over that than the grace period.
+    a.wipe()
     b.start()
 
 

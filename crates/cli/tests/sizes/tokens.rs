@@ -67,8 +67,9 @@ async fn a_read_token_writes_nothing_to_a_log() {
     cluster.assert_serves(&table).await;
     let ends = async || Vec::from_iter(cluster.report(0).await.replicas.iter().map(|it| it.last.index));
     // The catalog writes by itself a moment after a push, to record how far the shard has got.
-    let mut before = Vec::new();
+    let (began, mut before) = (Instant::now(), Vec::new());
     while std::mem::replace(&mut before, ends().await) != before {
+        assert!(began.elapsed() < PATIENCE, "the logs never come to rest");
         tokio::time::sleep(Duration::from_secs(3)).await;
     }
 

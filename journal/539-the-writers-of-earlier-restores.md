@@ -12,6 +12,6 @@
 
 **What is left.** Writers that are held, or have positions in tables that stay, cannot be dropped, and a shard still takes 64 MiB of them. One cluster makes at most 16, so that takes the tables of four full ones side by side.
 A shard's state goes to a copy in one message, and to a checkpoint in one record, so some bound must stay until both are cut into pieces. That was not tried, and a higher bound would only move the refusal.
-`test_a_restore_is_not_refused_for_the_writers_of_other_tables` is expected to fail.
+Since [815](815-writers-without-room-refused-a-restore.md), the bound stops writers and no longer refuses a restore.
 
 **Attacked.** By reading and by running its tests. Nothing was found.

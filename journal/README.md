@@ -423,3 +423,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
 - [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
 - [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
+- [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)

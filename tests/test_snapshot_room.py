@@ -335,9 +335,6 @@ def test_a_restore_is_not_refused_for_the_writers_of_earlier_ones(
         client.restore(tmp_path)
 
 
-@pytest.mark.open_bug(
-    "A restore is refused if a shard would have over 64 MiB of writers that are in use", but=["control"]
-)
 @pytest.mark.parametrize("way", ["control", "full"])
 def test_a_restore_is_not_refused_for_the_writers_of_other_tables(
     start_cluster: StartCluster, tmp_path: Path, way: str
@@ -358,3 +355,48 @@ def test_a_restore_is_not_refused_for_the_writers_of_other_tables(
             if raw.ask(frame(var(25, 0, 4, 500) + names)).kind == REFUSED:
                 break
         client.restore(tmp_path)
+
+
+@pytest.mark.parametrize("lack", ["room", "memory"])
+def test_the_writers_that_a_restore_has_no_room_for_are_stopped_until_they_are_forgotten(
+    start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str], lack: str
+) -> None:
+    def add_writers(cluster: Cluster, table: str, requests: int) -> None:
+        with cluster.connect() as client, Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+            client.table(table, 1)
+            at = var(0, 1, raw.table_id(table), 1)
+            for request in range(requests):
+                names = b"".join(text(f"{table}{request:0100}{nth:0100}") + at for nth in range(500))
+                raw.ask(frame(var(25, 0, 4, 500) + names))
+
+    def assert_stopped(worker: embedps.Client) -> None:
+        assert "no room for the positions of some writers" in capfd.readouterr().err
+        table = worker.table("t")
+        with pytest.raises(embedps.Error, match=r'writer "w" cannot go on in table "t".*\(unlisted\)'):
+            worker.resume(table)
+        with pytest.raises(embedps.Error, match="cannot go on"):
+            count(table, batch=0)
+        assert (table.pull(IDS) == 1).all()
+
+    old = start_cluster(1, shards=1, replicas=1)
+    with embedps.connect(old.address, PATIENCE_S, writer="w") as worker:
+        count(worker.table("t", 1), batch=0)
+        add_writers(old, "t", 10)
+        worker.snapshot(tmp_path / "first").result(PATIENCE_S)
+    limit = ["--memory-limit", "64MiB"] if lack == "memory" else []
+    new = start_cluster(1, shards=16 if lack == "memory" else 1, replicas=1, serve_arguments=limit)
+    with embedps.connect(new.address, PATIENCE_S, writer="w") as worker:
+        if lack == "room":
+            add_writers(new, "other", 172)
+        worker.restore(tmp_path / "first")
+        assert_stopped(worker)
+    new.nodes[0].restart()
+    with new.connect() as client:
+        client.snapshot(tmp_path / "second", tables=["t"]).result(PATIENCE_S)
+    with embedps.connect(old.address, PATIENCE_S, writer="w") as worker:
+        worker.restore(tmp_path / "second")
+        assert_stopped(worker)
+        worker.forget_writer("(unlisted)")
+        assert worker.resume(worker.table("t")) == 0
+        count(worker.table("t"), batch=1).result(PATIENCE_S)
+        assert (worker.table("t").pull(IDS) == 2).all()

@@ -232,4 +232,14 @@ BUGS = [
             WRITERS, "only_names_that_nobody_holds_and_whose_tables_are_gone_are_strays", "passes for a stray"
         ),
     ),
+    Bug(
+        "unlisted-writer-goes-on",
+        "A writer that a restore had no room for starts from 0.",
+        [Edit(WRITERS, ".or_else(unknown)", ".or_else(|| unknown().and(None))")],
+        RustTest(
+            WRITERS,
+            "a_full_shard_stops_the_writers_that_it_has_no_room_for_until_it_is_told_to_forget_them",
+            "may count twice",
+        ),
+    ),
 ]

@@ -1,12 +1,14 @@
 //! The catalog's and the shards' side of a restore. See [`RestoreStep`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::{
-    ClusterMap, MAX_STALENESS, NodeState, Op, RestoreStep, ShardId, WriterOp, WriterState, max_push_bytes,
+    ClusterMap, MAX_STALENESS, NodeState, Op, Refusal, RestoreStep, ShardId, WriterOp, WriterState,
+    max_push_bytes,
 };
-use embedps_table::{Table, TableSpec};
+use embedps_table::{Table, TableId, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -104,21 +106,35 @@ impl Staged<'_> {
         living.map(|info| max_push_bytes(info.limit_bytes) / 2).min().unwrap_or(u64::MAX)
     }
 
-    /// Gives each shard its writers' positions in the tables.
-    pub async fn set_positions(&self, of: impl Fn(ShardId) -> Vec<WriterState>) -> Result<(), Error> {
+    /// Gives each shard its writers' positions in the tables, as far as it has room, and tells it where some are
+    /// [unlisted](WriterState::UNLISTED). Returns those tables. Without `has_memory`, no shard is given any position.
+    pub async fn set_positions(
+        &self,
+        of: impl Fn(ShardId) -> Vec<WriterState>,
+        has_memory: bool,
+    ) -> Result<BTreeSet<TableId>, Error> {
         let asks = stream::iter(self.map.shard_ids()).map(async |shard| {
             let mut caller = Caller::new(self.admin, self.map.clone(), shard, self.patience);
+            let mut raise = async |writers| {
+                caller.insist(Op::Writers { shard, op: WriterOp::Raise { writers } }, writer_page).await
+            };
+            let (mut has_room, mut unlisted) = (has_memory, BTreeSet::new());
             for writers in of(shard).chunks(WRITERS_PER_REQUEST) {
-                caller
-                    .insist(
-                        Op::Writers { shard, op: WriterOp::Raise { writers: writers.into() } },
-                        writer_page,
-                    )
-                    .await?;
+                if has_room {
+                    match raise(writers.into()).await {
+                        Ok(_) => continue,
+                        Err(Error::Refused(Refusal::TooManyWriters)) => has_room = false,
+                        Err(error) => return Err(error),
+                    }
+                }
+                unlisted.extend(writers.iter().flat_map(|it| &it.positions).map(|(table, _)| *table));
             }
-            Ok(())
+            if !unlisted.is_empty() {
+                raise(vec![WriterState::unlisted(&unlisted)]).await?;
+            }
+            Ok(unlisted)
         });
-        asks.buffer_unordered(PARALLEL_REQUESTS).try_collect().await
+        asks.buffer_unordered(PARALLEL_REQUESTS).try_concat().await
     }
 
     /// Fails if a shard has been recovered since the tables were staged, and so may have lost what it was given.

@@ -76,15 +76,26 @@ impl ShardPositions {
         disputes
     }
 
-    /// One for each writer with an unknown position.
-    pub(crate) fn warnings(&self, disputes: &Disputes) -> Vec<String> {
-        let mut unknown = BTreeMap::<_, BTreeSet<_>>::new();
+    /// One for each writer with an unknown position, and one for all that had no room in the `unlisted` tables.
+    pub(crate) fn warnings(&self, disputes: &Disputes, unlisted: &[String]) -> Vec<String> {
+        let mut unknown = BTreeMap::<&str, BTreeSet<_>>::new();
+        for table in unlisted {
+            unknown.entry(WriterState::UNLISTED).or_default().insert(format!("table {table:?}"));
+        }
         for (table, writers) in self.0.iter().flat_map(|alike| &alike.positions) {
             for (writer, _) in writers.iter().filter(|(_, position)| position.is_none()) {
                 unknown.entry(writer).or_default().insert(format!("table {table:?}"));
             }
         }
-        let warn = |(writer, tables): (&String, BTreeSet<String>)| {
+        let warn = |(writer, tables): (&str, BTreeSet<String>)| {
+            let tables = embedps_client::abridge(&Vec::from_iter(tables));
+            if writer == WriterState::UNLISTED {
+                return format!(
+                    "there was no room for the positions of some writers ({tables}). Every writer that has none there \
+                     is stopped: its resume() and its batches fail. Make room and restore again, or call \
+                     forget_writer({writer:?}); batches that they push again after that may count twice"
+                );
+            }
             let why = match disputes.get(writer).and_then(|all| all.first().zip(all.last())) {
                 Some((least, most)) => {
                     format!("the snapshot's shards disagree on it, from {least} to {most}")
@@ -92,9 +103,8 @@ impl ShardPositions {
                 None => "it was so when the snapshot was taken".into(),
             };
             format!(
-                "the position of writer {writer:?} is unknown ({}): {why}. Its resume() and its batches fail until \
-                 forget_writer() is called for it; batches that it pushes again after that may count twice",
-                embedps_client::abridge(&Vec::from_iter(tables))
+                "the position of writer {writer:?} is unknown ({tables}): {why}. Its resume() and its batches fail until \
+                 forget_writer() is called for it; batches that it pushes again after that may count twice"
             )
         };
         unknown.into_iter().map(warn).collect()
@@ -135,7 +145,7 @@ mod tests {
         let elsewhere = |parts: &[ShardPositions]| {
             let mut all = ShardPositions::merge(parts.iter());
             let disputes = all.keep_only_agreed();
-            (all.of(ShardId(9), tables.iter()), all.warnings(&disputes).len())
+            (all.of(ShardId(9), tables.iter()), all.warnings(&disputes, &[]).len())
         };
         for other in [at(6), Vec::new(), at(Batch::UNKNOWN_POSITION)] {
             let mut parts = [ShardPositions::default(), ShardPositions::default()];

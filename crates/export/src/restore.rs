@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use embedps_admin::{MAKE_ROOM, Staged};
+use embedps_admin::{Error as AdminError, MAKE_ROOM, Staged};
 use embedps_client::{Error, Outcome};
 use embedps_protocol::{Refusal, ShardId, WriterState};
 use embedps_table::Table;
@@ -60,12 +60,12 @@ pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
 
     let loading = async {
         match select(pin!(load_all(job, &folder, &parts, &positions, &staged)), pin!(staged.keep())).await {
-            Either::Left((rows, _)) => rows,
+            Either::Left((loaded, _)) => loaded,
             Either::Right((never, _)) => match never {},
         }
     };
-    let rows = match loading.await {
-        Ok(rows) => rows,
+    let (rows, unlisted) = match loading.await {
+        Ok(loaded) => loaded,
         Err(error) => {
             staged.abandon().await;
             return Err(error).context(NOTHING_RESTORED);
@@ -82,7 +82,8 @@ pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
     // The catalog can be recovered too, and the shards then confirm a map that lacks the change.
     let still = staged.placed().await.context(IN_DOUBT)?;
     ensure!(still.is_some(), "the tables were put in place, but have since been dropped, replaced or lost");
-    Ok(Restored { metadata: notes.metadata.clone(), tables, rows, warnings: positions.warnings(&disputes) })
+    let warnings = positions.warnings(&disputes, &unlisted);
+    Ok(Restored { metadata: notes.metadata.clone(), tables, rows, warnings })
 }
 
 /// Those of a snapshot whose parts are all there, and the names of its tables.
@@ -108,13 +109,14 @@ fn files_of<'a>(parts: &'a [Manifest<Snapshot>], table: &'a str) -> impl Iterato
     parts.iter().flat_map(|part| &part.files).filter(move |file| file.table.as_deref() == Some(table))
 }
 
+/// Returns the number of rows, and the names of the tables for whose writers there was no room.
 async fn load_all(
     job: &Job<'_>,
     folder: &Folder,
     parts: &[Manifest<Snapshot>],
     positions: &ShardPositions,
     staged: &Staged<'_>,
-) -> Result<u64> {
+) -> Result<(u64, Vec<String>)> {
     let bytes = |table: &Table| {
         let rows = files_of(parts, &table.name).fold(0, |sum, file| file.rows.saturating_add(sum));
         rows.saturating_mul(table.spec.least_row_memory_bytes())
@@ -123,8 +125,16 @@ async fn load_all(
     let writer_bytes = WriterState::room_bytes_of(&positions.of(ShardId(0), staged.tables()))
         * job.client.map().shards.len();
     // Only now, because staging has freed what an earlier restore had loaded. It refuses only what cannot fit.
-    check_room(staged, staged.tables().map(bytes).fold(writer_bytes as u64, u64::saturating_add)).await?;
-    staged.set_positions(|shard| positions.of(shard, staged.tables())).await?;
+    let row_bytes = staged.tables().map(bytes).fold(0, u64::saturating_add);
+    let has_memory = match check_room(staged, row_bytes.saturating_add(writer_bytes as u64)).await {
+        Ok(()) => true,
+        Err(error) if writer_bytes > 0 && matches!(error.downcast_ref(), Some(AdminError::Invalid(_))) => {
+            check_room(staged, row_bytes).await?;
+            false
+        }
+        Err(error) => return Err(error),
+    };
+    let unlisted = staged.set_positions(|shard| positions.of(shard, staged.tables()), has_memory).await?;
     let mut all_rows = 0;
     for table in staged.tables() {
         let sources: Vec<_> = files_of(parts, &table.name).map(Source::listed).collect();
@@ -139,7 +149,7 @@ async fn load_all(
     sleep(MEASURING_TIME).await;
     check_room(staged, 0).await?;
     staged.check_histories().await?;
-    Ok(all_rows)
+    Ok((all_rows, staged.tables().filter(|it| unlisted.contains(&it.id)).map(|it| it.name.clone()).collect()))
 }
 
 /// A push's own error would not say what has happened to the restore, or what to do.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Message, encoded_bytes, list_bytes};
 use crate::{
-    Change, Claim, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterTag,
+    Change, Claim, CutStep, History, Loss, Member, Position, Progress, ShardId, WriterOp, WriterState,
+    WriterTag,
 };
 
 /// One client's stream of pushes to one shard.
@@ -62,7 +63,9 @@ pub enum Refusal {
     TooManyWriters,
     #[error(
         "the table was restored from a snapshot whose shards disagreed on this writer's position, so some of its batches \
-         could count twice; call forget_writer(), connect anew, and choose the batch to go on from"
+         could count twice; call forget_writer(), connect anew, and choose the batch to go on from. If writers() lists \
+         {unlisted:?}, the restore had no room for the position instead, and that name must be forgotten too",
+        unlisted = WriterState::UNLISTED
     )]
     UnknownPosition,
 }

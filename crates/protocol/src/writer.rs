@@ -64,7 +64,7 @@ pub struct WriterState {
     pub name: Arc<str>,
     /// The [`fingerprint`] of the process that last took the name, in the answer to a request about this name alone.
     pub holder: Option<u64>,
-    /// In order of ID. In any other table the position is 0.
+    /// In order of ID. In any other table the position is 0, but see [`Self::UNLISTED`].
     pub positions: Vec<(TableId, u64)>,
 }
 
@@ -74,6 +74,15 @@ impl WriterState {
     pub const BYTES: usize = 192;
     /// Likewise.
     pub const POSITION_BYTES: usize = 36;
+    /// This name stands for the writers that a restore had no room for. Where its position is
+    /// [unknown](Batch::UNKNOWN_POSITION), so is that of every writer that has none of its own.
+    pub const UNLISTED: &str = "(unlisted)";
+
+    /// Says that these tables may hold batches of writers that are not listed.
+    pub fn unlisted(tables: &BTreeSet<TableId>) -> Self {
+        let positions = tables.iter().map(|table| (*table, Batch::UNKNOWN_POSITION)).collect();
+        Self { name: Self::UNLISTED.into(), holder: None, positions }
+    }
 
     /// What a shard counts for a writer with so many positions.
     pub fn room_bytes(name: &str, positions: usize) -> usize {

@@ -6,6 +6,9 @@
 //! Writers are part of the replicated state. Nothing but a request forgets one, since its batches would then count again.
 //! So when their room is full, new names are refused. What a restore brings is let in beyond that room. A name that it has
 //! brought is a *stray* if nobody has taken it by the time that its tables are gone. That has no batch to guard, and goes too.
+//!
+//! Even a restore's room ends. The writers that find none are stopped all together, by the [name](WriterState::UNLISTED)
+//! that stands for them and always has room.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -25,6 +28,8 @@ const SHARE: usize = 4;
 const MAX_BYTES: usize = 16 << 20;
 /// What a restore may raise them to. That still fits in the head of a checkpoint or a copy.
 const MAX_RESTORED_BYTES: usize = 4 * MAX_BYTES;
+/// More than a cluster has tables, with those of a restore.
+const MAX_UNLISTED_POSITIONS: usize = 16 << 10;
 /// A list ends with the writer that takes it beyond this.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -111,7 +116,8 @@ impl Writers {
     pub(crate) fn answer_bytes(&self, op: &WriterOp) -> usize {
         match op {
             WriterOp::Look { name } | WriterOp::Take { name, .. } | WriterOp::Forget { name, .. } => {
-                self.by_name.get(name).map_or(0, |writer| size_of_val(&*writer.positions))
+                let own = self.by_name.get(name).map_or(0, |writer| writer.positions.len());
+                (own + self.unlisted_tables().count()) * size_of::<(TableId, u64)>()
             }
             WriterOp::List { .. } => PAGE_BYTES,
             WriterOp::Raise { .. } => 0,
@@ -126,7 +132,7 @@ impl Writers {
             WriterOp::Look { name } => name,
             WriterOp::Take { name, holder, seen } => {
                 if self.changed_hands(name) <= *seen {
-                    let writer = self.enrol(name)?;
+                    let writer = self.enrol(name, false)?;
                     (writer.holder, writer.taken) = (Some(*holder), index);
                 }
                 name
@@ -151,19 +157,33 @@ impl Writers {
             }
             WriterOp::Raise { writers } => {
                 for WriterState { name, positions, .. } in writers {
-                    self.enrol(name)?;
+                    let is_exempt = **name == *WriterState::UNLISTED;
+                    self.enrol(name, is_exempt)?;
                     for (table, position) in positions {
-                        self.check_room_for(&self.by_name[name], [*table].into_iter())?;
+                        let writer = &self.by_name[name];
+                        if !is_exempt || writer.positions.len() >= MAX_UNLISTED_POSITIONS {
+                            self.check_room_for(writer, [*table].into_iter())?;
+                        }
                         self.raise(name, *table, (*position).min(Batch::UNKNOWN_POSITION));
                     }
                 }
                 return Ok(page);
             }
         };
-        let state =
-            |writer: &Writer| WriterState { holder: writer.holder.map(fingerprint), ..writer.state(name) };
-        page.writers.extend(self.by_name.get(name).map(state));
+        page.writers.extend(self.by_name.get(name).map(|writer| {
+            let mut state = WriterState { holder: writer.holder.map(fingerprint), ..writer.state(name) };
+            let unknown = self.unlisted_tables().filter(|table| writer.position(*table).is_none());
+            state.positions.extend(unknown.map(|table| (table, Batch::UNKNOWN_POSITION)));
+            state.positions.sort_unstable();
+            state
+        }));
         Ok(page)
+    }
+
+    /// Those that may hold batches of a writer that has no position in them.
+    fn unlisted_tables(&self) -> impl Iterator<Item = TableId> {
+        let positions = self.by_name.get(WriterState::UNLISTED).into_iter().flat_map(|it| &it.positions);
+        positions.filter(|(_, position)| *position == Batch::UNKNOWN_POSITION).map(|(table, _)| *table)
     }
 
     /// The tables in which the shard has this push already, or why it must not be applied.
@@ -174,7 +194,8 @@ impl Writers {
         };
         let mut held = Vec::new();
         for (table, follows) in &batch.tables {
-            match writer.position(*table).unwrap_or(0) {
+            let unknown = || self.unlisted_tables().any(|it| it == *table).then_some(Batch::UNKNOWN_POSITION);
+            match writer.position(*table).or_else(unknown).unwrap_or(0) {
                 Batch::UNKNOWN_POSITION => return Err(Refusal::UnknownPosition),
                 position if position > batch.number => held.push(*table),
                 position if position < *follows => return Err(Refusal::LacksBatch { position }),
@@ -218,12 +239,12 @@ impl Writers {
         self.by_name.get(name).map_or(self.forgotten, |writer| writer.taken)
     }
 
-    fn enrol(&mut self, name: &Arc<str>) -> Result<&mut Writer, Refusal> {
+    fn enrol(&mut self, name: &Arc<str>, is_exempt: bool) -> Result<&mut Writer, Refusal> {
         let new = Writer { holder: None, taken: self.forgotten, positions: Vec::new() };
         if !self.by_name.contains_key(name) {
             check_writer_name(name).map_err(Refusal::Invalid)?;
             // The last quarter is kept for the positions of those that are let in.
-            if self.bytes + new.bytes(name) > self.max_bytes / 4 * 3 {
+            if !is_exempt && self.bytes + new.bytes(name) > self.max_bytes / 4 * 3 {
                 return Err(Refusal::TooManyWriters);
             }
             self.bytes += new.bytes(name);
@@ -312,6 +333,22 @@ mod tests {
         writers.apply(5, &WriterOp::Forget { name: "w".into(), seen: 4 }, ROOM_BYTES).unwrap();
         take(writers, 7, 8, 6);
         assert_eq!(push(writers, 8, 0, &[(USERS, 0)]), Ok(vec![]));
+    }
+
+    #[test]
+    fn a_full_shard_stops_the_writers_that_it_has_no_room_for_until_it_is_told_to_forget_them() {
+        let writers = &mut Writers::default();
+        take(writers, 2, 7, 1);
+        push(writers, 7, 10, &[(VIDEOS, 0)]).unwrap();
+        let raise = WriterOp::Raise { writers: vec![WriterState::unlisted(&[USERS, VIDEOS].into())] };
+        writers.apply(3, &raise, 0).unwrap();
+        let page = writers.apply(4, &WriterOp::Look { name: "w".into() }, ROOM_BYTES).unwrap();
+        assert_eq!(page.writers[0].positions, [(USERS, Batch::UNKNOWN_POSITION), (VIDEOS, 11)]);
+        assert_eq!(push(writers, 7, 0, &[(USERS, 0)]), Err(Refusal::UnknownPosition), "it may count twice");
+        assert_eq!(push(writers, 7, 11, &[(VIDEOS, 11)]), Ok(vec![]));
+        let forget = WriterOp::Forget { name: WriterState::UNLISTED.into(), seen: 4 };
+        writers.apply(5, &forget, ROOM_BYTES).unwrap();
+        assert_eq!(push(writers, 7, 0, &[(USERS, 0)]), Ok(vec![]));
     }
 
     #[test]

@@ -18,4 +18,4 @@ The first was replaced. It passed with half of the fix, since it only compared t
 wall clock. Now the load keeps to the node's CPU time, with the same margin of 1.5, and the backlog must be gone by the time that this margin pays for the burst.
 
 **Attacked.** The new test has the old one's load, burst and margin, and asks more: the backlog must go, not just shrink. It passed three times of three on a machine that was overloaded four times or more,
-in 2 to 8 minutes. Larger parts and hundreds of shards are [still open](679-open-a-burst-of-larger-parts.md).
+in 2 to 8 minutes. Larger parts and hundreds of shards were [mended later](787-a-burst-of-larger-parts.md).

@@ -14,5 +14,5 @@ the longer the less room that one has. As before, it stops waiting for one that 
 **Test.** `a_follower_with_less_room_than_its_leader_catches_up_under_load`, now with a quarter and an eighth of the room too. The scenario `unequal-memory` broke in 3 runs of 3 before, and held in 5 of 5.
 
 **Attacked.** In the simulator, with half and an eighth of the room, and a load that fills the leader. A smaller follower that is killed, paused, far away or very slow is not waited for beyond 15 s, and a wiped one finishes its copy under load.
-One that is somewhat slow as well is waited for without end: with an eighth of the room and a narrow link, a slower disk or frequent pauses, the workers got under a fifth of their pace, where an equal node left them two thirds. That stands as an open bug: [730](730-a-smaller-and-slower-node.md).
+One that is somewhat slow as well is waited for without end: with an eighth of the room and a narrow link, a slower disk or frequent pauses, the workers got under a fifth of their pace, where an equal node left them two thirds. See [730](730-a-smaller-and-slower-node.md), and its fix in [786](786-waiting-for-a-follower-that-is-slow-too.md).
 One with room enough was waited for too: see [677](677-waiting-for-a-follower-with-room-enough.md).

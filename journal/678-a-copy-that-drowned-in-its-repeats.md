@@ -9,3 +9,6 @@
 **Cost.** If the lanes for copies from all sources were cut, or parcels lost again and again, a copy may rest for as long again, up to 64 s. Some parcels still travel several times.
 
 **Test.** `a_copier_asks_living_sources_ever_more_rarely_for_a_late_parcel`.
+
+**Attacked.** Without the doubling its test fails, with 12 repeats where 6 are allowed. The rest was by reading. The wait begins anew with each parcel and each refusal, so one source with a cut lane costs one usual timeout.
+A source that dies during a long wait is left within the usual time. The arithmetic saturates. The rest of up to 64 s also holds for a voter without whose copy its shard has no majority. Nothing else was found.

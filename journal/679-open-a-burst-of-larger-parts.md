@@ -1,4 +1,4 @@
-# 679: Open: one burst of parts over 4 KiB can leave a small node behind for good
+# 679: One burst of parts over 4 KiB can leave a small node behind for good
 
 **How it showed.** The test of [502](502-a-burst-of-three-thousand-workers.md) with 1,000 workers, 12 shards and parts of 6 KB: the backlog fell from 253 to 213 MB, and then grew to 397. With 200 shards and small parts on the same
 node of 256 MiB, it shrank too slowly in one run, and grew in another.
@@ -9,3 +9,5 @@ node of 256 MiB, it shrank too slowly in one run, and grew in another.
 thousands of workers send larger parts unasked to a log that is full, and that was not measured.
 
 **Test.** `test_a_node_gains_on_a_burst_of_larger_parts`, which is expected to fail.
+
+**Since mended.** See [787](787-a-burst-of-larger-parts.md).

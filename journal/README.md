@@ -401,7 +401,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
 - [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
 - [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
-- [679: Open: one burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
+- [679: One burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
 - [690: The bound on like hashes was too high for small nodes and too low for large ones](690-crowds-by-the-node.md)
 - [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
 - [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
@@ -415,12 +415,15 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
-- [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
+- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
-- [732: Open: a follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
+- [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
 - [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
 - [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
 - [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
 - [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
 - [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
 - [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
+- [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
+- [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
+- [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)

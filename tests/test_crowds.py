@@ -38,7 +38,6 @@ def test_a_node_gains_on_a_burst_of_three_thousand_workers(start_cluster: StartC
     assert_gains_on_a_burst(start_cluster, workers=3000, period_s=22, shards=48, rows=300)
 
 
-@pytest.mark.open_bug("One burst of parts over 4 KiB can leave a small node behind for good", always=False)
 @pytest.mark.timeout(1200)
 def test_a_node_gains_on_a_burst_of_larger_parts(start_cluster: StartCluster) -> None:
     assert_gains_on_a_burst(start_cluster, workers=1000, period_s=12, shards=12, rows=1000)

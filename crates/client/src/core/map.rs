@@ -39,6 +39,8 @@ pub(super) struct MapState {
     /// Deltas did not fit, so only a whole map will do.
     broken: bool,
     not_before: Time,
+    /// For a map that is only doubted. Under overload all pushes are late, and a whole crowd would keep asking.
+    not_on_suspicion_before: Time,
 }
 
 impl MapState {
@@ -93,8 +95,10 @@ impl Context {
         if !self.map.wanted && self.map.shown.is_none() {
             return None;
         }
-        if self.now < self.map.not_before {
-            return Some(self.map.not_before);
+        let MapState { shown, not_before, not_on_suspicion_before, .. } = &self.map;
+        let due = if shown.is_some() { *not_before } else { *not_before.max(not_on_suspicion_before) };
+        if self.now < due {
+            return Some(due);
         }
         if self.map.shown.is_none() && !self.may_retry(Retry::Map) {
             self.map.wanted = false;
@@ -111,6 +115,7 @@ impl Context {
         );
         self.map.wanted = false;
         self.map.not_before = self.jittered(2 * self.limits.map_period);
+        self.map.not_on_suspicion_before = self.now + self.crowd.period(&self.limits);
         None
     }
 

@@ -309,10 +309,16 @@ impl Engine {
         progress.is_some_and(|it| unsent.contains(&it.next_idx) && !it.is_paused())
     }
 
-    /// Sends those, until `max_appends` are on their way. Returns whether the follower lacked any.
-    pub(crate) fn send_entries(&mut self, follower: ReplicaId, max_appends: usize) -> bool {
+    /// From now on, no more than so many are on their way to the follower.
+    pub(crate) fn limit_appends(&mut self, follower: ReplicaId, max_appends: usize) {
+        if let Some(raft) = self.raft_mut() {
+            raft.adjust_max_inflight_msgs(follower.0, max_appends);
+        }
+    }
+
+    /// Sends what the follower lacks and has room for. Returns whether it lacked any.
+    pub(crate) fn send_entries(&mut self, follower: ReplicaId) -> bool {
         let Some(raft) = self.raft_mut() else { return false };
-        raft.adjust_max_inflight_msgs(follower.0, max_appends);
         let mut sent_from = 0;
         while let Some(progress) = raft.prs().get(follower.0)
             && (sent_from + 1..=raft.store().synced).contains(&progress.next_idx)

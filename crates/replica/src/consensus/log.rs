@@ -184,6 +184,19 @@ impl Log {
         })
     }
 
+    /// The bytes of each [run](Self::run) that would be sent after `index`, as far as the entries are in memory.
+    pub(crate) fn append_sizes(&self, index: u64, max_bytes: usize) -> impl Iterator<Item = usize> {
+        let entries = (index.saturating_add(1)..=self.synced).map_while(|index| self.in_memory(index));
+        let mut sizes = entries.map(Entry::cost_bytes).peekable();
+        std::iter::from_fn(move || {
+            let mut bytes = sizes.next()?;
+            while let Some(more) = sizes.next_if(|more| bytes + more <= max_bytes) {
+                bytes += more;
+            }
+            Some(bytes)
+        })
+    }
+
     /// Takes in entries read from the disk, unless the log has replaced them since.
     pub(crate) fn add_read_back(&mut self, mut run: Vec<Entry>) {
         run.retain(|entry| self.holds(entry.position) && entry.position.index < self.cached_from());

@@ -25,6 +25,8 @@ const OFFER_BYTES: usize = 512;
 const MIN_OFFERS: usize = 16;
 /// To offer less than this costs more than to send it. A node that is short of CPU would never get out of its offers.
 const MIN_CREDIT_BYTES: usize = 4 << 10;
+/// Nor is it worth offering a session's next two pushes, up to this. Their grants would lapse while they wait in the sockets.
+const MAX_PAIR_BYTES: usize = 64 << 10;
 /// See [`WaitingOffer::answers`].
 const MAX_TRUST_DOUBLINGS: u32 = 4;
 
@@ -223,7 +225,8 @@ impl<A: Copy, R> Inbox<A, R> {
             self.offers.askers() > 0 || self.granted_bytes + self.unasked_bytes > bounds.half_bytes() / 2;
         let free_bytes = if has_backlog { 0 } else { log_bytes };
         let share_bytes = wanted_bytes.min((free_bytes + bounds.half_bytes() / 2) / sessions);
-        let least_bytes = if self.requests.bytes() > bounds.half_bytes() / 2 { 0 } else { MIN_CREDIT_BYTES };
+        let pair_bytes = (2 * push_bytes).clamp(MIN_CREDIT_BYTES, MAX_PAIR_BYTES);
+        let least_bytes = if self.requests.bytes() > bounds.half_bytes() / 2 { 0 } else { pair_bytes };
         share_bytes.max(least_bytes.min(bounds.half_bytes() / 8)).min(bounds.half_bytes()) as u64
     }
 
@@ -399,8 +402,11 @@ mod tests {
         let (mut inbox, reserve) = (Inbox::default(), Reserve::new(usize::MAX));
         (0..30_000).for_each(|client| offer(&mut inbox, client, 1000));
         assert_eq!(inbox.standing_grant(1000, 1 << 20, BOUNDS), MIN_CREDIT_BYTES as u64);
+        assert_eq!(inbox.standing_grant(6000, 1 << 20, BOUNDS), 12_000);
+        assert_eq!(inbox.standing_grant(PUSH_BYTES, 1 << 20, BOUNDS), MAX_PAIR_BYTES as u64);
         assert!(inbox.take_in(Time::default(), (None, BOUNDS.bytes / 2, 0), BOUNDS, &reserve));
         assert!(inbox.standing_grant(1000, 1 << 20, BOUNDS) < 1000);
+        assert!(inbox.standing_grant(6000, 1 << 20, BOUNDS) < 1000);
     }
 
     #[test]

@@ -10,10 +10,12 @@ mod inbox;
 mod line;
 mod openings;
 mod pipe;
+mod stopwatch;
 mod stragglers;
 
 pub(crate) use self::followers::Followers;
 pub(crate) use self::inbox::{Inbox, InboxBounds, Offer, Pusher};
 pub(crate) use self::openings::Openings;
 pub(crate) use self::pipe::{Pipe, PipeBounds};
+pub(crate) use self::stopwatch::Stopwatch;
 pub(crate) use self::stragglers::{Congestion, Need, PERIODS_TO_GAIN, Straggler};

@@ -3,7 +3,8 @@
 //! **It waits only while its own node is congested and the straggler gains.** Otherwise the straggler itself is slow, and
 //! one slow node must not slow the workers. But when a node's link is the limit, TCP gives most of it to the followers that
 //! already keep up, and the others would stay behind for as long as the load lasts. So would one with less
-//! room for entries than this node, however fast it is, and while that is behind the node counts as congested too.
+//! room for entries than this node, however fast it is. While that is behind, and not [slow as well](super::Stopwatch), the node
+//! counts as congested too.
 //!
 //! To wait, all the node's leaders fill their logs' room at once, and then rest for as long as that took, once for each
 //! follower. The pace may have been that of one follower with the link to itself, so this feeds all, and leaves a share to gain with.

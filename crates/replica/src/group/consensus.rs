@@ -7,9 +7,7 @@ use rand::Rng;
 
 use super::leader::Leader;
 use super::{Replica, Stage};
-use crate::consensus::{
-    Decisions, Log, MAX_APPENDS_IN_FLIGHT, MAX_INDEX, Situation, Voters, max_append_bytes, timeout,
-};
+use crate::consensus::{Decisions, Log, MAX_INDEX, Situation, Voters, timeout};
 use crate::context::Context;
 use crate::disk::{Origin, Trust};
 use crate::trust::{Accepted, EarlyCommit, Recovery, is_bare_majority};
@@ -134,6 +132,11 @@ impl Replica {
                 if let Some(leader) = self.leader.as_mut().filter(|it| is_progress && it.term == message.term)
                 {
                     leader.followers.confirm(from);
+                    if let Some(peer) = self.peers.get_mut(from) {
+                        peer.stopwatch.confirm(cx.now, message.position.index, &cx.limits);
+                    }
+                    // The library fills the window again at once.
+                    self.engine.limit_appends(from, self.window_for(cx, from, message.position.index));
                 }
             }
             _ => {}
@@ -313,36 +316,6 @@ impl Replica {
     fn has_entries_to_send(&self) -> bool {
         let mut followers = self.state.members.others(self.meta.id);
         self.leader.is_some() && followers.any(|member| self.engine.has_entries_for(member.id))
-    }
-
-    /// How many times the usual bytes are sent, or read back, at once. A follower must not be the limit where the majority has more room.
-    pub(super) fn windows(&self, cx: &Context) -> usize {
-        let room_bytes =
-            self.leader.as_ref().map_or(1, |leader| leader.majority.room_bytes(self.pipe_bounds(cx)));
-        room_bytes.div_ceil(cx.limits.replication_bytes)
-    }
-
-    /// As a turn ends, a leader sends its followers what they lack. Returns whether there was anything.
-    pub(crate) fn send_entries(&mut self, cx: &mut Context) -> bool {
-        let (synced, windows) = (self.log().synced, self.windows(cx));
-        let newest_bytes =
-            self.log().cached_after(synced.saturating_sub(1)).next().map_or(1, Entry::cost_bytes);
-        let Some(leader) = &self.leader else { return false };
-        let mut has_sent = false;
-        for follower in self.state.members.others(self.meta.id).map(|member| member.id) {
-            // The library's window counts messages. An entry is never split, and one who lags gets full appends.
-            let lags = self.log().cached_bytes_after(self.engine.matched(follower)) > cx.replication_bytes();
-            let append_bytes = newest_bytes.max(if lags { max_append_bytes(&cx.limits) } else { 0 });
-            let window = (cx.replication_bytes() / append_bytes).clamp(2, MAX_APPENDS_IN_FLIGHT) * windows;
-            let syncing = if self.durable { leader.followers.appends_for(follower) } else { window };
-            // What is beyond its backlog it drops, and each drop idles it for two turns.
-            let backlog_bytes = self.peers.get(follower).and_then(|peer| peer.backlog_bytes);
-            let fitting = backlog_bytes.filter(|bytes| *bytes < cx.backlog_bytes());
-            let fitting = fitting.map_or(window, |bytes| (bytes / append_bytes).max(1));
-            has_sent |= self.engine.send_entries(follower, window.min(syncing).min(fitting));
-        }
-        self.absorb(cx, Vec::new());
-        has_sent
     }
 
     pub(super) fn tick_raft(&mut self, cx: &mut Context) {

@@ -157,10 +157,14 @@ impl Replica {
     pub(super) fn release(&mut self, cx: &mut Context, to: ReplicaId, mut body: Body) {
         match &mut body {
             Body::Raft(message) if message.kind == RaftKind::Append => {
-                self.peers
-                    .get_mut(to)
-                    .into_iter()
-                    .for_each(|it| it.append_round = Some(cx.links.rounds.newest()));
+                if let Some(peer) = self.peers.get_mut(to) {
+                    peer.append_round = Some(cx.links.rounds.newest());
+                    message
+                        .entries
+                        .last()
+                        .into_iter()
+                        .for_each(|it| peer.stopwatch.send(cx.now, it.position.index));
+                }
             }
             Body::Raft(message) if message.kind == RaftKind::AppendResponse && self.is_meta_synced(cx) => {
                 message.commit = self.log().position(self.known_commit()).unwrap_or(message.commit);

@@ -24,7 +24,7 @@ use super::tables::Descent;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::consensus::{Impasses, Stalls};
 use crate::context::Context;
-use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds};
+use crate::grants::{Followers, Inbox, InboxBounds, Offer, Openings, Pipe, PipeBounds, Stopwatch};
 use crate::memory::Charges;
 use crate::push::{Aging, Outcome, Pending, Proposal, Unanswered};
 use crate::trust::Probation;
@@ -67,6 +67,8 @@ pub(super) struct Leader {
     /// What is under way to a majority, and to each follower.
     pub(super) majority: Pipe,
     pub(super) followers: Followers,
+    /// Of the majority.
+    pub(super) stopwatch: Stopwatch,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
     pub(super) aging: Aging,
@@ -101,6 +103,7 @@ impl Leader {
             descent: None,
             majority: Pipe::default(),
             followers: Followers::default(),
+            stopwatch: Stopwatch::default(),
             last_handover: now,
             aging: Aging::after_election(now),
             stalls: Stalls::default(),
@@ -365,6 +368,7 @@ impl Replica {
                     let leader = self.leader_mut();
                     waiter.into_iter().for_each(|waiter| leader.aging.logged(waiter));
                     leader.majority.send(cx.now, index, cost_bytes);
+                    leader.stopwatch.send(cx.now, index);
                     leader.unanswered.push(Pending {
                         index,
                         asker,
@@ -469,6 +473,7 @@ impl Replica {
             };
             let leader = self.leader_mut();
             leader.majority.confirm(cx.now, index, cx.limits.rate_period);
+            leader.stopwatch.confirm(cx.now, index, &cx.limits);
             let delay = (cx.now - pending.admitted)
                 .saturating_sub(sync_time * SYNCS_PER_ENTRY + cx.limits.turn * TURNS_PER_ENTRY);
             cx.congestion.answered(pending.cost_bytes, delay > cx.limits.tick * LATE_TICKS);

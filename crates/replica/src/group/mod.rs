@@ -48,6 +48,7 @@ mod stragglers;
 mod tables;
 mod tails;
 mod vetting;
+mod windows;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

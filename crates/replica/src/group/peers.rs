@@ -7,7 +7,7 @@ use std::time::Duration;
 use embedps_protocol::peer::{Body, Headway, Prospects, Room};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
-use crate::grants::Straggler;
+use crate::grants::{Stopwatch, Straggler};
 
 /// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
 const MAX_STRANGERS: usize = 16;
@@ -51,6 +51,8 @@ pub(super) struct Peer {
     /// When that last changed.
     pub(super) progressed: Option<Time>,
     pub(super) straggler: Straggler,
+    /// Of the appends that it is sent.
+    pub(super) stopwatch: Stopwatch,
     /// As it last said while it was away.
     pub(super) headway: Headway,
     /// It has synced the log up to here, and knows that much to be committed.
@@ -149,6 +151,7 @@ impl Peers {
             progress: 0,
             progressed: None,
             straggler: Straggler::default(),
+            stopwatch: Stopwatch::default(),
             headway: Headway::default(),
             knows: 0,
             told: 0,

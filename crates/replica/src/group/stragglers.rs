@@ -46,6 +46,10 @@ impl Replica {
             if let Some(bytes) = peer.backlog_bytes.filter(|bytes| *bytes < ample_bytes)
                 && is_behind
                 && !voters.is_slow_by_itself(member.id)
+                && !self
+                    .leader
+                    .as_ref()
+                    .is_some_and(|leader| peer.stopwatch.is_slow_beside(&leader.stopwatch))
             {
                 let times = cx.backlog_bytes().div_ceil(bytes.max(1)).try_into().unwrap_or(u32::MAX);
                 need.times_less_room = need.times_less_room.max(times);

@@ -98,29 +98,37 @@ fn filling_the_leader(plan: &mut Plan) {
     (plan.limits.flight_bytes, plan.limits.replication_bytes) = (2000, 8000);
 }
 
-/// Open bug: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace.
 #[test]
-#[should_panic = "one slow node slows the workers"]
 fn a_slow_follower_with_an_eighth_of_the_room_leaves_the_workers_half_their_pace() {
+    assert_is_not_waited_for(|world, [leader, _, slow]| world.narrow(leader, slow, NARROW_BYTES_PER_S * 2.0));
+}
+
+#[test]
+fn a_follower_with_an_eighth_of_the_room_and_a_slower_disk_leaves_the_workers_half_their_pace() {
+    assert_is_not_waited_for(|world, [_, _, slow]| world.slow_disk(slow, ms(30)));
+}
+
+fn assert_is_not_waited_for(slow_down: impl Fn(&mut World, [usize; 3])) {
     tell(filling_the_leader, |world| {
-        let [leader, _, slow] = cast(world);
+        let nodes @ [_, _, slow] = cast(world);
         let usual = entries_in(world, ms(10_000));
         world.crash(slow);
         world.limits_for_next_starts().flight_bytes /= 8;
         world.start(slow);
-        world.narrow(leader, slow, NARROW_BYTES_PER_S * 2.0);
+        slow_down(world, nodes);
         world.run_for(ms(30_000));
         let meanwhile = entries_in(world, ms(10_000));
         assert!(meanwhile > usual / 2, "one slow node slows the workers: {meanwhile} for {usual}");
         world.close_worker(1);
+        // It is waited for again once it is only small. At one entry a turn, it needs longer than the usual healing.
+        world.mend_all();
+        assert!(world.run_until(ms(180_000), |world| world.replica(slow, SHARD).unwrap().fresh));
     });
 }
 
-/// Open bug: A follower can stay behind while the load fills its leader's room for entries.
 #[test]
-#[should_panic = "a sound follower stays behind"]
 fn a_follower_with_its_leaders_room_catches_up_under_a_load_that_fills_it() {
-    // About one restart in ten shows it.
+    // Only about one restart in ten begins a chain of drops.
     for outage_ms in (0..600).step_by(30) {
         tell(filling_the_leader, |world| {
             let [_, _, follower] = cast(world);
@@ -128,7 +136,7 @@ fn a_follower_with_its_leaders_room_catches_up_under_a_load_that_fills_it() {
             world.crash(follower);
             world.run_for(ms(outage_ms));
             world.start(follower);
-            world.run_for(ms(60_000));
+            world.run_for(ms(10_000));
             let [ahead, own] =
                 [cast(world)[0], follower].map(|node| world.replica(node, SHARD).unwrap().applied);
             assert!(ahead < own + 200, "a sound follower stays behind: at {own} of {ahead}");

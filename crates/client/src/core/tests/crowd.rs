@@ -50,6 +50,19 @@ fn the_heirs_to_all_shards_of_a_dead_node_are_found_in_one_period() {
 }
 
 #[test]
+fn a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes() {
+    let mut story = Story::new(1, Limits::default());
+    (story.clients, story.map.version) = (3000, 2);
+    story.map.shards[0].members.voters.truncate(1);
+    story.map.shards[0].target.truncate(1);
+    story.push(&[0], Skip::Nothing).unwrap();
+    story.wait_ms(PERIOD_MS);
+    let before = story.maps_sent;
+    story.wait_ms(2 * PERIOD_MS);
+    assert!((1..=2).contains(&(story.maps_sent - before)), "{} maps", story.maps_sent - before);
+}
+
+#[test]
 fn shards_that_stay_without_a_leader_do_not_use_up_the_probes_of_another() {
     for elected in 0..8 {
         let took_ms = fail_over_ms(8, |shard| shard == elected);

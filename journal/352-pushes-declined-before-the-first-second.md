@@ -12,3 +12,5 @@
 
 **Attacked.** The story fails without the fix. Nothing checked any longer that the leader passes its oldest unanswered push to the rule of aging, since a second also waits for the one before it.
 `a_row_outlives_the_line_in_which_its_push_waits` now does: sweeps are committed there while the push waits. It catches the planted bugs `ages-while-pushes-wait` and `ages-past-the-line`.
+
+**Attacked** again, with a push that is declined just before the first such table arrives. A row expired ([771](771-pushes-declined-before-their-table.md)).

@@ -11,4 +11,4 @@ that is frozen for over 10 s in the middle of a request now loses its connection
 
 **Test.** `test_workers_with_train_tokens_get_their_pushes_through_a_full_link`, and `a_message_may_take_any_time_but_must_not_stand_still`.
 
-**Attacked.** Four honest workers with train tokens pushed 10 MiB each at 700 KB/s to a node of 256 MiB. All were saved, but a fifth worker's pull of 5,000 rows waited 13 s for the role's room. That is the cost above, and it stands as an open bug: [731](731-slow-pushes-keep-pulls-waiting.md).
+**Attacked.** Four honest workers with train tokens pushed 10 MiB each at 700 KB/s to a node of 256 MiB. All were saved, but a fifth worker's pull of 5,000 rows waited 13 s for the role's room. That is the cost above, which was a bug ([731](731-slow-pushes-keep-pulls-waiting.md), mended in [770](770-slow-requests-give-way.md)).

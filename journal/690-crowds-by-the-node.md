@@ -14,3 +14,5 @@ though it may have 5 MiB, or a 256th of a large node. Few exist at once, since o
 `test_a_push_whose_rows_no_piece_could_part_is_refused_and_all_others_are_saved` now expects 4 MiB of a bucket too, where it expected 32.
 
 **Attacked.** A further reader read the changed test: it asserts an exact bound as before, and a lower one.
+
+**Attacked** again, with scans of crowds in 7 to 26 shards of full nodes of 64 and 128 MiB, which peaked at 55 and 102 MiB. On a large node with many threads, the pages were not few ([772](772-pages-with-crowds.md)).

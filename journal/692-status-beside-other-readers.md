@@ -9,3 +9,5 @@
 **Cost.** None. Hundreds of connections that flood can still keep a report from another reader, but not from the cluster's secret or a train token.
 
 **Test.** `test_status_with_a_read_token_calls_no_node_down_because_other_readers_ask_too`.
+
+**Attacked.** By reading: each command that asks a node for its map or report goes through the loop, which keeps its time limit and pauses for longer than the node paces it. Nothing was found.

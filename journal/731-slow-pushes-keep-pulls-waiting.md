@@ -7,3 +7,5 @@
 **Fix.** None: it is open. A deadline for requests would bring 497 back. Nothing else has been tried.
 
 **Test.** `test_a_pull_does_not_wait_for_the_slow_pushes_of_others` is expected to fail with tokens, and must pass with the secret.
+
+It has since been mended ([770](770-slow-requests-give-way.md)).

@@ -427,3 +427,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
 - [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
 - [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)
+- [770: Slow pushes of workers with tokens kept the others waiting](770-slow-requests-give-way.md)
+- [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
+- [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
+- [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)

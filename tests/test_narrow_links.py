@@ -61,7 +61,6 @@ def test_workers_with_train_tokens_get_their_pushes_through_a_full_link(
         assert_all_are_saved([closing.enter_context(worker(cluster)) for _ in range(40)], megabytes=4)
 
 
-@pytest.mark.open_bug("Slow pushes of workers with tokens keep the others' pulls waiting", but=["secret"])
 @pytest.mark.parametrize("role", ["secret", "train"])
 def test_a_pull_does_not_wait_for_the_slow_pushes_of_others(
     start_cluster: StartCluster, proxies: Proxies, monkeypatch: pytest.MonkeyPatch, role: str
@@ -81,6 +80,37 @@ def test_a_pull_does_not_wait_for_the_slow_pushes_of_others(
         for _ in range(4):
             time.sleep(1)
             reader.pull(np.arange(5000), timeout=15)
+
+
+def test_slow_pushes_that_give_way_to_a_quick_worker_are_saved_once(
+    start_cluster: StartCluster, proxies: Proxies, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The quick worker pushes as much as the slow ones do, and its pulls are behind that on its connection."""
+    small = ["--memory-limit", "256MiB"]
+    cluster = start_cluster(
+        1, shards=1, replicas=1, token=secrets.token_hex(32), serve_arguments=small, prepare=proxies.attach
+    )
+    monkeypatch.setenv("EMBEDPS_TOKEN", token(cluster, "train"))
+    ids, gradients = wide(10)
+    ones = np.ones_like(gradients)
+
+    with contextlib.ExitStack() as closing:
+
+        def join() -> embedps.Table:
+            client = closing.enter_context(worker(cluster))
+            return client.table("wide", dim=64, optimizer=embedps.SGD(lr=1), init=embedps.Zeros())
+
+        slow = [join() for _ in range(5)]
+        proxies.slow_down(100e3)
+        pushes = [table.push(ids, ones) for table in slow]
+        eventually(lambda: sum(wire.sent_bytes > 1e5 for wire in proxies.wires) >= 4, "the slow pushes")
+        quick = join()
+        quick.push(ids, ones).result(BOUND_S)
+        assert (quick.pull(ids[:5000]) == -1).all()
+        proxies.slow_down(None)
+        for push in pushes:
+            push.result(BOUND_S)
+        eventually(lambda: (quick.pull(ids) == -6).all(), "each push to count once")
 
 
 def test_a_push_that_drains_slowly_through_a_proxy_is_acknowledged(

@@ -27,6 +27,9 @@ class Wire:
         self.kind = kind
         # It confirms what it is sent, and passes nothing on.
         self.is_stuck = False
+        # Of what its caller sends.
+        self.bytes_per_s: float | None = None
+        self.sent_bytes = 0
 
 
 class Proxies:
@@ -51,6 +54,11 @@ class Proxies:
         for wire in self.wires:
             wire.is_stuck |= wire.kind in kinds
 
+    def slow_down(self, bytes_per_s: float | None) -> None:
+        """Only the connections that there are now."""
+        for wire in self.wires:
+            wire.bytes_per_s = bytes_per_s
+
     def _accept(self, server: socket.socket, behind: tuple[str, int]) -> None:
         with contextlib.suppress(OSError):
             while True:
@@ -70,7 +78,10 @@ class Proxies:
                     if wire.is_stuck:
                         continue
                     (node if source is caller else caller).sendall(data)
-                    bytes_per_s = self.bytes_per_s if source is caller else self.answer_bytes_per_s
+                    bytes_per_s = self.answer_bytes_per_s
+                    if source is caller:
+                        wire.sent_bytes += len(data)
+                        bytes_per_s = wire.bytes_per_s or self.bytes_per_s
                     if bytes_per_s and wire.kind in CLIENTS:
                         time.sleep(len(data) / bytes_per_s)
 

@@ -66,6 +66,26 @@ BUGS = [
         story("expiry", "a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined", EXPIRED),
     ),
     Bug(
+        "ages-in-a-new-table",
+        "A leader forgets the pushes that it declines while no table's rows expire.",
+        [Edit(AGING, "if !has_sessions {", "self.turned_away.clear(); @")],
+        story(
+            "expiry", "a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came", EXPIRED
+        ),
+    ),
+    Bug(
+        "granted-push-not-awaited",
+        "An offer holds up expiry only if it is declined.",
+        [
+            Edit(
+                f"{GROUP}/leader.rs",
+                "self.state.sessions.next_sequence(tag.session).is_some()",
+                "(@ && false)",
+            )
+        ],
+        story("expiry", "a_row_outlives_a_link_that_carries_offers_and_loses_the_push", EXPIRED),
+    ),
+    Bug(
         "unread-ids-expire",
         "A push whose IDs were too many to read keeps only the first.",
         [Edit(f"{GROUP}/state.rs", "sweep.age_s < self.state.kept_until_s", "@ && false")],

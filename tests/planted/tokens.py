@@ -89,6 +89,20 @@ BUGS = [
         RustTest(SOURCES, "no_blank_bytes_are_taken_for_a_secret", "anybody could guess"),
     ),
     Bug(
+        "crowded-page-uncounted",
+        "A page counts as one piece, however many rows with like hashes it has.",
+        [
+            Edit(
+                f"{REPLICA}/read/pulls.rs",
+                "crowd_bytes(largest_crowd, ",
+                "crowd_bytes(largest_crowd.min(1), ",
+            )
+        ],
+        RustTest(
+            f"{REPLICA}/read/pulls.rs", "a_page_is_counted_with_the_crowd_that_it_may_have", "not counted"
+        ),
+    ),
+    Bug(
         "certificate-unchecked",
         "A node does not keep its name, and so takes any certificate.",
         [Edit("crates/net/src/credentials.rs", "self.0.name.get_or_init(|| name.clone())", "name")],

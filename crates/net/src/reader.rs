@@ -130,6 +130,31 @@ impl Reader {
         }
     }
 
+    /// Gives up the next message, even if it is partly read, and frees its memory at once. Returns its first bytes when
+    /// the last has gone by. After a cancelled call the reader is of no further use.
+    pub async fn pass_over(&mut self, kept_bytes: usize) -> Result<Vec<u8>, Error> {
+        let mut left_bytes = self.announced_bytes().await?;
+        let mut kept = Vec::new();
+        match self.partial.take() {
+            Some((message, _)) => {
+                left_bytes -= message.len();
+                kept.extend(message.iter().take(kept_bytes));
+            }
+            None => self.buffer.advance(size_of::<u32>()),
+        }
+        loop {
+            let arrived = left_bytes.min(self.buffer.len());
+            kept.extend(self.buffer[..arrived].iter().take(kept_bytes - kept.len()));
+            self.buffer.advance(arrived);
+            left_bytes -= arrived;
+            if left_bytes == 0 {
+                return Ok(kept);
+            }
+            self.meter.share_thread().await;
+            self.fill().await?;
+        }
+    }
+
     async fn fill(&mut self) -> Result<(), Error> {
         let read_bytes = match &mut self.partial {
             Some((message, length)) if *length >= BUFFER_BYTES => {

@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use embedps_net::{Error, Reader, Writer, keep_pulsing};
-use embedps_protocol::{Answer, Refusal, Response, Role};
+use embedps_protocol::{Answer, Decline, Refusal, Response, Role};
 use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
@@ -12,7 +12,7 @@ use crate::audit;
 use crate::inbox::Inbox;
 use crate::intake::LARGE_BYTES;
 use crate::outlets::Outlet;
-use crate::quota::Guest;
+use crate::quota::{Guest, Read};
 use crate::strangers::complain;
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
@@ -93,7 +93,13 @@ async fn read_request(
         let read = guest.read(reader).await;
         (read, if guest.role == Role::Read { Some(open.inbox.intake.readers_turn().await) } else { None })
     };
-    let (arrival, _quota) = read?;
+    let (arrival, _quota) = match read? {
+        Read::Arrived(arrival, quota) => (arrival, quota),
+        Read::GaveWay(id) => {
+            let _ = open.outlet.outbox.send(Response::bare(id, Err(Decline::Busy)));
+            return Ok(None);
+        }
+    };
     let room = open.inbox.room_for_request(&arrival.bytes).await;
     let request = arrival.decode()?;
     let needed = request.op.needs();

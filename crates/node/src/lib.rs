@@ -29,6 +29,7 @@ mod rows;
 mod seeds;
 mod sockets;
 mod strangers;
+mod unfinished;
 mod view;
 mod watch;
 

@@ -20,11 +20,14 @@ use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::strangers::complain;
+use crate::unfinished::{Pace, Room, Unfinished};
 
 /// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
 const SMALL_BYTES: usize = 16 << 10;
+/// A request names its ID within so many bytes.
+const ID_BYTES: usize = 64;
 
 pub(crate) struct Quotas {
     pub(crate) owner: Arc<Quota>,
@@ -63,8 +66,7 @@ impl Overflow {
 pub(crate) struct Quota {
     connections: Arc<Semaphore>,
     max_request_bytes: usize,
-    /// For two of the largest, so that a sender that stalls does not stop the rest.
-    requests: Pool,
+    requests: Unfinished,
     answers: Pool,
 }
 
@@ -80,11 +82,19 @@ pub(crate) struct Guest {
     pub(crate) role: Role,
     quota: Arc<Quota>,
     displace: Arc<Notify>,
+    pace: Pace,
     _place: OwnedSemaphorePermit,
     _descriptor: Option<OwnedSemaphorePermit>,
 }
 
-/// A request that has been read.
+pub(crate) enum Read {
+    /// With the room to keep until the inbox has taken it.
+    Arrived(Arrival, Option<Room>),
+    /// The request with this ID was [too slow](crate::unfinished), and has been passed over.
+    GaveWay(u64),
+}
+
+/// A request that has been read, and is safe to decode.
 pub(crate) struct Arrival {
     pub(crate) bytes: Bytes,
     /// Whether its payload was left out.
@@ -108,14 +118,15 @@ impl Quotas {
             }
             self.overflow.enter(&displace);
         }
-        Some(Guest { role, quota: quota.clone(), displace, _place: place?, _descriptor: descriptor })
+        let pace = Pace::default();
+        Some(Guest { role, quota: quota.clone(), displace, pace, _place: place?, _descriptor: descriptor })
     }
 }
 
 impl Quota {
     pub(crate) fn new(connections: usize, max_request_bytes: usize, answer_bytes: usize) -> Arc<Self> {
         let connections = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
-        let (requests, answers) = (Pool::new(2 * max_request_bytes), Pool::new(answer_bytes));
+        let (requests, answers) = (Unfinished::new(max_request_bytes), Pool::new(answer_bytes));
         Arc::new(Self { connections, max_request_bytes, requests, answers })
     }
 }
@@ -133,7 +144,7 @@ impl Pool {
         self.room.clone().try_acquire_many_owned(self.price(bytes)).ok()
     }
 
-    async fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    pub(crate) async fn take(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
         self.room.clone().acquire_many_owned(self.price(bytes)).await.ok()
     }
 
@@ -153,23 +164,25 @@ impl Guest {
         self.quota.answers.clone()
     }
 
-    /// The next request, which is safe to decode, and the room to keep until the inbox has taken it. It may
-    /// take any time to arrive, but one that stands still ends its connection.
-    pub(crate) async fn read(
-        &self,
-        reader: &mut Reader,
-    ) -> Result<(Arrival, Option<OwnedSemaphorePermit>), Error> {
+    /// The next request. It may take any time to arrive, but one that stands still ends its connection.
+    pub(crate) async fn read(&self, reader: &mut Reader) -> Result<Read, Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
         if length <= SMALL_BYTES || (is_owner && !is_too_large) {
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
-            return Ok((Arrival { bytes, is_too_large: false }, None));
+            return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
         }
         at_most(length, if self.role == Role::Read { MAX_READ_REQUEST_BYTES } else { MAX_MESSAGE_BYTES })?;
         let max_head_bytes = if is_owner { codec::MAX_HEAD_BYTES } else { MAX_HEAD_BYTES };
         let held_bytes = if is_too_large && self.role == Role::Read { 0 } else { length.min(max_bytes) };
-        let room = if is_owner { None } else { self.quota.requests.take(held_bytes).await };
+        // One that is too large is refused for good, so it has no second try.
+        let (requests, is_lasting) = (&self.quota.requests, is_too_large || self.pace.is_slow_with(length));
+        let mut room = if is_owner || held_bytes == 0 {
+            None
+        } else {
+            Some(requests.take(held_bytes, is_lasting).await)
+        };
         let read = async {
             if !is_too_large {
                 return reader.read_bytes().await;
@@ -179,9 +192,17 @@ impl Guest {
             at_most(size_of::<u32>() + head_bytes(&head), head.len())?;
             Ok(codec::leave_out(&head, max_bytes, keeper.finish()))
         };
-        let bytes = arrivals.unless_silent(read).await?;
+        let bytes = match &mut room {
+            Some(room) => requests.try_out(room, &self.pace, arrivals.unless_silent(read)).await,
+            None => Some(arrivals.unless_silent(read).await),
+        };
+        let Some(bytes) = bytes.transpose()? else {
+            drop(room);
+            let start = arrivals.unless_silent(reader.pass_over(ID_BYTES)).await?;
+            return Ok(Read::GaveWay(Request::id_in(&start)?));
+        };
         at_most(head_bytes(&bytes), max_head_bytes)?;
-        Ok((Arrival { bytes, is_too_large }, room))
+        Ok(Read::Arrived(Arrival { bytes, is_too_large }, room))
     }
 }
 

@@ -125,6 +125,12 @@ pub fn decode<M: Message>(mut bytes: Bytes) -> Result<M, DecodeError> {
     }
 }
 
+/// Decodes a message's first fields from its first bytes.
+pub(crate) fn decode_start<T: DeserializeOwned>(start: &[u8]) -> Result<T, DecodeError> {
+    let head = start.get(size_of::<u32>()..).ok_or(DecodeError("it has no head"))?;
+    postcard::from_bytes(head).map_err(|_| DecodeError("its head does not parse"))
+}
+
 /// Appends to the head of a message that is over `max_bytes` what stands for its payloads: the limit, and the batch `kept`.
 pub fn leave_out(head: &[u8], max_bytes: usize, kept: Vec<u8>) -> Bytes {
     let mut bytes = kept;

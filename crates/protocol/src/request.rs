@@ -10,7 +10,7 @@ use bytes::Bytes;
 use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Table, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::Message;
+use crate::codec::{self, DecodeError, Message};
 use crate::{
     Address, Claim, ClusterId, CutFate, CutStep, HistoryAge, MapUpdate, NodeReport, NodeState, Order,
     PushTag, Refusal, RestoreStep, SessionId, Settings, ShardId, SignedClaim, WriterOp, WriterPage,
@@ -118,6 +118,13 @@ pub enum Op {
     Writers { shard: ShardId, op: WriterOp },
     /// To any node, for [`Answer::Turn`]. A run of `embedps recover` takes, renews or ends its [turn](crate::TURN_LEASE).
     Turn { run: u64, is_wanted: bool },
+}
+
+impl Request {
+    /// The ID of the encoded request that begins with these bytes.
+    pub fn id_in(start: &[u8]) -> Result<u64, DecodeError> {
+        codec::decode_start::<(Option<ClusterId>, u64)>(start).map(|(_, id)| id)
+    }
 }
 
 impl Op {

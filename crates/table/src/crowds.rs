@@ -128,6 +128,12 @@ impl Crowds {
     }
 }
 
+/// The most that a crowd of this size, as a part of [`FULL_CROWD`], takes in a page of the table.
+pub fn crowd_bytes(size: u64, spec: &TableSpec, node_bytes: u64) -> u64 {
+    let rule = Rule::new(spec);
+    (size / rule.row_size(node_bytes)).saturating_mul(rule.row_bytes)
+}
+
 /// The most that the batch can add to any one crowd, as a part of [`FULL_CROWD`]. `seed` is the cluster's, and
 /// `node_bytes` as for [`crate::Rows::weigh`].
 pub fn most_crowding(batch: &[u8], tables: &TableSet, seed: u64, node_bytes: u64) -> u64 {

@@ -33,7 +33,7 @@ mod stripes;
 mod wire;
 
 pub use changes::{Bookmark, ChangePage, ChangeQuery, Changes};
-pub use crowds::{FULL_CROWD, most_crowding};
+pub use crowds::{FULL_CROWD, crowd_bytes, most_crowding};
 pub use cut::CutRoom;
 pub use expiry::Sweep;
 pub use hash::mix;

@@ -71,10 +71,11 @@ impl Replica {
             let Some(room) = self.room_or_decline(cx, pull.asker, pull.cost_bytes()) else { return };
             return self.pulls.hold(pull, room);
         }
-        let (rows, row_bytes) = match pull.measure(&self.state.tables, &cx.limits) {
-            Ok(size) => size,
-            Err(refusal) => return self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
-        };
+        let (rows, row_bytes) =
+            match pull.measure(&self.state.tables, &cx.limits, self.row_work.largest_crowd()) {
+                Ok(size) => size,
+                Err(refusal) => return self.respond(cx, pull.asker, Ok(Answer::Refused(refusal))),
+            };
         if let Wanted::Page(from, Some(index)) = pull.wanted
             && let Err(fate) = self.cuts.check(index, from)
         {

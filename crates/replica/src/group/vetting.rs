@@ -144,7 +144,8 @@ impl Replica {
             return;
         }
         if self.tables_at_end().tables.iter().all(|it| it.spec.expire_after_s.is_none()) {
-            self.leader_mut().aging.rest();
+            let has_sessions = self.state.sessions.len() > 0;
+            self.leader_mut().aging.rest(cx.now, has_sessions);
         }
         let Some(rows) = self.rows_to_sweep_each_second() else { return };
         // No push can keep a row alive while its table is being restored.

@@ -29,7 +29,7 @@ const PART_ROWS: u64 = 4096;
 const MAX_PARTS: u64 = 32;
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
 const RETRY_PATIENCE: Duration = Duration::from_secs(12);
-/// Beyond these, the others that wait will do to hold up the age.
+/// Any further client is awaited for all of that time, whether or not it comes back.
 const MAX_TURNED_AWAY: usize = 4096;
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
@@ -48,24 +48,34 @@ struct TurnedAway {
     last_seen: Time,
 }
 
+impl TurnedAway {
+    fn is_awaited(&self, now: Time) -> bool {
+        now - self.last_seen < RETRY_PATIENCE
+    }
+}
+
 impl Aging {
     pub(crate) fn after_election(now: Time) -> Self {
         Self { held_until: now + RETRY_PATIENCE, ..Self::default() }
     }
 
-    /// No table's rows expire, so no push that waits now can be for such a row.
-    pub(crate) fn rest(&mut self) {
-        self.held_until = Time::default();
+    /// No table's rows expire. But a client may know of one before the shard does, so only a shard without sessions
+    /// has nobody to wait for.
+    pub(crate) fn rest(&mut self, now: Time, has_sessions: bool) {
+        self.turned_away.retain(|_, push| push.is_awaited(now));
+        if !has_sessions {
+            self.held_until = Time::default();
+        }
     }
 
     /// The push was declined, so its client will send it again.
     pub(crate) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
-        // A leader may decline pushes for long before it begins to count, as while its group regrows.
-        let may_count = self.second.is_some() || self.held_until != Time::default();
         if let Some(push) = self.turned_away.get_mut(&session) {
             push.last_seen = now;
-        } else if may_count && self.turned_away.len() < MAX_TURNED_AWAY {
+        } else if self.turned_away.len() < MAX_TURNED_AWAY {
             self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
+        } else {
+            self.held_until = now + RETRY_PATIENCE;
         }
     }
 
@@ -93,7 +103,7 @@ impl Aging {
         if now < end.max(self.held_until) || age_s < last.age_s {
             return None;
         }
-        self.turned_away.retain(|_, push| now - push.last_seen < RETRY_PATIENCE);
+        self.turned_away.retain(|_, push| push.is_awaited(now));
         let mut waiting = self.turned_away.values().map(|push| push.since).chain(unanswered);
         if waiting.any(|since| since < end) {
             return None;
@@ -146,5 +156,16 @@ mod tests {
 
         assert!(!ages(aging, 88_000, None));
         assert!(ages(aging, 88_100, None), "a client that has died is not awaited for ever");
+    }
+
+    #[test]
+    fn a_push_is_awaited_though_there_was_no_room_to_note_it() {
+        let aging = &mut Aging::default();
+        assert!(!ages(aging, 0, None));
+        let others = || (1..=MAX_TURNED_AWAY as u64).map(|session| push(session, 0));
+        others().chain([push(0, 0)]).for_each(|tag| aging.turned_away(tag, at(500)));
+        others().for_each(|tag| aging.logged(tag));
+        assert!(!ages(aging, 8500, None), "rows age while a push is turned away");
+        assert!(ages(aging, 12_500, None));
     }
 }

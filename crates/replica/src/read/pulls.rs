@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use embedps_protocol::{Answer, Claims, Refusal, Time, codec};
-use embedps_table::{ChangeQuery, Cursor, TableSet, batch};
+use embedps_table::{ChangeQuery, Cursor, TableId, TableSet, batch, crowd_bytes};
 
 use super::changes;
 use crate::Limits;
 use crate::asker::{Asker, REQUEST_COST_BYTES};
 use crate::disk::Ticket;
 use crate::reserve::{Loan, Reserve};
+
+/// The bound on a shard's largest crowd is blurred by less than this.
+const USUAL_CROWD_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Pull {
     pub(crate) asker: Asker,
@@ -40,15 +43,23 @@ impl Pull {
         REQUEST_COST_BYTES + size_of_val(&*self.claims) + key_bytes
     }
 
-    /// The rows that it asks for by their keys, and the bytes of its answer.
-    pub(crate) fn measure(&self, tables: &TableSet, limits: &Limits) -> Result<(usize, usize), Refusal> {
+    /// The rows that it asks for by their keys, and the bytes of its answer. A page cannot part a crowd, so it may have
+    /// the shard's `largest_crowd` on top.
+    pub(crate) fn measure(
+        &self,
+        tables: &TableSet,
+        limits: &Limits,
+        largest_crowd: u64,
+    ) -> Result<(usize, usize), Refusal> {
+        let page = |table: TableId, bytes: usize| {
+            let spec = &tables.get(table).ok_or(Refusal::TableDropped(table))?.spec;
+            let crowd_bytes = crowd_bytes(largest_crowd, spec, limits.row_bytes);
+            Ok((0, bytes.saturating_add(crowd_bytes.saturating_sub(USUAL_CROWD_BYTES) as usize)))
+        };
         match &self.wanted {
             Wanted::Keys(keys) => measure_keys(keys, tables, limits.pull_bytes),
-            Wanted::Page(from, _) => tables
-                .get(from.table)
-                .map(|_| (0, limits.piece_bytes))
-                .ok_or(Refusal::TableDropped(from.table)),
-            Wanted::Changes(query) => changes::measure(query, tables, limits).map(|bytes| (0, bytes)),
+            Wanted::Page(from, _) => page(from.table, limits.piece_bytes),
+            Wanted::Changes(query) => page(query.table, changes::measure(query, tables, limits)?),
         }
     }
 }
@@ -156,4 +167,31 @@ fn measure_keys(keys: &[u8], tables: &TableSet, max_bytes: usize) -> Result<(usi
         return Err(Refusal::TooLarge { max_bytes: max_bytes as u64 });
     }
     Ok((rows, bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_table::{Admission, FULL_CROWD, Init, Optimizer, Table, TableSpec};
+
+    use super::*;
+    use crate::ConnectionId;
+    use crate::asker::Route;
+
+    #[test]
+    fn a_page_is_counted_with_the_crowd_that_it_may_have() {
+        let (id, limits) = (TableId(1), Limits { row_bytes: 16 << 30, ..Limits::default() });
+        let admission = Some(Admission { pushes: 2, candidates: *Admission::CANDIDATES.start() });
+        let spec = TableSpec { admission, ..TableSpec::new(62, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
+        let table = Table { id, name: "t".into(), spec, lr: 1.0, version: 1, staged: None, origin: id };
+        let tables = TableSet { version: 1, tables: vec![table] };
+        let pull = Pull {
+            asker: Asker { connection: ConnectionId(0), id: 0, route: Route::Direct },
+            arrived: Time::default(),
+            claims: Claims::default(),
+            tables_version: 1,
+            wanted: Wanted::Page(Cursor { table: id, hash: 0 }, None),
+        };
+        let mib = |crowd| pull.measure(&tables, &limits, crowd).unwrap().1 >> 20;
+        assert_eq!([0, FULL_CROWD / 100, FULL_CROWD].map(mib), [1, 1, 64], "a crowd is not counted");
+    }
 }

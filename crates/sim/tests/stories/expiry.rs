@@ -269,3 +269,61 @@ fn a_row_outlives_a_push_whose_ids_were_not_read() {
         },
     );
 }
+
+/// The worker's offers arrive, and its push does not. To the leader it is one who offers and never means to send.
+#[test]
+fn a_row_outlives_a_link_that_carries_offers_and_loses_the_push() {
+    tell(
+        |_| (),
+        |world| {
+            let mut pusher = Pusher::new(world);
+            pusher.push_for(world, 2 * TROUBLE);
+            for _ in 0..12 {
+                let Op::Push { shard, tag, .. } = pusher.push(pusher.sequence) else { unreachable!() };
+                let granted = world.ask(cast(world)[0], Op::Offer { shard, tag, bytes: 100 });
+                assert!(matches!(granted, Some(Ok(Answer::Granted { .. }))), "{granted:?}");
+                world.run_for(Duration::from_secs(5));
+            }
+            pusher.push_for(world, PAUSE);
+            pusher.assert_no_push_is_lost(world);
+        },
+    );
+}
+
+/// A worker has heard of the first table whose rows expire before the shard has. Another's push lands during its pause.
+fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World)) {
+    world.run_for(2 * TROUBLE);
+    let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 2 });
+    let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
+    let tables_version = world.map().unwrap().version + 1;
+    let early = Op::Push {
+        shard: SHARD,
+        tag: PushTag { session, sequence: 0, answered_below: 0 },
+        writer: None,
+        claims: Default::default(),
+        tables_version,
+        batch: Default::default(),
+    };
+    assert_eq!(world.ask(cast(world)[0], early), Some(Err(Decline::Behind)));
+    let back_at = world.now() + Duration::from_secs(8);
+    meanwhile(world);
+    let other = Pusher::with(world, TableSpec { expire_after_s: Some(1), ..SPEC });
+    world.run_for(back_at - world.now());
+    other.assert_no_push_is_lost(world);
+}
+
+#[test]
+fn a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came() {
+    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, |_| ()));
+}
+
+#[test]
+fn a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined_before_its_table_came() {
+    let elect = |world: &mut World| {
+        let leader = cast(world)[0];
+        world.crash(leader);
+        world.start(leader);
+        world.run_for(Duration::from_secs(2));
+    };
+    tell(|_| (), |world| decline_a_push_for_a_coming_table(world, elect));
+}

@@ -10,4 +10,4 @@
 
 **Test.** `test_status_with_a_read_token_calls_no_node_down_because_other_readers_ask_too`.
 
-**Attacked.** By reading: each command that asks a node for its map or report goes through the loop, which keeps its time limit and pauses for longer than the node paces it. Nothing was found.
+**Attacked.** By reading: each command that asks a node for its own map or report goes through the loop, which keeps its time limit. The catalog is asked again anyway. Nothing was found.

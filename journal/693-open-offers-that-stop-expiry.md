@@ -11,6 +11,4 @@ Until then rows expire late, and never early.
 
 **Test.** `test_offers_of_an_open_session_do_not_stop_expiry`, marked as open. It waits for a row to expire before its first offer. Without that, its offers could come before the leader had begun to count, and the bug did not show.
 
-**Test.** `test_offers_of_an_open_session_do_not_stop_expiry`, marked as open. It waits half a second before its first offer. Without that, its offers could come before the leader had begun to count, and the bug did not show.
-
 **Tried again.** A change of the protocol would not cure it either ([773](773-open-no-protocol-tells-offers-apart.md)).

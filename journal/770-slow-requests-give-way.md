@@ -10,6 +10,6 @@ A request of up to a sixteenth of the largest size has only one larger one ahead
 
 **Cost.** When the room is short, a slow worker sends one request twice, and again only if it has since been quick with such a size, or sends under half of it. Slow workers then share half of the room, and their
 pulls wait behind their own pushes. A quick worker's large push waits up to 2 s for each slow one ahead of it that has not been found slow yet. Requests that are too large for the node use only the first half.
-A token's holder who connects anew each time can still hold up others of its role. No message has changed.
+Like any push that is still on its way, one that gives way keeps no row from expiring. A token's holder who connects anew each time can still hold up others of its role. No message has changed.
 
 **Test.** `test_a_pull_does_not_wait_for_the_slow_pushes_of_others`, `test_slow_pushes_that_give_way_to_a_quick_worker_are_saved_once`, `quick_requests_pass_slow_ones_and_none_is_sent_more_than_twice`.

@@ -85,7 +85,7 @@ def test_a_pull_does_not_wait_for_the_slow_pushes_of_others(
 def test_slow_pushes_that_give_way_to_a_quick_worker_are_saved_once(
     start_cluster: StartCluster, proxies: Proxies, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The quick worker pushes as much as the slow ones do, and its pulls are behind that on its connection."""
+    """The quick worker pushes as much as the slow ones do, and its pulls are behind that."""
     small = ["--memory-limit", "256MiB"]
     cluster = start_cluster(
         1, shards=1, replicas=1, token=secrets.token_hex(32), serve_arguments=small, prepare=proxies.attach

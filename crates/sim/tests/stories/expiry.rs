@@ -295,13 +295,12 @@ fn decline_a_push_for_a_coming_table(world: &mut World, meanwhile: fn(&mut World
     world.run_for(2 * TROUBLE);
     let opened = world.ask(cast(world)[0], Op::OpenSession { shard: SHARD, key: 2 });
     let Some(Ok(Answer::Session(session))) = opened else { panic!("{opened:?}") };
-    let tables_version = world.map().unwrap().version + 1;
     let early = Op::Push {
         shard: SHARD,
         tag: PushTag { session, sequence: 0, answered_below: 0 },
         writer: None,
         claims: Default::default(),
-        tables_version,
+        tables_version: u64::MAX,
         batch: Default::default(),
     };
     assert_eq!(world.ask(cast(world)[0], early), Some(Err(Decline::Behind)));

@@ -12,3 +12,5 @@ So a rate in an upgraded cluster or a bare snapshot counts as the user's, and th
 **Test.** `test_the_schedule_in_an_old_checkpoint_counts_once`.
 
 **Attacked.** A second `save` before a step, and a table that is first used late, were run and went wrong: [557](557-an-old-checkpoint-saved-again.md). Several ranks were only read. What is left is an open bug: [560](560-open-a-rate-that-an-old-schedule-left.md).
+
+**Since.** [755](755-a-rate-that-0-2-0-has-changed.md) replaces this fix and its tests.

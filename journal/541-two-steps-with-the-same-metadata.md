@@ -18,3 +18,6 @@ Until part 1 has succeeded, the calls are the same. So the folder, the cluster a
 Only the caller knows which history it is in, and the metadata are how it says so. `embedps.torch.save` does that by itself, with a random name that all its ranks share.
 
 **Attacked.** By reading only. The argument holds, but 540 had opened one more way into this bug, which [700](700-a-second-attempt-finished-a-dead-part.md) closes.
+
+**Attacked again.** By reading only, for a witness besides the metadata. The part's client is none: a rank that missed the first attempt has made the calls of a late one. Nor is a count of pushes or a time between the cuts, since history 2 has any of those too.
+Named writers' positions may differ in history 2 by design, and a job need have none. A name that part 0 draws cannot reach part 1 but through the folder, where both histories find the same. The bug stays open.

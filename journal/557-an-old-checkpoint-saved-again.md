@@ -11,3 +11,5 @@
 **Test.** `test_an_old_checkpoint_that_is_saved_again_counts_its_schedule_once`, `test_the_first_step_judges_an_old_rate_though_it_does_not_use_the_table`.
 
 **Attacked.** By reading, and by running its tests again. Nothing was found.
+
+**Since.** [755](755-a-rate-that-0-2-0-has-changed.md) replaces this fix and its tests.

@@ -13,3 +13,5 @@
 **Test.** `test_an_optimizer_that_is_resumed_with_another_rate_is_right_or_refused`; open: `test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_right_or_refused`.
 
 **Attacked.** By reading, and by running its tests again. Nothing was found.
+
+**Since.** [756](756-the-full-rate-in-the-state.md) mends the rest, and replaces this check.

@@ -7,3 +7,5 @@
 **Not tried.** The catalog could mark each rate that 0.2.0 had changed, and attached steps could raise until a new `set_lr`. That takes a new field in the map and in snapshots.
 
 **Test.** `test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users`, expected to fail.
+
+**Since.** [755](755-a-rate-that-0-2-0-has-changed.md) mends it in that way.

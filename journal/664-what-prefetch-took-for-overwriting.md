@@ -11,3 +11,6 @@
 **Test.** `test_a_loop_may_change_a_batch_that_comes_again`, `test_prefetch_refuses_an_overwritten_batch_whose_ids_are_computed`.
 
 **Attacked.** By reading: a write through NumPy went unseen if it left the IDs and the first elements alone. Hence the comparison of all, and `test_prefetch_notices_a_write_to_the_end_of_a_large_array`, which fails without it.
+
+**Attacked again.** The comparison of all elements was run with rings of one to four buffers at depths 1 and 2, and with bfloat16, bool, complex, transposed and mapped arrays. Each was served right or refused, and none was refused needlessly.
+Windows and plain objects were missed: [759](759-windows-and-attributes.md).

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** Three more cases of `test_a_hook_that_changes_the_stand_ins_gradient_is_refused`.
+
+**Attacked.** Run with 16 hooks that write and 6 that only read, those that write both with and without `attach`. Masks, `out=` and `_foreach_mul_` through `.data` are refused. Views, NumPy and the node's hooks were not: [758](758-hooks-that-wrote-unseen.md).
+The three cases of its test are as strict as the others.

@@ -431,3 +431,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
 - [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
 - [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
+- [755: A rate that a schedule of 0.2.0 had left in a table counted twice](755-a-rate-that-0-2-0-has-changed.md)
+- [756: An optimizer's state did not tell the rate that it was made with](756-the-full-rate-in-the-state.md)
+- [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)
+- [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
+- [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)

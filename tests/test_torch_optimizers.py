@@ -12,14 +12,17 @@ from contextlib import ExitStack, nullcontext
 from types import SimpleNamespace
 from typing import Any
 
+import numpy as np
 import pytest
 
 import embedps
+from cluster import Cluster, eventually
 
 pytest.importorskip("torch")
 
 import torch
 from torch import nn
+from torch.autograd.graph import get_gradient_edge
 from torch.optim import SGD, Optimizer, lr_scheduler
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
@@ -164,6 +167,9 @@ HOOKS: dict[str, Callable[[Any], Any]] = {
     "in place": lambda grad: grad.clamp_(-1, 1),
     "through data": lambda grad: grad.data.clamp_(-1, 1).grad,
     "sets data": lambda grad: setattr(grad, "data", grad.clamp(-1, 1)),
+    "through the data of a view": lambda grad: grad.view(-1).data.data.clamp_(-1, 1).grad,
+    "only returns it, as it was": lambda grad: grad.contiguous(),
+    "only copies it": lambda grad: copy.deepcopy(grad.detach()).add_(grad.data.numpy().sum()).grad,
     "only reads data": lambda grad: grad.data.norm().grad,
     "only looks": lambda grad: None,
     "only returns it": lambda grad: grad,
@@ -185,6 +191,18 @@ def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
         train(optimizer, counter)
     train(optimizer, counter, 1)
     assert saved(client, counter) == (-20 if is_harmless else -5)
+
+
+@pytest.mark.parametrize("way", ["through NumPy", "on its node"])
+def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embedding, way: str) -> None:
+    optimizer, node = attach(SGD(counter.parameters(), 1.0)), get_gradient_edge(counter.stand_in).node
+    if way == "on its node":
+        node.register_prehook(lambda grads: (grads[0].clamp(-1, 1),))
+    else:
+        counter.stand_in.register_hook(lambda grad: np.copyto(grad.numpy(), grad.numpy().clip(-1, 1)))
+    with pytest.raises((RuntimeError, ValueError), match=r"register_hook|read-only"):
+        train(optimizer, counter)
+    assert saved(client, counter) == 0
 
 
 @pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])
@@ -234,7 +252,9 @@ def test_a_scaler_that_has_nothing_to_do_with_rows_is_left_alone(counter: Embedd
     assert torch.amp.GradScaler("cpu", enabled=False).step(SimpleNamespace(step=lambda: 7)) == 7
 
 
-@pytest.mark.open_bug("Without `attach`, the rows are pushed before they can be clipped", but=["control"])
+@pytest.mark.open_bug(
+    "Without `attach`, the rows are pushed before they can be clipped", but=["control", "a copy"]
+)
 @pytest.mark.filterwarnings("ignore:.*attach")
 @pytest.mark.parametrize("way", ["control", "no attach", "a copy"])
 def test_rows_are_never_pushed_unclipped(client: embedps.Client, counter: Embedding, way: str) -> None:
@@ -251,3 +271,33 @@ def test_rows_are_never_pushed_unclipped(client: embedps.Client, counter: Embedd
         assert saved(client, counter) == 0
     else:
         assert saved(client, counter) == pytest.approx(-1)
+
+
+def test_without_attach_the_same_calls_must_have_pushed(cluster: Cluster, counter: Embedding) -> None:
+    """It begins as the case "no attach" above, and then only reads, with another client."""
+    optimizer = SGD(counter.parameters(), 1.0)
+    (5 * counter(IDS)).backward()
+    with cluster.connect() as other:
+        table = other.table(counter.table.name)
+        eventually(lambda: table.pull([7]).item() == -5, "the push of backward()")
+    del optimizer
+
+
+@pytest.mark.parametrize("way", ["the model first", "the optimizer first", "the optimizer in the model"])
+def test_a_copy_of_an_attached_optimizer_is_attached(
+    client: embedps.Client, counter: Embedding, way: str
+) -> None:
+    model = nn.ModuleList([counter, Embedding(counter.table)])
+    optimizer = attach(SGD(model.parameters(), 1.0))
+    if way == "the model first":
+        model, optimizer = copy.deepcopy((model, optimizer))
+    elif way == "the optimizer first":
+        optimizer, model = copy.deepcopy((optimizer, model))
+    else:
+        counter.optimizer = optimizer
+        optimizer = (model := copy.deepcopy(model))[0].optimizer
+    (3 * model[0](IDS) + 4 * model[1](IDS)).backward()
+    clip(optimizer)
+    assert saved(client, counter) == 0
+    optimizer.step()
+    assert saved(client, counter) == pytest.approx(-1)

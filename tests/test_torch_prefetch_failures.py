@@ -3,6 +3,7 @@
 import time
 from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -169,3 +170,25 @@ def test_prefetch_notices_a_write_to_the_end_of_a_large_array(counter: Embedding
 
     with pytest.raises(ValueError, match="overwritten"):
         list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))
+
+
+@pytest.mark.parametrize("way", ["an attribute", "a window that moves on"])
+def test_prefetch_notices_a_write_to_any_array_of_a_batch(counter: Embedding, way: str) -> None:
+    labels = np.zeros(5000)
+
+    def make(step: int) -> Any:
+        labels[-1] = step >= 3
+        return IDS.clone(), SimpleNamespace(labels=labels) if way == "an attribute" else labels[step:]
+
+    with pytest.raises(ValueError, match="overwritten"):
+        list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))
+
+
+def test_windows_may_overlap_while_the_loader_writes_beyond_them(counter: Embedding) -> None:
+    stream = torch.zeros(8, dtype=torch.int64)
+
+    def make(step: int) -> Any:
+        stream[step + 2] = step
+        return stream[step : step + 3]
+
+    assert [it[-1] for it in prefetch(map(make, range(5)), lambda batch: {counter: batch})] == [*range(5)]

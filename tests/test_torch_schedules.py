@@ -3,7 +3,10 @@
 Unless a test says otherwise its table has SGD with a rate of 1, so a row is minus the sum of its gradients.
 """
 
+import copy
+import io
 import math
+import struct
 import time
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
@@ -14,15 +17,18 @@ import pytest
 
 import embedps
 from cluster import PATIENCE_S, Cluster, StartCluster
+from intruder import AS_OWNER
 from load import STALENESS_S
+from raw import DONE, Raw, frame, var
 
 pytest.importorskip("torch")
 
 import torch
 from torch import nn
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict, set_optimizer_state_dict
 from torch.optim import SGD, lr_scheduler
 
-from embedps.torch import Embedding, _checkpoint, attach, load, save
+from embedps.torch import Embedding, attach, load, save
 from test_torch_flushes import row, saved
 from test_torch_gradients import counter as counter
 from test_torch_gradients import paused, right_or_refused, step
@@ -242,91 +248,55 @@ def test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas(
     cluster.verify()
 
 
-@pytest.mark.parametrize(
-    ("prefix", "factor", "moved"),
-    [("dense-", 0.25, -0.25), ("dense-v2-", 0.25, -0.25), ("dense-", 1.0, -0.5), (None, 0.25, -0.125)],
-    ids=["in mid-schedule", "of a later layout", "with the user's own rate", "of this release"],
-)
-def test_the_schedule_in_an_old_checkpoint_counts_once(
-    client: embedps.Client,
-    counter: Embedding,
-    tmp_path: Path,
-    prefix: str | None,
-    factor: float,
-    moved: float,
-) -> None:
-    """0.2.0 had set the table's rate to a half, and the scheduler has taken one more step since."""
-    optimizer = attach(SGD(counter.parameters(), 1.0))
-    optimizer.param_groups[0]["lr"] = factor
-    counter.table.set_lr(0.5)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_checkpoint, "DENSE_PREFIX", prefix or _checkpoint.DENSE_PREFIX)
-        save({"model": counter, "optimizer": optimizer}, tmp_path, client).result(PATIENCE_S)
-    optimizer = attach(SGD(counter.parameters(), 1.0))
-    load({"model": counter, "optimizer": optimizer}, tmp_path, client)
-    with pytest.warns(UserWarning, match="set back") if moved == -factor else nullcontext():
-        step(optimizer, counter)
-    step(optimizer, counter)
-    assert saved(client, counter) == 2 * moved
+def set_rate_as_0_2_0_did(cluster: Cluster, name: str, lr: float) -> None:
+    """For a table that has just been created, whose version is its ID."""
+    with Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+        table = raw.table_id(name)
+        assert raw.ask(frame(var(15, table, table) + struct.pack("<f", lr))).kind == DONE
 
 
-def load_old_checkpoint(client: embedps.Client, module: Embedding, folder: Path, lr: float) -> None:
-    """One in which the table's rate is `lr`."""
-    module.table.set_lr(lr)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_checkpoint, "DENSE_PREFIX", "dense-")
-        save({"model": module}, folder, client).result(PATIENCE_S)
-    load({"model": module}, folder, client)
-
-
-@pytest.mark.filterwarnings("ignore:.*0.2.0")
-@pytest.mark.parametrize("way", ["at once", "after a step", "with a rate of the user's"])
-def test_an_old_checkpoint_that_is_saved_again_counts_its_schedule_once(
-    client: embedps.Client, counter: Embedding, tmp_path: Path, way: str
-) -> None:
-    optimizer = attach(SGD(counter.parameters(), 1.0))
-    optimizer.param_groups[0]["lr"] = 0.25
-    load_old_checkpoint(client, counter, tmp_path / "old", 0.5)
-    if way == "after a step":
-        step(optimizer, counter)
-    if way != "at once":
-        counter.table.set_lr(0.125)
-    save({"model": counter}, tmp_path / "new", client).result(PATIENCE_S)
-    load({"model": counter}, tmp_path / "new", client)
-    before = saved(client, counter)
-    step(optimizer, counter)
-    assert saved(client, counter) - before == -0.25 * (1 if way == "at once" else 0.125)
-
-
-@pytest.mark.filterwarnings("ignore:.*0.2.0")
-def test_the_first_step_judges_an_old_rate_though_it_does_not_use_the_table(
-    client: embedps.Client, counter: Embedding, tmp_path: Path
-) -> None:
-    """Its factor is 1, so the rate is the user's. A worker that comes to the table later must keep it too."""
-    optimizer = attach(SGD(counter.parameters(), 1.0))
-    load_old_checkpoint(client, counter, tmp_path, 0.5)
-    optimizer.step()
-    optimizer.param_groups[0]["lr"] = 0.25
-    step(optimizer, counter)
-    assert saved(client, counter) == -0.125
-
-
-@pytest.mark.open_bug("A rate that a schedule of 0.2.0 left in a table stays there", but=["control"])
-@pytest.mark.filterwarnings("ignore:.*0.2.0")
-@pytest.mark.parametrize("way", ["control", "a bare restore", "a warm restart"])
+@pytest.mark.parametrize("way", ["an upgrade", "load", "a second save", "a bare restore", "an import"])
 def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
-    cluster: Cluster, client: embedps.Client, counter: Embedding, tmp_path: Path, way: str
+    start_cluster: StartCluster, tmp_path: Path, way: str
 ) -> None:
-    """0.2.0's schedule had come down to a hundredth. The job goes on from there, or at its full rate."""
-    load_old_checkpoint(client, counter, tmp_path, 0.01)
-    factor = 1 if way == "a warm restart" else 0.01
-    with cluster.connect() as later:
-        module = Embedding(later.table(counter.table.name))
-        later.restore(tmp_path) if way == "a bare restore" else load({"model": module}, tmp_path, later)
-        with right_or_refused(later, module, -factor):
-            optimizer = attach(SGD(module.parameters(), 1.0))
+    """0.2.0 had set the rate to a hundredth, for a schedule or for the user, who alone can say which."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+
+    def move(client: embedps.Client, folder: Path) -> None:
+        """The table's rate goes into files, and comes back."""
+        if way == "an upgrade":
+            cluster.nodes[0].restart()
+        elif way == "an import":
+            cluster.run("export", "t", str(folder))
+            client.drop_table("t")
+            cluster.run("import", str(folder))
+        else:
+            state = {"model": Embedding(client.table("t"))}
+            for each in [folder / "1", folder / "2"] if way == "a second save" else [folder]:
+                save(state, each, client).result(PATIENCE_S)
+                client.table("t").set_lr(0.75)
+                client.restore(each) if way == "a bare restore" else load(state, each, client)
+
+    with cluster.connect() as client:
+        client.table("t", 1)
+        set_rate_as_0_2_0_did(cluster, "t", 0.01)
+        move(client, tmp_path / "old")
+    with cluster.connect() as client, cluster.connect() as other:
+        module = Embedding(client.table("t"))
+        optimizer = attach(SGD(module.parameters(), 1.0))
+        for factor in 1.0, 0.25:
             optimizer.param_groups[0]["lr"] = factor
-            step(optimizer, module)
+            with pytest.raises(ValueError, match=r"set_lr\(1\).*set_lr\(0.01\)"):
+                step(optimizer, module)
+        assert saved(client, module) == 0
+        other.table("t").set_lr(lr := 1.0 if way == "load" else 0.01)
+        optimizer.step()
+        assert saved(client, module) == pytest.approx(-0.25 * lr)
+        move(client, tmp_path / "new")
+    with cluster.connect() as client:
+        module = Embedding(client.table("t"))
+        step(attach(SGD(module.parameters(), 1.0)), module)
+        assert saved(client, module) == pytest.approx(-1.25 * lr)
 
 
 def resume(client: embedps.Client, module: Embedding, lr: float, has_scheduler: bool) -> None:
@@ -346,8 +316,59 @@ def test_an_optimizer_that_is_resumed_with_another_rate_is_right_or_refused(
     resume(client, counter, lr, has_scheduler)
 
 
-@pytest.mark.open_bug("An optimizer that is made anew with another rate can give the rows a wrong one")
 def test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_right_or_refused(
     client: embedps.Client, counter: Embedding
 ) -> None:
     resume(client, counter, 10.0, has_scheduler=False)
+
+
+@pytest.mark.filterwarnings("ignore:.*lr_scheduler.step")
+@pytest.mark.parametrize("lr", [0.001, 10.0])
+@pytest.mark.parametrize("schedule", ["by hand, lower", "by hand, higher", "one cycle"])
+@pytest.mark.parametrize("way", ["torch.save", "save", "get_state_dict", "deepcopy"])
+def test_the_full_rate_goes_wherever_the_dense_one_goes(
+    client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, schedule: str, lr: float
+) -> None:
+    old, new = (attach(SGD(counter.parameters(), it)) for it in (0.1, lr))
+    if schedule == "one cycle":
+        for optimizer in old, new:
+            SCHEDULERS[schedule](optimizer)
+    else:
+        old.param_groups[0]["lr"] = 0.025 if "lower" in schedule else 0.4
+    if way == "torch.save":
+        torch.save(old.state_dict(), file := io.BytesIO())
+        new.load_state_dict(torch.load(io.BytesIO(file.getvalue()), weights_only=True))
+    elif way == "save":
+        save({"model": counter, "optimizer": old}, tmp_path, client).result(PATIENCE_S)
+        load({"model": counter, "optimizer": new}, tmp_path, client)
+    elif way == "get_state_dict":
+        set_optimizer_state_dict(counter, new, get_optimizer_state_dict(counter, old))
+    else:
+        counter, new = copy.deepcopy((counter, old))
+    step(new, counter)
+    assert saved(client, counter) == pytest.approx(-old.param_groups[0]["lr"] / 0.1)
+
+
+@pytest.mark.parametrize("way", ["load_state_dict", "load"])
+@pytest.mark.parametrize(("lr", "lowered"), [(0.1, 0.1), (0.1, 0.025), (10.0, 0.1), (0.001, 0.1)])
+def test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it(
+    client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, lr: float, lowered: float
+) -> None:
+    """0.2.0 wrote such. Its optimizer was made with 0.1."""
+    state = SGD([nn.Parameter(torch.zeros(1))], 0.1).state_dict()
+    state["param_groups"][0]["lr"] = lowered
+    optimizer = SGD(counter.parameters(), lr)
+    if way == "load":
+        save({"model": counter, "optimizer": state}, tmp_path, client).result(PATIENCE_S)
+        load({"model": counter, "optimizer": optimizer}, tmp_path, client)
+    else:
+        optimizer.load_state_dict(state)
+    attach(optimizer)
+    if lr != lowered:
+        # Saving it again tells no more.
+        optimizer.load_state_dict(optimizer.state_dict())
+        with pytest.raises(ValueError, match="embedps_full_lr"):
+            step(optimizer, counter)
+        optimizer.param_groups[0]["embedps_full_lr"] = 0.1
+    step(optimizer, counter)
+    assert saved(client, counter) == pytest.approx(-lowered / 0.1)

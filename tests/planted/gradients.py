@@ -39,6 +39,16 @@ BUGS = [
         PythonTest(GRADIENTS, "test_a_second_try_does_not_repeat_the_push_of_another_client", "(-2.0, -0.5)"),
     ),
     Bug(
+        "old-rate-is-trusted",
+        "A schedule's factor comes on top of a rate that may hold an older schedule.",
+        [Edit(f"{TORCH}/_schedules.py", "if not table._native.has_old_rate", "@ or True")],
+        PythonTest(
+            "tests/test_torch_schedules.py",
+            "test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users",
+            "DID NOT RAISE",
+        ),
+    ),
+    Bug(
         "scaled-pass-is-pushed",
         "A pass is pushed though a GradScaler has scaled it.",
         [Edit(f"{TORCH}/_scalers.py", "if undone_by not in _open and", "if False and")],

@@ -8,7 +8,7 @@ use embedps_protocol::{
     ClusterMap, MAX_STALENESS, NodeState, Op, Refusal, RestoreStep, ShardId, WriterOp, WriterState,
     max_push_bytes,
 };
-use embedps_table::{Table, TableId, TableSpec};
+use embedps_table::{Rate, Table, TableId, TableSpec};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,7 +44,7 @@ impl Admin {
     pub async fn stage(
         &self,
         known: Arc<ClusterMap>,
-        tables: Vec<(String, TableSpec, f32)>,
+        tables: Vec<(String, TableSpec, Rate)>,
         patience: Duration,
     ) -> Result<Staged<'_>, Error> {
         let map = self.latest_map_within(known, patience).await?;

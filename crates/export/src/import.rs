@@ -62,9 +62,9 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
         Some(table) => table,
         None => job.client.create_table(name, spec, job.patience).await?,
     };
-    let exported_lr = manifest.as_ref().map(|manifest| manifest.lr);
-    if let Some(lr) = exported_lr.filter(|_| is_new || restore_lr) {
-        table = job.client.set_rate(&table, lr, job.patience).await?;
+    let exported_rate = manifest.as_ref().map(Described::rate);
+    if let Some(rate) = exported_rate.filter(|_| is_new || restore_lr) {
+        table = job.client.set_rate(&table, rate, job.patience).await?;
     }
 
     let state = if keeps_state { spec.whole_row_floats() - spec.dim } else { 0 };
@@ -82,8 +82,11 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
     };
     loading.await.context("the import is incomplete, and can be run again")?;
     let state = if keeps_state { "" } else { ", without optimizer state" };
-    let rate = exported_lr.filter(|lr| *lr != table.lr).map(|lr| {
-        format!(" It keeps its learning rate of {}; --restore-lr would set the export's, {lr}.", table.lr)
+    let rate = exported_rate.map(|rate| rate.lr).filter(|lr| *lr != table.rate.lr).map(|lr| {
+        format!(
+            " It keeps its learning rate of {}; --restore-lr would set the export's, {lr}.",
+            table.rate.lr
+        )
     });
     Ok(format!("Imported {rows} rows into {name:?}{state} (part {}).{}", job.part, rate.unwrap_or_default()))
 }

@@ -5,7 +5,7 @@ use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use embedps_table::{Table, TableSpec};
+use embedps_table::{Rate, Table, TableSpec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -51,11 +51,18 @@ pub(crate) struct Described {
     pub(crate) table: String,
     pub(crate) definition: TableSpec,
     pub(crate) lr: f32,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) lr_is_chosen: bool,
 }
 
 impl Described {
     pub(crate) fn new(table: &Table) -> Self {
-        Self { table: table.name.clone(), definition: table.spec, lr: table.lr }
+        let Rate { lr, is_chosen } = table.rate;
+        Self { table: table.name.clone(), definition: table.spec, lr, lr_is_chosen: is_chosen }
+    }
+
+    pub(crate) fn rate(&self) -> Rate {
+        Rate { lr: self.lr, is_chosen: self.lr_is_chosen }
     }
 }
 

@@ -54,7 +54,7 @@ pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
     }
     let Snapshot { notes, tables, .. } = &parts[0].about;
     let tables = tables.iter().filter(|it| !spared.contains(&it.table));
-    let tables = tables.map(|it| (it.table.clone(), it.definition, it.lr)).collect();
+    let tables = tables.map(|it| (it.table.clone(), it.definition, it.rate())).collect();
     let mut staged =
         job.admin.stage(job.client.map(), tables, job.patience).await.context(NOTHING_RESTORED)?;
 
@@ -204,7 +204,7 @@ mod tests {
         let folder = Folder::open(path.path().to_str().unwrap()).unwrap();
         for (index, metadata) in (0..).zip(metadata) {
             let definition = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-            let tables = vec![Described { table: "t".into(), definition, lr: 1.0 }];
+            let tables = vec![Described { table: "t".into(), definition, lr: 1.0, lr_is_chosen: false }];
             let about = Snapshot {
                 notes: Notes { metadata: metadata.into(), dense: None },
                 tables,

@@ -7,7 +7,7 @@ use embedps_protocol::{
     Answer, Batch, Claims, CutStep, Op, PushTag, Request, Response, RestoreStep, SessionId, ShardId,
     SignedClaim, WriterOp, WriterState, WriterTag,
 };
-use embedps_table::{Bookmark, Cursor, TableId, TableSpec};
+use embedps_table::{Bookmark, Cursor, Rate, TableId, TableSpec};
 
 use crate::dice::Dice;
 use crate::forge::NAMES;
@@ -160,7 +160,7 @@ impl Client {
     }
 
     pub(crate) fn begin_restore(&self, tables_version: u64) -> Op {
-        let tables = vec![(self.name.into(), self.spec, 0.5)];
+        let tables = vec![(self.name.into(), self.spec, Rate::chosen(0.5))];
         Op::Restore(Some(RestoreStep::Begin { key: KEY, tables_version, tables }))
     }
 

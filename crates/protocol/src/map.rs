@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embedps_table::{Table, TableId, TableSet, TableSpec, mix};
+use embedps_table::{Rate, Table, TableId, TableSet, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -246,7 +246,7 @@ pub enum Change {
     SetRate {
         id: TableId,
         version: u64,
-        lr: f32,
+        rate: Rate,
     },
     /// Changes what is given, and keeps the rest.
     Repairs {
@@ -411,13 +411,13 @@ impl ClusterMap {
                 self.repairs_paused = paused.unwrap_or(self.repairs_paused);
                 self.settings.grace = grace.unwrap_or(self.settings.grace);
             }
-            Change::SetRate { id, version, lr } => {
+            Change::SetRate { id, version, rate } => {
                 if let Some(table) = self.tables.tables.iter_mut().find(|table| table.id == *id)
                     && table.version == *version
-                    && table.spec.with_lr(*lr).validate().is_ok()
+                    && table.spec.with_lr(rate.lr).validate().is_ok()
                 {
                     self.tables.version = self.tables.version.saturating_add(1);
-                    (table.lr, table.version) = (*lr, self.tables.version);
+                    (table.rate, table.version) = (*rate, self.tables.version);
                 }
             }
         }

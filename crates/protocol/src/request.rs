@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Table, TableId, TableSpec};
+use embedps_table::{ChangePage, ChangeQuery, Cursor, Digest, Rate, Table, TableId, TableSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError, Message};
@@ -92,7 +92,7 @@ pub enum Op {
     Recover(Box<Order>),
 
     /// To the catalog's leader, for [`Answer::Done`]. See [`crate::Change::SetRate`].
-    SetRate { id: TableId, version: u64, lr: f32 },
+    SetRate { id: TableId, version: u64, rate: Rate },
     /// To the leader, for an [`Answer::Saved`] whose index is past every push acknowledged before the request.
     /// The catalog answers as it does [`Op::LatestMap`]. Neither writes to a log.
     Barrier { shard: ShardId },

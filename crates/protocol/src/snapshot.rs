@@ -1,6 +1,6 @@
 //! The steps of a snapshot, which go through each shard's log, and those of a restore, which go through the catalog's.
 
-use embedps_table::{Cursor, Table, TableId, TableSet, TableSpec};
+use embedps_table::{Cursor, Rate, Table, TableId, TableSet, TableSpec};
 use serde::{Deserialize, Serialize};
 
 /// What a snapshot asks of one shard. `key` is drawn by the asker, so nobody else can end its cut.
@@ -32,7 +32,7 @@ pub enum CutFate {
 pub enum RestoreStep {
     /// Stages empty tables with these names, definitions and learning rates, and drops those of any other restore.
     /// Ignored unless the tables still have this version.
-    Begin { key: u64, tables_version: u64, tables: Vec<(String, TableSpec, f32)> },
+    Begin { key: u64, tables_version: u64, tables: Vec<(String, TableSpec, Rate)> },
     /// The staged tables take the places of those with their names, which are dropped.
     Finish { key: u64 },
     /// Drops the staged tables.
@@ -46,10 +46,10 @@ impl RestoreStep {
             Self::Begin { key, tables_version, ref tables } if tables_version == set.version => {
                 set.tables.retain(|table| table.staged.is_none());
                 set.version = set.version.saturating_add(1);
-                for (name, spec, lr) in tables {
+                for (name, spec, rate) in tables {
                     set.version = set.version.saturating_add(id_step);
                     let table = Table::new(TableId(set.version), name.clone(), *spec);
-                    set.tables.push(Table { lr: *lr, staged: Some(key), ..table });
+                    set.tables.push(Table { rate: *rate, staged: Some(key), ..table });
                 }
             }
             Self::Finish { key } if set.staged_by(key).next().is_some() => {
@@ -93,7 +93,7 @@ mod tests {
 
     fn begin(key: u64, set: &TableSet) -> RestoreStep {
         let tables = [("same", SPEC), ("wider", TableSpec { dim: 2, ..SPEC }), ("new", SPEC)];
-        let tables = tables.map(|(name, spec)| (name.into(), spec, 0.5)).into();
+        let tables = tables.map(|(name, spec)| (name.into(), spec, Rate::chosen(0.5))).into();
         RestoreStep::Begin { key, tables_version: set.version, tables }
     }
 
@@ -104,7 +104,7 @@ mod tests {
         assert!(set.visible().eq(&old.tables) && set.named("new").is_none(), "a staged table shows");
 
         RestoreStep::Finish { key: 7 }.apply(&mut set, 1);
-        let rates: Vec<_> = set.tables.iter().map(|table| (&*table.name, table.lr)).collect();
+        let rates: Vec<_> = set.tables.iter().map(|table| (&*table.name, table.rate.lr)).collect();
         assert_eq!(
             rates,
             [("other", 1.0), ("same", 0.5), ("wider", 0.5), ("new", 0.5)],

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use embedps_client::{CallId, Config, Edit, Gradients, Keys, PushPlan, Skip, abridge};
 use embedps_follow::Reader;
+use embedps_table::Rate;
 use numpy::{PyArray1, PyReadonlyArray1, PyReadonlyArray2};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -93,7 +94,7 @@ impl Client {
     }
 
     fn set_lr(&self, py: Python, table: &Table, lr: f32, timeout: f64) -> PyResult<Table> {
-        block_on(py, self.client.get()?.set_rate(&table.0, lr, seconds(timeout)))?
+        block_on(py, self.client.get()?.set_rate(&table.0, Rate::chosen(lr), seconds(timeout)))?
             .map(Table)
             .map_err(exception)
     }

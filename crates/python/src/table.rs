@@ -74,7 +74,12 @@ impl Table {
 
     #[getter]
     fn lr(&self) -> f64 {
-        widen(&self.0.lr)
+        widen(&self.0.rate.lr)
+    }
+
+    #[getter]
+    fn has_old_rate(&self) -> bool {
+        self.0.has_old_rate()
     }
 
     #[getter]

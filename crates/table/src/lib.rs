@@ -24,6 +24,7 @@ mod init;
 mod optimizer;
 mod pass;
 mod piece;
+mod rate;
 mod rows;
 mod slab;
 mod spec;
@@ -40,6 +41,7 @@ pub use hash::mix;
 pub use init::initial_row;
 pub use pass::Pass;
 pub use piece::{BadPiece, Cursor, Digest, Piece};
+pub use rate::Rate;
 pub use rows::{Growth, Rows};
 pub use slab::count_small_pages;
 pub use spec::{

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Storage, Wire};
+use crate::{Rate, Storage, Wire};
 
 /// The most floats a row may have.
 pub const MAX_DIM: u32 = 1024;
@@ -243,7 +243,7 @@ pub struct Table {
     /// As it was created.
     pub spec: TableSpec,
     /// The present learning rate.
-    pub lr: f32,
+    pub rate: Rate,
     /// The [`TableSet::version`] that created it, restored it or last changed its rate.
     pub version: u64,
     /// The key of the restore that is still loading it. Until that is done, it is not found by its name.
@@ -255,7 +255,8 @@ pub struct Table {
 impl Table {
     /// A table that has just been created.
     pub fn new(id: TableId, name: String, spec: TableSpec) -> Self {
-        Self { id, name, spec, lr: spec.optimizer.lr(), version: id.0, staged: None, origin: id }
+        let rate = Rate { lr: spec.optimizer.lr(), is_chosen: false };
+        Self { id, name, spec, rate, version: id.0, staged: None, origin: id }
     }
 
     /// The same table, under a name that no other has.
@@ -265,7 +266,12 @@ impl Table {
 
     /// Its definition with the present learning rate.
     pub fn present_spec(&self) -> TableSpec {
-        self.spec.with_lr(self.lr)
+        self.spec.with_lr(self.rate.lr)
+    }
+
+    /// Whether release 0.2.0 has changed its rate, perhaps for a schedule, and nobody has set one since.
+    pub fn has_old_rate(&self) -> bool {
+        !self.rate.is_chosen && self.rate.lr != self.spec.optimizer.lr()
     }
 }
 

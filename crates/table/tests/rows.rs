@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embedps_table::batch::header;
 use embedps_table::*;
+use embedps_table::{Rate, batch::header};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -137,7 +137,7 @@ impl Model {
             }
             Step::Drop(pick) => drop(self.set.tables.remove(pick.checked_rem(tables)?)),
             Step::HalveRate(pick) => {
-                self.set.tables[pick.checked_rem(tables)?].lr /= 2.0;
+                self.set.tables[pick.checked_rem(tables)?].rate.lr /= 2.0;
             }
             Step::Push(parts) => {
                 let mut batch = Vec::new();
@@ -318,7 +318,10 @@ fn a_tiny_table_is_tiny_and_a_dropped_one_is_gone() {
 
 #[test]
 fn changes_of_tables_do_what_the_whole_set_would() {
-    let table = |id, lr| Table { lr, ..Table::new(TableId(id), id.to_string(), spec(1, ADAGRAD)) };
+    let table = |id, lr| Table {
+        rate: Rate::chosen(lr),
+        ..Table::new(TableId(id), id.to_string(), spec(1, ADAGRAD))
+    };
     let old = TableSet { version: 3, tables: vec![table(1, 1.0), table(2, 1.0), table(3, 1.0)] };
     let new = TableSet { version: 8, tables: vec![table(1, 1.0), table(3, 0.5), table(6, 1.0)] };
     let (changes, mut changed) = (old.changes_to(&new), old.clone());

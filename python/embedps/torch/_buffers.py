@@ -33,10 +33,20 @@ def _members(value: Any) -> Iterator[Any]:
     elif hasattr(value, "weights_or_none"):
         # TorchRec's jagged tensors.
         yield from _members(value.values())
+    else:
+        # Any other object may lead to the whole data set, or back to itself.
+        attributes = getattr(value, "__dict__", {}).values()
+        yield from _members([it for it in attributes if isinstance(it, Tensor | np.ndarray)])
 
 
-def _address(member: Any) -> int:
-    return int(member.data_ptr() if isinstance(member, Tensor) else member.ctypes.data)
+def _span(member: Any) -> tuple[int, int]:
+    """The addresses of its first and last element in memory."""
+    if isinstance(member, Tensor):
+        start, strides = member.data_ptr(), [it * member.element_size() for it in member.stride()]
+    else:
+        start, strides = member.ctypes.data, member.strides
+    ways = [(size - 1) * stride for size, stride in zip(member.shape, strides, strict=True)]
+    return start + sum(it for it in ways if it < 0), start + sum(it for it in ways if it > 0)
 
 
 def _mark(member: Any, elements: int) -> tuple[int, bytes]:
@@ -70,10 +80,18 @@ class Buffers:
 
     def refuse_reuse(self, later: "Buffers") -> bool:
         """Otherwise says whether the two share memory."""
-        # The slices of one tensor share a version, so only those are looked at that the later batch has too.
-        shared = {*map(_address, (*later._members, *later._ids))}
+        spans = [*map(_span, (*later._members, *later._ids))]
+        starts, ends = np.array(spans, np.uint64).reshape(-1, 2).T
+        is_shared = is_changed = False
+        for member, (version, contents) in self._marks:
+            start, end = _span(member)
+            if ((starts <= end) & (ends >= start)).any():
+                now = _mark(member, self._elements)
+                # The slices of one tensor share a version, so it counts only for one that comes again.
+                is_changed |= now[1] != contents or (now[0] != version and start in starts)
+                is_shared = True
         if (
-            any(_address(it) in shared and _mark(it, self._elements) != then for it, then in self._marks)
+            is_changed
             or any(not it.equal(copy) for it, copy in self._copies)
             or (later._batch is self._batch and [*map(id, later._members)] != [*map(id, self._members)])
         ):
@@ -81,4 +99,4 @@ class Buffers:
                 "prefetch reads ahead, and the next batch has overwritten one that is yet to be used; "
                 "have the loader give each batch tensors of its own, such as with clone()"
             )
-        return any(_address(it) in shared for it, _ in self._marks)
+        return is_shared

@@ -27,12 +27,9 @@ from embedps._table import Table, renew
 from embedps.torch._dense import Dense, is_stand_in, unwrap
 from embedps.torch._optimizer import living_modules
 from embedps.torch._ranks import Ranks
-from embedps.torch._schedules import may_hold_old_schedule, note_old_checkpoint
 
-# That of 0.2.0 was "dense-". Before "v3", schedules were written into the tables' learning rates.
+# That of 0.2.0 was "dense-".
 DENSE_PREFIX = "dense-v3-"
-# For one that is saved again before a step has taken the schedule out.
-_UNJUDGED_PREFIX = "dense-v2-"
 # Where a save goes if an earlier one has got as far as to claim the folder, and has not finished.
 _NEXT_ATTEMPT = "again"
 _CLAIM, _MANIFEST = "_claim.json", re.compile(r"_manifest-\d+-of-(\d+)\.json")
@@ -73,9 +70,7 @@ def save(
             raise ValueError(f"nothing was saved, since the checkpoint would lack {lacking}")
         return _folder_to_save_in(os.fspath(path))
 
-    is_old = all(ranks.gather(ranks.together(lambda: may_hold_old_schedule(client, names, timeout))))
-    prefix = _UNJUDGED_PREFIX if is_old else DENSE_PREFIX
-    plan = ranks.together(prepare), f"{prefix}{uuid.uuid4().hex}", metadata
+    plan = ranks.together(prepare), f"{DENSE_PREFIX}{uuid.uuid4().hex}", metadata
     folder, name, metadata = ranks.gather(plan)[0]
     dense, part = Dense(os.path.join(folder, name)), (ranks.own, ranks.count)
 
@@ -146,11 +141,8 @@ def load(
             )
 
     def renew_all() -> None:
-        present = client.tables(timeout).values()
-        for table in present:
+        for table in client.tables(timeout).values():
             renew(client._connection, table._native)
-        old = {*tables} & {*meant} if not name.startswith(DENSE_PREFIX) else set()
-        note_old_checkpoint(client._connection, (table for table in present if table.name in old))
 
     state = ranks.together(lambda: unwrap(state_dict))
     folder = ranks.gather(ranks.together(lambda: _folder_to_load(os.fspath(path))))[0]

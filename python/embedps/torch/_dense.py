@@ -21,6 +21,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from embedps._errors import SnapshotError
 from embedps.torch._ranks import Ranks
+from embedps.torch._schedules import FULL_RATE, SAVED_RATE
 from embedps.torch._unpickling import read_metadata, read_plain
 
 # Written last, so it also says that the dense half is complete.
@@ -183,9 +184,9 @@ def _planner(weights_only: bool, is_trial: bool) -> Any:
 
     class Planner(DefaultLoadPlanner):
         def create_local_plan(self) -> LoadPlan:
-            # Checkpoints of 0.2.0 have no stand-ins.
+            # Checkpoints of 0.2.0 have no stand-ins, and no full rates.
             for key in self.state_dict.keys() - self.metadata.state_dict_metadata.keys():
-                if is_stand_in(key):
+                if is_stand_in(key) or key.rpartition(".")[2] in (FULL_RATE, SAVED_RATE):
                     del self.state_dict[key]
             return super().create_local_plan()
 

@@ -23,14 +23,14 @@ from torch.utils.checkpoint import CheckpointFunction
 from embedps._arguments import as_seconds
 from embedps._callers import on_behalf_of
 from embedps._table import Table
-from embedps.torch import _makers
+from embedps.torch import _hooks, _makers
 from embedps.torch._devices import Download, adopt, has_streams, stream_of
 from embedps.torch._habits import Habits
 from embedps.torch._held import Held, own_grad
 from embedps.torch._pulling import Found, Lookup, Prefetched, pull
 from embedps.torch._pushing import Gradient, overflow_of, push, raise_failed_push
 from embedps.torch._scalers import refuse_scaled_pass
-from embedps.torch._stand_in import tie, watch_hooks
+from embedps.torch._stand_in import tie
 
 
 @dataclass
@@ -142,7 +142,7 @@ class _Rows(torch.autograd.Function):
     ) -> tuple[Tensor, ...]:
         context.set_materialize_grads(False)
         context.stand_in, context.link, context.scale = stand_in, link, link.scale()
-        context.outer = outer
+        context.outer, context.node_hooks = outer, _hooks.hooks_before(context.next_functions[0][0])
         context.was_prefetched = link.prefetched is not None
         context.keys = [(lookup.table, each.ids) for lookup, each in zip(lookups, found, strict=True)]
         return tuple(each.rows.detach() for each in found)
@@ -152,7 +152,8 @@ class _Rows(torch.autograd.Function):
     def backward(context: Any, *grads: Tensor | None) -> tuple[Tensor | None, ...]:
         link, backward_pass = context.link, _BackwardPass.current()
         backward_pass.node = context
-        watch_hooks(context.stand_in)
+        _hooks.watch(context.stand_in._backward_hooks or {})
+        _hooks.watch(context.node_hooks)
         if context.outer is not None and context.outer() is not backward_pass:
             backward_pass.outer = context.outer()
         gradients = []

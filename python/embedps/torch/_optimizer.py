@@ -20,13 +20,21 @@ from embedps._connection import Connection
 from embedps.torch import _scalers, _wrappers
 from embedps.torch._held import Held, members_of
 from embedps.torch._pushing import Gradient, push, skip
-from embedps.torch._schedules import has_old_rates, rate_factor, undo_old_schedule, watch_new_optimizers
+from embedps.torch._schedules import (
+    FULL_RATE,
+    note_full_rate,
+    rate_factor,
+    refuse_old_rates,
+    watch_new_optimizers,
+)
 from embedps.torch._stand_in import tie
 
 Optimizer = TypeVar("Optimizer", bound=torch.optim.Optimizer)
 
 # Among an optimizer's own hooks. PyTorch's keys count up from 0.
 _LAST_HOOK = -1
+# In what a copy of an optimizer is made from.
+_IS_ATTACHED = "_embedps_is_attached"
 
 
 class _Left:
@@ -53,6 +61,7 @@ class _Left:
 
 
 _modules: weakref.WeakSet[Any] = weakref.WeakSet()
+_attached_copies: weakref.WeakSet[Any] = weakref.WeakSet()
 # By the optimizer, for as long as its step runs.
 _left: MutableMapping[Any, list[_Left]] = weakref.WeakKeyDictionary()
 
@@ -60,6 +69,10 @@ _left: MutableMapping[Any, list[_Left]] = weakref.WeakKeyDictionary()
 def register(module: Any) -> None:
     _install_hooks()
     _modules.add(module)
+    # A deep copy may come to the optimizer first.
+    for optimizer in members_of(_attached_copies):
+        if any(it is module for it, _ in _members(optimizer)):
+            _join(optimizer)
 
 
 def living_modules() -> list[Any]:
@@ -105,8 +118,10 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
                 f"PyTorch does not report the steps of a {type(each).__name__}; derive it from "
                 "torch.optim.Optimizer, and call that class's __init__"
             )
-        for module, group in [] if inner else _members(each):
-            rate_factor(each, module._link, group)
+        for _, group in [] if inner else _members(each):
+            # One that is not known may yet be given.
+            if group.get(FULL_RATE, 0) is not None:
+                rate_factor(each, group)
     if not schedule:
         warnings.warn(
             "schedule=False has no effect: the rows follow every worker's own learning rate; to keep theirs "
@@ -120,11 +135,12 @@ def attach(optimizer: Optimizer, *, schedule: bool = True) -> Optimizer:
 
 
 def _join(optimizer: Any) -> None:
-    modules = [module for module, _ in _members(optimizer)]
-    for module in modules:
+    members = list(_members(optimizer))
+    for module, group in members:
+        note_full_rate(optimizer, group)
         tie(module.stand_in, module._link.held)
         module._link.held.optimizers.add(optimizer)
-    _tie_tables([module._link.held for module in modules])
+    _tie_tables([module._link.held for module, _ in members])
 
 
 def _tie_tables(helds: list[Held]) -> None:
@@ -151,6 +167,7 @@ def _install_hooks() -> None:
     register_module_module_registration_hook(_note_parallel)
     _scalers.watch(_note_skip)
     watch_new_optimizers(_members)
+    _watch_copies()
     add_param_group = torch.optim.Optimizer.add_param_group
 
     @wraps(add_param_group)
@@ -164,6 +181,25 @@ def _install_hooks() -> None:
                 module._link.held.optimizers.add(self)
 
     torch.optim.Optimizer.add_param_group = add_and_attach
+
+
+def _watch_copies() -> None:
+    """A copy of an attached optimizer is attached to the modules that were copied with it."""
+    get_state, set_state = torch.optim.Optimizer.__getstate__, torch.optim.Optimizer.__setstate__
+
+    @wraps(get_state)
+    def get_and_mark(self: Any) -> Any:
+        is_attached = any(module._link.held.optimizers for module, _ in _members(self))
+        return {**get_state(self), _IS_ATTACHED: True} if is_attached else get_state(self)
+
+    @wraps(set_state)
+    def set_and_attach(self: Any, state: dict[str, Any]) -> None:
+        set_state(self, state)
+        if vars(self).pop(_IS_ATTACHED, False):
+            _attached_copies.add(self)
+            _join(self)
+
+    torch.optim.Optimizer.__getstate__, torch.optim.Optimizer.__setstate__ = get_and_mark, set_and_attach
 
 
 def _note_parallel(outer: nn.Module, _: str, inner: nn.Module | None) -> None:
@@ -269,12 +305,11 @@ def _step(optimizer: Any, members: list[tuple[Any, dict[str, Any]]]) -> None:
             continue
         links.append(link)
         due = held.due()
-        if has_old_rates(link.connection):
-            undo_old_schedule(link, rate_factor(optimizer, link, group))
         if not due or overflow:
             continue
         factor = (-1 if group.get("maximize") else 1) / (1 if scale is None else scale)
-        rate = rate_factor(optimizer, link, group)
+        rate = rate_factor(optimizer, group)
+        refuse_old_rates(link)
         gradients += (replace(gradient.times(factor), rate_factor=rate) for gradient in due)
 
     def on_accepted(connection: Connection) -> None:

@@ -1,33 +1,28 @@
 """Finds the factor by which a push multiplies its table's learning rate.
 
-It is the dense rate of the step over the rate that the optimizer was made with. That is the one rate which no
-scheduler and no checkpoint changes, so neither their order nor what an earlier job did makes a difference.
+It is the dense rate of the step over the *full rate*, which the optimizer was made with and no scheduler
+changes. That is kept in the group of parameters, so it goes wherever the dense rate goes: into a state, a
+copy or a wrapper.
 """
 
 import math
-import warnings
-import weakref
-from collections.abc import Callable, Iterable, MutableMapping
+from collections.abc import Callable, Iterable
 from functools import wraps
 from typing import Any
 
 import torch
 
 from embedps._client import Client
-from embedps._connection import Connection
-from embedps._table import Table
 from embedps.torch._link import Link
 
 Group = dict[str, Any]
 
+# `None` if a state was loaded that does not tell it.
+FULL_RATE = "embedps_full_lr"
+# In a state, the dense rate once more. A load in place leaves both keys as they were if its files lack them.
+SAVED_RATE = "embedps_saved_lr"
 # Among an optimizer's own hooks. PyTorch's keys count up from 0.
-_LOAD_HOOK = -1
-
-_first_rates: MutableMapping[Any, MutableMapping[Link, float]] = weakref.WeakKeyDictionary()
-# The first rates of other optimizers, whose states were loaded into these.
-_loaded_rates: MutableMapping[Any, MutableMapping[Link, float]] = weakref.WeakKeyDictionary()
-# By their tables' names, until those take a step.
-_rates_of_old_checkpoints: MutableMapping[Connection, dict[str, float]] = weakref.WeakKeyDictionary()
+_OWN_HOOK = -1
 
 
 def watch_new_optimizers(members: Callable[[Any], Iterable[tuple[Any, Group]]]) -> None:
@@ -37,26 +32,18 @@ def watch_new_optimizers(members: Callable[[Any], Iterable[tuple[Any, Group]]]) 
     @wraps(add_param_group)
     def add_and_note(self: Any, param_group: Group) -> None:
         add_param_group(self, param_group)
-        for module, group in members(self):
-            if group.get("lr") is not None:
-                _first_rate(self, module._link, group["lr"])
-        if hasattr(self, "_optimizer_load_state_dict_pre_hooks") and any(members(self)):
-            self._optimizer_load_state_dict_pre_hooks[_LOAD_HOOK] = note_load
-
-    def note_load(self: Any, state: dict[str, Any]) -> None:
-        saved = dict(zip(map(id, self.param_groups), state["param_groups"], strict=False))
-        for module, group in members(self):
-            if group.get("lr") is not None and (theirs := saved.get(id(group), {})).get("lr") is not None:
-                _compare_first_rates(self, module._link, group, theirs)
+        for _, group in members(self):
+            note_full_rate(self, group)
 
     torch.optim.Optimizer.add_param_group = add_and_note
 
 
-def _first_rate(optimizer: Any, link: Link, otherwise: Any) -> float:
-    rates = _first_rates.setdefault(optimizer, weakref.WeakKeyDictionary())
-    if link not in rates:
-        rates[link] = float(otherwise)
-    return rates[link]
+def note_full_rate(optimizer: Any, group: Group) -> None:
+    if group.get("lr") is not None and FULL_RATE not in group:
+        group[FULL_RATE] = _base(group)
+    if hasattr(optimizer, "_optimizer_state_dict_post_hooks"):
+        optimizer._optimizer_state_dict_post_hooks[_OWN_HOOK] = _after_save
+        optimizer._optimizer_load_state_dict_pre_hooks[_OWN_HOOK] = _before_load
 
 
 def _base(group: Group) -> float:
@@ -64,73 +51,61 @@ def _base(group: Group) -> float:
     return float(group["initial_lr" if "initial_lr" in group else "lr"])
 
 
-def _compare_first_rates(optimizer: Any, link: Link, ours: Group, theirs: Group) -> None:
-    first, loaded = _first_rate(optimizer, link, _base(ours)), _base(theirs)
-    # A rate may have been lowered by hand or on a plateau, and OneCycleLR notes one of its own.
-    is_explained = ("initial_lr" not in theirs and loaded < first) or "max_lr" in theirs
-    if not is_explained and not any(math.isclose(loaded, it, rel_tol=1e-6) for it in (first, _base(ours))):
-        _loaded_rates.setdefault(optimizer, weakref.WeakKeyDictionary())[link] = loaded
+def _after_save(_: Any, state: dict[str, Any]) -> None:
+    for group in state.get("param_groups", ()):
+        if FULL_RATE in group:
+            group[SAVED_RATE] = float(group["lr"])
 
 
-def rate_factor(optimizer: Any, link: Link, group: Group) -> float:
+def _before_load(optimizer: Any, state: dict[str, Any]) -> None:
+    """A state that does not tell its full rate is taken to have ours only if it began at that."""
+    state["param_groups"] = groups = [dict(it) for it in state["param_groups"]]
+    for ours, theirs in zip(optimizer.param_groups, groups, strict=False):
+        saved = theirs.pop(SAVED_RATE, None)
+        if FULL_RATE not in ours or theirs.get("lr") is None:
+            continue
+        full = ours[FULL_RATE] if theirs.get(FULL_RATE) is None else theirs[FULL_RATE]
+        is_told = theirs.get(FULL_RATE) is not None and saved in (None, float(theirs["lr"]))
+        fits = full is not None and math.isclose(_base(theirs), full, rel_tol=1e-6)
+        theirs[FULL_RATE] = full if is_told or fits else None
+
+
+def rate_factor(optimizer: Any, group: Group) -> float:
     """Raises `ValueError` if there is none. An optimizer without a rate leaves the table's as it is."""
     if group.get("lr") is None:
         return 1.0
-    # Nobody has seen the making of a copy or a wrapper.
-    first, now = _first_rate(optimizer, link, _base(group)), float(group["lr"])
-    if (loaded := _loaded_rates.get(optimizer, {}).get(link)) == _base(group):
+    # Not every optimizer adds its groups in PyTorch's way.
+    note_full_rate(optimizer, group)
+    full, now = group[FULL_RATE], float(group["lr"])
+    if full is None:
         raise ValueError(
-            f"the optimizer was made with a learning rate of {first:g}, and has loaded the state of one that "
-            f"had {loaded:g}, so the rows' rate would jump; make it with the same full rate as that one, and "
-            "make its scheduler before you load"
+            f"the optimizer has loaded a state with a learning rate of {now:g}, which does not tell what "
+            "rate it was first made with, so the rows' rate could jump; after loading, set "
+            f"group[{FULL_RATE!r}] to that rate in each of its param_groups"
         )
-    if not 0 < first < math.inf:
+    if not 0 < full < math.inf:
         raise ValueError(
-            f"the optimizer was made with a learning rate of {first} for a module of embedps.torch, so "
+            f"the optimizer was made with a learning rate of {full} for a module of embedps.torch, so "
             "the rows cannot follow its changes; make it with the full rate, and lower that afterwards"
         )
-    if not 0 <= now / first <= torch.finfo(torch.float32).max:
-        raise ValueError(f"the rows cannot follow a learning rate that has gone from {first} to {now}")
-    return now / first
+    if not 0 <= now / full <= torch.finfo(torch.float32).max:
+        raise ValueError(f"the rows cannot follow a learning rate that has gone from {full} to {now}")
+    return float(now / full)
 
 
-def note_old_checkpoint(connection: Connection, tables: Iterable[Table]) -> None:
-    _rates_of_old_checkpoints[connection] = {table.name: table.lr for table in tables}
-
-
-def has_old_rates(connection: Connection) -> bool:
-    return bool(_rates_of_old_checkpoints.get(connection))
-
-
-def may_hold_old_schedule(client: Client, names: Iterable[str], timeout: float) -> bool:
-    """Whether any of the tables has a rate from an old checkpoint that no step has judged yet."""
-    rates = _rates_of_old_checkpoints.get(client._connection, {})
-    tables = (client.table(name, timeout=timeout) for name in names if name in rates)
-    return any(table.optimizer.lr != table.lr == rates[table.name] for table in tables)
-
-
-def undo_old_schedule(link: Link, factor: float) -> None:
-    """0.2.0 wrote its schedule into the table's rate, where it would now count a second time.
-
-    It did so whenever the factor was not 1. Otherwise the rate in its checkpoint is the user's own, unless
-    the schedule has just come back to 1.
-    """
-    rates = _rates_of_old_checkpoints.get(link.connection, {})
+def refuse_old_rates(link: Link) -> None:
+    """0.2.0 wrote its schedule into the table's rate, where it would now count a second time."""
     for table in link.tables:
-        first = table.optimizer.lr
-        restored = rates.get(table.name, first)
-        news = None
-        if restored != first and factor == 1:
-            news = f"is kept at {restored:g}; if a schedule had left it there, call set_lr({first:g})"
-        # Any worker may have set a rate since.
-        elif restored != first and Client(link.connection).table(table.name, timeout=link.timeout).lr in (
-            restored,
-            first,
-        ):
-            table.set_lr(first, link.timeout)
-            news = f"had the schedule in it, which each push now brings; it is set back to {first:g}"
-        rates.pop(table.name, None)
-        if news is not None:
-            warnings.warn(
-                f"the learning rate of {table.name!r} in a checkpoint of 0.2.0 {news}", stacklevel=1
+        if not table._native.has_old_rate:
+            continue
+        # Any worker may have set a rate since. A push waits for its shards to know the rate that it has seen.
+        present = Client(link.connection).table(table.name, timeout=link.timeout)._native
+        if present.shares_origin(table._native):
+            table._native = present
+        if table._native.has_old_rate:
+            raise ValueError(
+                f"nothing was pushed, because release 0.2.0 has changed the learning rate of {table.name!r} "
+                f"to {table.lr:g}. If a scheduler did that, call set_lr({table.optimizer.lr:g}) on the "
+                "table, since each push now brings the schedule. If the rate is your own, call "
+                f"set_lr({table.lr:g})"
             )

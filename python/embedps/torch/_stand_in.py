@@ -69,39 +69,6 @@ def untied(stand_in: Tensor) -> Iterator[None]:
             _helds[stand_in] = held
 
 
-class _Versioned(Tensor):
-    """Its version also counts the writes that go through `.data`."""
-
-    __torch_function__ = torch._C._disabled_torch_function_impl
-    data: Any = property(Tensor.detach, Tensor.copy_)
-
-
-class _WatchedHook:
-    """A hook of the user's on a stand-in. It sees none of the rows' gradients, so it must change nothing."""
-
-    def __init__(self, hook: Callable[[Tensor], Tensor | None]) -> None:
-        self.hook = hook
-
-    @torch.compiler.disable
-    def __call__(self, grad: Tensor | None) -> None:
-        grad = None if grad is None else grad.as_subclass(_Versioned)
-        version = None if grad is None else grad._version
-        new = self.hook(grad)
-        if grad is not None and ((new is not None and new is not grad) or grad._version != version):
-            raise RuntimeError(
-                "the rows got nothing from this pass, because a hook has changed the gradient of their "
-                "stand_in; leave that parameter out of register_hook, and clip with torch.nn.utils after "
-                "attach, or put the hook on the module's output"
-            )
-
-
-def watch_hooks(stand_in: Tensor) -> None:
-    hooks = stand_in._backward_hooks or {}
-    for key, hook in list(hooks.items()):
-        if not isinstance(hook, _WatchedHook):
-            hooks[key] = _WatchedHook(hook)
-
-
 def _held_of(stand_in: Tensor) -> Held | None:
     held = _helds[stand_in]() if stand_in in _helds else None
     return held if held is not None and (held.is_attached or held.gradients) else None

@@ -67,7 +67,7 @@ impl Cluster {
         self.client.push_many(&[Gradients { table, ids, values }], PATIENCE).await.unwrap();
         self.client.flush(PATIENCE).await.unwrap();
         let rows = self.client.pull_many(&[Keys { table, ids }], PATIENCE).await.unwrap().to_vec(0);
-        assert!(rows.iter().all(|value| *value == table.lr));
+        assert!(rows.iter().all(|value| *value == table.rate.lr));
     }
 
     /// Waits until every replica has caught up, and holds that they are identical.

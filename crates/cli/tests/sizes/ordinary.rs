@@ -2,6 +2,7 @@
 
 use embedps_client::{Edit, Gradients, Keys};
 use embedps_protocol::{Op, Role, ShardId};
+use embedps_table::Rate;
 
 use crate::harness::{Cluster, MIB, PATIENCE, scaled};
 
@@ -41,7 +42,7 @@ async fn a_node_catches_up_after_missing_many_changes_of_a_rate() {
     let mut table = cluster.create_tables(200, name_bytes, 4).await;
     cluster.nodes.kill(2).unwrap();
     for nth in 0..changes {
-        table = cluster.client.set_rate(&table, nth as f32 + 2.0, PATIENCE).await.unwrap();
+        table = cluster.client.set_rate(&table, Rate::chosen(nth as f32 + 2.0), PATIENCE).await.unwrap();
     }
     cluster.assert_serves(&table).await;
     cluster.assert_within_memory().await;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use embedps_protocol::{Answer, Decline, Op, ShardId, Time};
-use embedps_table::{Table, TableSpec};
+use embedps_table::{Rate, Table, TableSpec};
 
 use super::asking::Asking;
 use super::context::{Attempt, Context, Task, Topic};
@@ -27,7 +27,7 @@ pub enum TableCall {
     /// Deletes the table and its rows.
     Drop(String),
     /// Changes the learning rate, for all of this client's later pushes and soon for everyone's.
-    SetRate(Table, f32),
+    SetRate(Table, Rate),
 }
 
 impl TableCall {
@@ -37,8 +37,8 @@ impl TableCall {
             Self::Create(name, spec) => {
                 spec.validate().map_err(|why| Error::Invalid(format!("table {name:?}: {why}")))
             }
-            Self::SetRate(Table { name, spec, .. }, lr) => {
-                Self::Create(name.clone(), spec.with_lr(*lr)).validate()
+            Self::SetRate(Table { name, spec, .. }, rate) => {
+                Self::Create(name.clone(), spec.with_lr(rate.lr)).validate()
             }
             _ => Ok(()),
         }
@@ -65,7 +65,7 @@ enum Stage {
     Drop(Table),
     /// Fetches the map without the table, so that its handles fail from now on.
     Dropped(Table),
-    SetRate(Table, f32),
+    SetRate(Table, Rate),
     /// Fetches the map in which the table has a later version than this. If another client's change came first,
     /// ours was ignored, which is as if it had come just before that one.
     RateSet(Table),
@@ -166,9 +166,11 @@ impl TableCalls {
 impl Call {
     /// With the latest map: the next stage, or else the call's result.
     fn decide(&self, cx: &mut Context) -> ControlFlow<Result<Vec<Table>, Error>, Stage> {
-        if let TableCall::SetRate(table, lr) = &self.what {
+        if let TableCall::SetRate(table, rate) = &self.what {
             return match present(cx, table) {
-                Ok(table) if table.lr != *lr => Continue(Stage::SetRate(table, *lr)),
+                Ok(table) if table.rate.lr != rate.lr || (table.has_old_rate() && rate.is_chosen) => {
+                    Continue(Stage::SetRate(table, *rate))
+                }
                 same => Break(same.map(|table| adopt(cx, table))),
             };
         }
@@ -192,7 +194,7 @@ impl Call {
             Stage::Look | Stage::Dropped(_) | Stage::RateSet(_) => Op::LatestMap { have: cx.map.have() },
             Stage::Create(name, spec) => Op::CreateTable { name: name.clone(), spec: *spec },
             Stage::Drop(table) => Op::DropTable { id: table.id },
-            Stage::SetRate(table, lr) => Op::SetRate { id: table.id, version: table.version, lr: *lr },
+            Stage::SetRate(table, rate) => Op::SetRate { id: table.id, version: table.version, rate: *rate },
         })
     }
 }

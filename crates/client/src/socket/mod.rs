@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use embedps_net::{Credentials, Sources};
 use embedps_protocol::{Address, Batch, ClusterMap, Decline, Refusal, ShardId, WriterTag};
-use embedps_table::{Table, TableSpec};
+use embedps_table::{Rate, Table, TableSpec};
 use tokio::time::Instant;
 
 use self::driver::{Driver, State, Waiter};
@@ -168,10 +168,10 @@ impl Client {
 
     /// Changes a table's learning rate, after waiting for this client's pushes so far. Its later ones get the new
     /// rate, and those of others do as soon as their shard has heard of it.
-    pub async fn set_rate(&self, table: &Table, lr: f32, timeout: Duration) -> Result<Table, Error> {
+    pub async fn set_rate(&self, table: &Table, rate: Rate, timeout: Duration) -> Result<Table, Error> {
         let started = Instant::now();
         self.settle(timeout).await?;
-        let call = TableCall::SetRate(table.clone(), lr);
+        let call = TableCall::SetRate(table.clone(), rate);
         Ok(self.ask_catalog(call, timeout.saturating_sub(started.elapsed())).await?.remove(0))
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embedps_protocol::{Address, Change, ClusterMap, Decline, NodeState, RestoreStep, Time};
-use embedps_table::TableSpec;
+use embedps_table::{Rate, TableSpec};
 
 /// Every map and every copy carries them all.
 const MAX_TABLES: usize = 4096;
@@ -53,7 +53,7 @@ fn check_creation(map: &ClusterMap, name: &str, spec: &TableSpec) -> Result<(), 
 }
 
 /// A cluster of release 0.2.0 can have too many tables, and its snapshots must not be useless for that.
-fn check_restore(map: &ClusterMap, tables: &[(String, TableSpec, f32)]) -> Result<(), String> {
+fn check_restore(map: &ClusterMap, tables: &[(String, TableSpec, Rate)]) -> Result<(), String> {
     let old = || map.tables.visible();
     let names: BTreeSet<_> = old().map(|it| &it.name).chain(tables.iter().map(|(name, ..)| name)).collect();
     if names.len() > MAX_TABLES.max(tables.len()).max(old().count()) {

@@ -196,7 +196,7 @@ impl Node {
                 self.steward.iter_mut().for_each(|steward| steward.hear_drop(&self.cx, map));
                 edit(vec![Change::DropTable(id)])
             }
-            Op::SetRate { id, version, lr } => edit(vec![Change::SetRate { id, version, lr }]),
+            Op::SetRate { id, version, rate } => edit(vec![Change::SetRate { id, version, rate }]),
             Op::SetRepairs { paused, grace } => edit(vec![Change::Repairs { paused, grace }]),
             Op::SetNodeState { node, state } => {
                 if state == NodeState::Draining
@@ -244,8 +244,8 @@ fn check_restore(step: &RestoreStep) -> Result<(), String> {
     if names.len() < tables.len() {
         return Err("the snapshot has two tables of one name".into());
     }
-    tables.iter().try_for_each(|(name, spec, lr)| {
-        check_table(name, spec).and_then(|()| check_table(name, &spec.with_lr(*lr)))
+    tables.iter().try_for_each(|(name, spec, rate)| {
+        check_table(name, spec).and_then(|()| check_table(name, &spec.with_lr(rate.lr)))
     })
 }
 

@@ -12,7 +12,7 @@ use embedps_client::{
     CallId, Error, Gradients, Keys, Outcome, PullPlan, Pulled, PushPlan, PushReport, Skip, TableCall,
 };
 use embedps_protocol::{Refusal, ShardId};
-use embedps_table::{Init, Optimizer, TableId, TableSpec};
+use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec};
 use tracing::trace;
 
 use super::{TABLE_TIMEOUT, Worker};
@@ -73,8 +73,10 @@ impl World {
             if self.plan.workload.lifetimes {
                 self.step_trials(worker);
                 if self.dice.chance(0.02) {
-                    let call =
-                        TableCall::SetRate(worker.table(MODEL).clone(), self.dice.pick(&[0.1, 0.2, 0.4]));
+                    let call = TableCall::SetRate(
+                        worker.table(MODEL).clone(),
+                        Rate::chosen(self.dice.pick(&[0.1, 0.2, 0.4])),
+                    );
                     worker.core.table(worker.clock.read(self.now), call, TABLE_TIMEOUT);
                 }
             }

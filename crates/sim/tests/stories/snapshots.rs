@@ -7,8 +7,8 @@ use embedps_protocol::{
     Answer, CutStep, Decline, MAX_STALENESS, Op, Phase, Refusal, RestoreStep, ShardId, SignedClaim,
 };
 use embedps_sim::{Plan, World};
-use embedps_table::batch::Page;
 use embedps_table::{Cursor, Init, Optimizer, TableId, TableSpec};
+use embedps_table::{Rate, batch::Page};
 
 use crate::{SHARD, cast, tell};
 

@@ -11,3 +11,5 @@
 **Test.** `test_loading_a_checkpoint_runs_none_of_its_code`, `test_a_value_that_is_no_plain_data_is_loaded_only_on_request`.
 
 **Attacked.** Run with made-up pickles, eight schedulers, a scaler, random states, `get_state_dict` and `fully_shard` on two ranks. That found [660](660-a-checkpoint-changed-classes.md) and [661](661-a-rate-from-numpy.md). Tensors still rest on PyTorch's own `weights_only`.
+
+**Reverted.** With plain unpickling put back, both tests fail.

@@ -11,3 +11,5 @@
 **Test.** `test_load_takes_all_rows_of_the_model_back_or_says_so`, `test_a_module_that_the_checkpoint_lacks_must_be_frozen`.
 
 **Attacked.** By reading, and by running its tests again. Nothing was found.
+
+**Reverted.** With the comparison taken out, both tests fail, but for the control.

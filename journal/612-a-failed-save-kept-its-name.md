@@ -12,3 +12,5 @@ To clear the folder would be simpler, but the earlier attempt may only be slow, 
 **Test.** `test_a_save_that_failed_can_be_repeated`, `test_a_save_is_repeated_beside_the_parts_of_a_job_that_was_killed`.
 
 **Attacked.** Run with ranks that lose each other, and with an attempt cleared away: [662](662-a-finished-save-lost-its-dense-half.md), [663](663-a-cleared-attempt-hid-the-next.md).
+
+**Reverted.** With the rows published after a failed dense half, and without the subfolder, both tests fail.

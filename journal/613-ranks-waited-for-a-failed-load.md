@@ -11,3 +11,5 @@
 **Test.** `test_load_raises_on_all_ranks_if_one_fails`.
 
 **Attacked.** By reading, and by running its tests again. Nothing was found.
+
+**Reverted.** With both calls outside the shared steps, the test fails.

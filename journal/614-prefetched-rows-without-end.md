@@ -12,3 +12,5 @@ To end them at once was tried, but a step may look its batch up twice. A loader 
 **Test.** `test_lookups_after_training_are_fresh`, `test_prefetch_serves_a_loader_that_fills_one_buffer_again`, and the three that follow them.
 
 **Attacked.** Run with repeated batches, arrays and computed IDs: [664](664-what-prefetch-took-for-overwriting.md).
+
+**Reverted.** With rows that never end and no look at the buffers, all five tests fail, but for their controls.

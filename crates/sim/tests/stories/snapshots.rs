@@ -148,7 +148,7 @@ fn no_replica_serves_a_replaced_table_once_its_shard_has_confirmed_the_restore()
             let Answer::Table { table: old, .. } = insist(world, ShardId::CATALOG, &create) else { panic!() };
             while world.map().unwrap().tables.staged_by(7).next().is_none() {
                 let (tables_version, tables) =
-                    (world.map().unwrap().tables.version, vec![(old.name.clone(), spec, 1.0)]);
+                    (world.map().unwrap().tables.version, vec![(old.name.clone(), spec, Rate::chosen(1.0))]);
                 let begin = RestoreStep::Begin { key: 7, tables_version, tables };
                 insist(world, ShardId::CATALOG, &Op::Restore(Some(begin)));
             }

@@ -266,6 +266,8 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
         """The table's rate goes into files, and comes back."""
         if way == "an upgrade":
             cluster.nodes[0].restart()
+            # Only the catalog answers this. Without it there is the open bug below.
+            client.tables(PATIENCE_S)
         elif way == "an import":
             cluster.run("export", "t", str(folder))
             client.drop_table("t")
@@ -297,6 +299,22 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
         module = Embedding(client.table("t"))
         step(attach(SGD(module.parameters(), 1.0)), module)
         assert saved(client, module) == pytest.approx(-1.25 * lr)
+
+
+@pytest.mark.open_bug(
+    "A rate of 0.2.0 can pass unnoticed if its table is opened without the catalog", always=False
+)
+def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: StartCluster) -> None:
+    """The node dies before it has written its map, and the worker comes before the catalog has a leader."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client:
+        client.table("t", 1)
+        set_rate_as_0_2_0_did(cluster, "t", 0.01)
+        cluster.nodes[0].restart()
+    with cluster.connect() as client:
+        module = Embedding(client.table("t"))
+        with pytest.raises(ValueError, match="set_lr"):
+            step(attach(SGD(module.parameters(), 1.0)), module)
 
 
 def resume(client: embedps.Client, module: Embedding, lr: float, has_scheduler: bool) -> None:

@@ -10,7 +10,7 @@ The guess of 420 and [557](557-an-old-checkpoint-saved-again.md) is gone. It als
 
 **Cost.** One `set_lr` for each such table, also where the rate was the user's, and now also after `load`. A worker that had opened the table before asks the catalog once. 0.2.0 cannot read a manifest with the new key.
 
-**Still open.** While the catalog has no leader, a worker opens a table by a node's map. If that lacks every change of the rate, the worker sees no reason to raise. The new test showed it, in three of four runs on a busy machine,
+**Still open.** While the catalog has no leader, a worker opens a table by a node's map. If that lacks every change of the rate, the worker sees no reason to raise. The new test showed it, in half of its runs on a busy machine,
 by killing the node just after the only change. To ask the catalog before the first step would break the promise that new workers do without it. The shard could refuse instead, if a push said that it is an attached one. That was not tried.
 `test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it` keeps that history as an expected failure, and the other test now waits for the catalog, as the steps of an upgrade do.
 

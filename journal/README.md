@@ -436,3 +436,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)
 - [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
 - [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)
+- [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)

@@ -257,7 +257,7 @@ def set_rate_as_0_2_0_did(cluster: Cluster, name: str, lr: float) -> None:
 
 @pytest.mark.parametrize("way", ["an upgrade", "load", "a second save", "a bare restore", "an import"])
 def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
-    start_cluster: StartCluster, tmp_path: Path, way: str
+    start_cluster: StartCluster, name: str, tmp_path: Path, way: str
 ) -> None:
     """0.2.0 had set the rate to a hundredth, for a schedule or for the user, who alone can say which."""
     cluster = start_cluster(1, shards=1, replicas=1)
@@ -269,34 +269,35 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
             # Only the catalog answers this. Without it there is the open bug below.
             client.tables(PATIENCE_S)
         elif way == "an import":
-            cluster.run("export", "t", str(folder))
-            client.drop_table("t")
+            cluster.run("export", name, str(folder))
+            client.drop_table(name)
             cluster.run("import", str(folder))
         else:
-            state = {"model": Embedding(client.table("t"))}
+            state = {"model": Embedding(client.table(name))}
             for each in [folder / "1", folder / "2"] if way == "a second save" else [folder]:
                 save(state, each, client).result(PATIENCE_S)
-                client.table("t").set_lr(0.75)
+                client.table(name).set_lr(0.75)
                 client.restore(each) if way == "a bare restore" else load(state, each, client)
 
     with cluster.connect() as client:
-        client.table("t", 1)
-        set_rate_as_0_2_0_did(cluster, "t", 0.01)
+        client.table(name, 1)
+        set_rate_as_0_2_0_did(cluster, name, 0.01)
+        assert client.tables()[name].lr == 0.01
         move(client, tmp_path / "old")
     with cluster.connect() as client, cluster.connect() as other:
-        module = Embedding(client.table("t"))
+        module = Embedding(client.table(name))
         optimizer = attach(SGD(module.parameters(), 1.0))
         for factor in 1.0, 0.25:
             optimizer.param_groups[0]["lr"] = factor
             with pytest.raises(ValueError, match=r"set_lr\(1\).*set_lr\(0.01\)"):
                 step(optimizer, module)
         assert saved(client, module) == 0
-        other.table("t").set_lr(lr := 1.0 if way == "load" else 0.01)
+        other.table(name).set_lr(lr := 1.0 if way == "load" else 0.01)
         optimizer.step()
         assert saved(client, module) == pytest.approx(-0.25 * lr)
         move(client, tmp_path / "new")
     with cluster.connect() as client:
-        module = Embedding(client.table("t"))
+        module = Embedding(client.table(name))
         step(attach(SGD(module.parameters(), 1.0)), module)
         assert saved(client, module) == pytest.approx(-1.25 * lr)
 
@@ -304,15 +305,15 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
 @pytest.mark.open_bug(
     "A rate of 0.2.0 can pass unnoticed if its table is opened without the catalog", always=False
 )
-def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: StartCluster) -> None:
+def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: StartCluster, name: str) -> None:
     """The node dies before it has written its map, and the worker comes before the catalog has a leader."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
-        client.table("t", 1)
-        set_rate_as_0_2_0_did(cluster, "t", 0.01)
+        client.table(name, 1)
+        set_rate_as_0_2_0_did(cluster, name, 0.01)
         cluster.nodes[0].restart()
     with cluster.connect() as client:
-        module = Embedding(client.table("t"))
+        module = Embedding(client.table(name))
         with pytest.raises(ValueError, match="set_lr"):
             step(attach(SGD(module.parameters(), 1.0)), module)
 

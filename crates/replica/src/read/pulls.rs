@@ -182,7 +182,7 @@ mod tests {
         let (id, limits) = (TableId(1), Limits { row_bytes: 16 << 30, ..Limits::default() });
         let admission = Some(Admission { pushes: 2, candidates: *Admission::CANDIDATES.start() });
         let spec = TableSpec { admission, ..TableSpec::new(62, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0) };
-        let table = Table { id, name: "t".into(), spec, lr: 1.0, version: 1, staged: None, origin: id };
+        let table = Table { version: 1, ..Table::new(id, "t".into(), spec) };
         let tables = TableSet { version: 1, tables: vec![table] };
         let pull = Pull {
             asker: Asker { connection: ConnectionId(0), id: 0, route: Route::Direct },

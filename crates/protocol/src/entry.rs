@@ -141,6 +141,17 @@ pub struct Entry {
 }
 
 impl Command {
+    /// Whether anybody would miss the entry. Sessions and tables come back by themselves, and rows only expire later.
+    pub fn is_update(&self) -> bool {
+        match self {
+            Self::Catalog(changes) => !changes.iter().all(Change::is_of_placement),
+            Self::Noop | Self::Members { .. } | Self::Halt(_) | Self::Record(_) => false,
+            Self::OpenSession { .. } | Self::CloseSession(_) | Self::TablesOf(..) => false,
+            Self::Digest(_) | Self::Cut(_) | Self::Sweep(_) => false,
+            _ => true,
+        }
+    }
+
     /// What it takes beyond its own fields, in memory or encoded.
     pub fn extra_bytes(&self) -> usize {
         match self {

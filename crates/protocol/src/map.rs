@@ -118,6 +118,12 @@ impl Membership {
         self.index > other.index && self.history.includes(other.history.id)
     }
 
+    /// Whether a majority of the `earlier` voters are none of these members. On old disks they may have saved pushes by
+    /// themselves. Otherwise each of their majorities includes a member, who would know. `recover` has accepted other losses.
+    pub fn may_lack_pushes_of(&self, earlier: &Self) -> bool {
+        self.history.id == earlier.history.id && earlier.is_majority(|id| !self.contains(id))
+    }
+
     /// The voters, then the learners.
     pub fn members(&self) -> impl Iterator<Item = &Member> + Clone {
         self.voters.iter().chain(&self.learners)

@@ -170,7 +170,7 @@ pub enum Note {
 }
 
 /// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapBasis {
     /// Of the map itself.
     pub claim: Claim,
@@ -178,15 +178,21 @@ pub struct MapBasis {
     pub last_update: Claim,
     /// Of the members that it names for the catalog.
     pub catalog_index: u64,
+    /// The catalog's voters as of `last_update`.
+    pub voters: Vec<ReplicaId>,
 }
 
 impl MapBasis {
     /// Whether that map has gone another way, names later members for the catalog, and lacks nothing that could be missed.
+    ///
+    /// Busy former members can have the higher index. But a map with a new voter gives way to none that lacks it.
     pub fn gives_way_to(&self, map: &ClusterMap) -> bool {
+        let members = &map.catalog.members;
         self.claim.history == map.claim().history
             && map.judge(&self.claim) == Verdict::Contradicted
             && map.judge(&self.last_update) == Verdict::Held
-            && map.catalog.members.index > self.catalog_index
+            && (members.index > self.catalog_index
+                || members.voters.iter().any(|it| !self.voters.contains(&it.id)))
     }
 }
 
@@ -351,16 +357,22 @@ pub enum Body {
     },
     /// Answers `WantTail`.
     Tail(Box<Tail>),
-    /// To a former member that has gone another way: these members hold its `last_update`, so it may end.
+    /// To a former member that has gone another way: these members hold its `last_update`, so it may end. Unless the sender
+    /// `is_sure`, it has forgotten that reign.
     Dismissed {
         members: Membership,
         last_update: Position,
+        is_sure: bool,
     },
     /// From a replica that is no longer listed, and asks to be `Dismissed`. Unless it `is_sure`, it may name a later entry.
     Parting {
         last_update: Position,
         is_sure: bool,
     },
+    /// From a replica that is about to erase its log for a copy: do you have this committed entry?
+    IsHeld(Position),
+    /// Answers `IsHeld`.
+    Held(Position),
 }
 
 /// Entries of a witness's log. They are committed, or lead up to `floor`.

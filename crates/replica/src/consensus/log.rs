@@ -27,6 +27,8 @@ pub(crate) struct Log {
     read_back: VecDeque<Vec<Entry>>,
     /// Those set by entries that have not been applied.
     pub(crate) memberships: VecDeque<Membership>,
+    /// No later entry is an [update](Command::is_update).
+    last_update: u64,
     /// Entries up to here are as safe as this replica can make them.
     pub(crate) synced: u64,
     /// An entry that someone needed and that is only on the disk.
@@ -91,7 +93,7 @@ impl Log {
         let before = entry.position.index - 1;
         if before < self.last.index {
             self.last = self.position(before).expect("only entries after the base are replaced");
-            self.synced = self.synced.min(before);
+            (self.synced, self.last_update) = (self.synced.min(before), self.last_update.min(before));
             self.term_starts.retain(|start| start.index <= before);
             self.memberships.retain(|members| members.index <= before);
             while let Some((start_bytes, _)) =
@@ -123,7 +125,16 @@ impl Log {
                 learners: learners.clone(),
             });
         }
+        if entry.command.is_update() {
+            self.last_update = entry.position.index;
+        }
         self.last = entry.position;
+    }
+
+    /// If an update may follow `commit`, a committed entry of its reign. A leader logs none before its first entry is committed.
+    pub(crate) fn reign_of_update_after(&self, commit: u64) -> Option<Position> {
+        let start = self.term_starts.iter().rev().find(|start| start.index <= self.last_update);
+        self.position(commit.max(start.unwrap_or(&self.base).index)).filter(|_| self.last_update > commit)
     }
 
     /// The first index from which every entry is in memory.

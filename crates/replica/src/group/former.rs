@@ -6,36 +6,40 @@
 //!
 //! - A replica that holds the last update of one that is no member does not halt for its other entries. It *dismisses* it.
 //! - The other ends only if that is still its last update, and the members are newer than its own. So no two dismiss each other.
+//! - For the catalog a new voter is an update, and the present one has had some. So it is never dismissed, and former members
+//!   end because they lack that update, even if they have been busier.
 //!
 //! With an update that the present members lack, or with any doubt of that, both sides halt.
 //!
 //! So a replica must not simply end when it reads in a map that it is no member. Unless it can see that the members go on
 //! from its own log, it *parts*: it leaves its group, keeps its rows, and shows them its last update until they answer.
+//!
+//! Where nobody can compare the logs, since one cannot be read or the other has forgotten so old a reign, the rows stay. They
+//! go only if the members [include a witness](Membership::may_lack_pushes_of) of all that it may have saved.
 
 use embedps_protocol::peer::Body;
-use embedps_protocol::{Address, Change, Claim, Command, Membership, Position, ReplicaId, ShardId};
+use embedps_protocol::{Address, Claim, Command, Holder, Membership, Position, ReplicaId, ShardId};
 
 use super::{Replica, Stage};
 use crate::context::Context;
 
 const PARTING_TICKS: u64 = 4;
 
-/// Whether anybody would miss the entry. Sessions and tables come back by themselves, and rows only expire later.
-pub(super) fn is_update(command: &Command) -> bool {
-    match command {
-        Command::Catalog(changes) => !changes.iter().all(Change::is_of_placement),
-        Command::Noop | Command::Members { .. } | Command::Halt(_) | Command::Record(_) => false,
-        Command::OpenSession { .. } | Command::CloseSession(_) | Command::TablesOf(..) => false,
-        Command::Digest(_) | Command::Cut(_) | Command::Sweep(_) => false,
-        _ => true,
-    }
-}
-
 impl Replica {
+    /// Of an entry that has yet to be applied.
+    pub(super) fn is_update(&self, command: &Command) -> bool {
+        match command {
+            Command::Members { voters, .. } if self.shard == ShardId::CATALOG => {
+                voters.iter().any(|voter| !self.state.members.is_voter(voter.id))
+            }
+            _ => command.is_update(),
+        }
+    }
+
     /// Or a later entry. `None` if one that it has not applied may be an update.
     fn last_update(&self) -> Option<Position> {
         let applied = self.state.lineage.last();
-        let is_idle = |index| self.log().get(index).is_some_and(|entry| !is_update(&entry.command));
+        let is_idle = |index| self.log().get(index).is_some_and(|entry| !self.is_update(&entry.command));
         let is_known = applied.index > 0 && (applied.index + 1..=self.log().last().index).all(is_idle);
         is_known.then(|| self.state.last_update.unwrap_or(applied))
     }
@@ -51,8 +55,20 @@ impl Replica {
             && members.history.id == self.history().id
             && self.is_whole()
             && !(self.is_retiring() || matches!(self.stage, Stage::Founding | Stage::Copying(_)))
-            && !members.position().covers(self.committed_position())
-            && self.lacks_entry(&members.claim())
+            && !members.position().covers(self.proven_position())
+            && !self.has_entry(members.position())
+    }
+
+    /// A replica of the catalog cannot tell later members from former ones that have gone their own way. Its node's map can.
+    pub(super) fn awaits_map_for(&self, members: &Membership, holder: &Holder) -> bool {
+        self.shard == ShardId::CATALOG
+            && *holder != Holder::Catalog
+            && members.may_lack_pushes_of(&self.meta.members)
+    }
+
+    /// The newest committed entry, also if only an update shows that. A restart or the loss of the leader can hide the rest.
+    pub(super) fn proven_position(&self) -> Position {
+        self.log().reign_of_update_after(self.meta.commit).unwrap_or(self.committed_position())
     }
 
     pub(super) fn is_parting(&self) -> bool {
@@ -90,16 +106,18 @@ impl Replica {
         }
     }
 
-    /// Or a later entry. Any removed replica may have uncommitted entries that the members lack, so those do not count.
+    /// Or a later entry. A deposed leader has updates that the members lack, so for uncommitted ones only their reign counts.
     fn last_saved_update(&self) -> Position {
         let is_applied = self.is_established() && self.applied == self.meta.commit;
-        self.state.last_update.filter(|_| is_applied).unwrap_or(self.committed_position())
+        let applied = self.state.last_update.filter(|_| is_applied).unwrap_or(self.committed_position());
+        self.log().reign_of_update_after(self.meta.commit).unwrap_or(applied)
     }
 
     fn dismiss(&mut self, cx: &mut Context, (id, node): (ReplicaId, &Address), last_update: Position) {
         self.peers.meet(id, node);
         if self.are_members_settled(cx) {
-            self.send(cx, id, Body::Dismissed { members: self.meta.members.clone(), last_update });
+            let is_sure = last_update.index == 0 || self.has_entry(last_update);
+            self.send(cx, id, Body::Dismissed { members: self.meta.members.clone(), last_update, is_sure });
         }
     }
 
@@ -114,10 +132,16 @@ impl Replica {
         if committed.history != self.history().id {
             return false;
         }
-        if let Body::Dismissed { members, last_update } = body {
-            let is_former = members.is_newer_than(&self.meta.members) && !members.contains(self.meta.id);
-            let is_answer = self.is_parting() && self.last_saved_update() == *last_update;
-            if is_answer || (is_former && self.last_update() == Some(*last_update)) {
+        if let Body::Dismissed { members, last_update: named, is_sure } = body {
+            let has_more = self.shard == ShardId::CATALOG
+                && self.lacks_entry(&last_update.map_or(committed, |it| self.claim_at(it)));
+            let is_former =
+                (members.is_newer_than(&self.meta.members) || has_more) && !members.contains(self.meta.id);
+            let is_answer = self.is_parting() && self.last_saved_update() == *named;
+            if !is_sure && members.may_lack_pushes_of(&self.meta.members) {
+                cx.cover("former member is older than the members remember");
+                self.is_kept_aside = self.is_parting();
+            } else if is_answer || (is_former && self.last_update() == Some(*named)) {
                 cx.cover("former member is dismissed");
                 self.give_way_to(cx, members);
             }

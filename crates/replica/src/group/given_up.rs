@@ -10,6 +10,9 @@
 //! - the disk has given wrong bytes and never an error, and the record has held the node's log up to its bound. The
 //!   entries cannot be replayed then.
 //!
+//! If a majority of its voters are no members any more, they may have [gone another way](super::former). Then the map ends no record,
+//! and no newcomer takes the place of one that may read again.
+//!
 //! Meanwhile its entries are parked, so that they do not keep all that the node's other shards write after them.
 //!
 //! Before `recover` replaces its history, the record is marked, so that the replica can come back only to [retire](super::retirement).
@@ -61,6 +64,18 @@ impl GivenUp {
         self.records.contains_key(&shard)
     }
 
+    /// Whether the shard's record may have pushes that these members lack.
+    pub(crate) fn is_in_doubt(&self, shard: ShardId, members: &Membership) -> bool {
+        self.records.get(&shard).filter(|_| shard != ShardId::CATALOG).is_some_and(|(meta, _)| {
+            !matches!(meta.origin, Origin::Copy(_)) && members.may_lack_pushes_of(&meta.members)
+        })
+    }
+
+    /// Whether no copy may take the place of the shard's record. Once that reads again, the members can judge it.
+    pub(crate) fn bars_copy(&self, shard: ShardId, members: &Membership) -> bool {
+        self.unreadable.contains(&shard) && self.is_in_doubt(shard, members)
+    }
+
     /// Whether the shard's record could come back and help to save a push. If histories are `ending`, only they count.
     pub(crate) fn may_save(&self, cx: &Context, shard: ShardId, ending: &[HistoryId]) -> bool {
         self.active(shard).is_some_and(|meta| ending.is_empty() || ending.contains(&meta.members.history.id))
@@ -96,7 +111,8 @@ pub(crate) fn retire_record(cx: &mut Context, shard: ShardId, ending: &[HistoryI
 /// At each tick.
 pub(crate) fn clear_useless_records(cx: &mut Context) {
     let is_useless = |shard: &ShardId, (meta, offset): &(Meta, u64)| {
-        cx.placement(*shard).is_some_and(|placement| go_on_without(cx, &placement.members, meta))
+        let listed = cx.placement(*shard).map(|it| &it.members);
+        listed.is_some_and(|it| go_on_without(cx, it, meta) && !cx.given_up.is_in_doubt(*shard, it))
             || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
     };
     let records = cx.given_up.records.iter();

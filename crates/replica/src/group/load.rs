@@ -43,6 +43,13 @@ pub(crate) fn describe_checkpoint(shard: ShardId, head: &CheckpointHead, damaged
     })
 }
 
+/// Whether a shard's checkpoint may be of [former members](super::former) that have gone another way than these.
+pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, members: &Membership) -> bool {
+    shard != ShardId::CATALOG
+        && !members.position().covers(head.position)
+        && postcard::take_from_bytes(&head.state).is_ok_and(|(own, _)| members.may_lack_pushes_of(&own))
+}
+
 impl Replica {
     /// A replica found on the disk. `outlines` are its entries without their payloads.
     pub(crate) fn reopen(

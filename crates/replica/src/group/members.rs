@@ -97,6 +97,7 @@ impl Replica {
                 }
             }
             _ if is_member => self.adopt_members(cx, members),
+            _ if self.awaits_map_for(&members, &holder) => {}
             _ if self.may_have_forked_from(&members) => self.begin_parting(cx, members),
             _ => self.give_way_to(cx, &members),
         }

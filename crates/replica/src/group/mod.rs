@@ -62,7 +62,7 @@ pub(crate) use self::founding::{FIRST_POSITION, Takeover};
 pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
 use self::leader::Leader;
 use self::load::Load;
-pub(crate) use self::load::{Flaw, describe_checkpoint};
+pub(crate) use self::load::{Flaw, describe_checkpoint, may_hold_other_pushes};
 use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
 use self::room::Weight;
@@ -125,6 +125,8 @@ pub(crate) struct Replica {
     takeover: Option<Takeover>,
     /// The members that have yet to dismiss it. See [`former`].
     successors: Option<Membership>,
+    /// Whether they have forgotten the reign of its last update.
+    is_kept_aside: bool,
     probation: Probation,
     /// A committed entry that it lacked as a leader, and the term in which it heard of that.
     lacked: Option<(Loss, u64)>,
@@ -227,6 +229,7 @@ impl Replica {
             leader: None,
             takeover: None,
             successors: None,
+            is_kept_aside: false,
             probation: Probation::Over,
             lacked: None,
             early_commit: EarlyCommit::new(cx.links.rounds.next()),
@@ -419,7 +422,10 @@ impl Replica {
             let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
             // An append names its leader's newest commit anyway.
             let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
-            let committed = Some(self.committed_position()).filter(|_| !is_append);
+            let committed = match body {
+                Body::Parting { .. } | Body::IsHeld(_) => Some(self.proven_position()),
+                _ => Some(self.committed_position()).filter(|_| !is_append),
+            };
             let (history, last_update) = (self.history().id, self.last_update_to_show());
             let note = Note::Replica { shard, from, to, lives, history, committed, last_update, body };
             cx.send(&peer.node, note);

@@ -70,6 +70,8 @@ impl Replica {
                 self.tell_members(cx, from)
             }
             Body::Members(members) => self.hear_members(cx, members, Holder::Node(sender.node.clone())),
+            Body::IsHeld(position) => self.confirm_if_held(cx, from, position),
+            Body::Held(position) => self.skip_what_does_not_fit(cx, position, committed.position),
             Body::Absent | Body::Halted(_) | Body::Dismissed { .. } | Body::Parting { .. } => {}
         }
     }

@@ -40,8 +40,6 @@ pub(super) struct Peer {
     pub(super) unanswered_beat: Option<u64>,
     /// The round in which it was last sent an append.
     pub(super) append_round: Option<u64>,
-    /// The round in which this replica, stuck without room, first heard that it is ahead.
-    pub(super) ahead_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
     /// Since when it has said without a break that it cannot recover.
@@ -145,7 +143,6 @@ impl Peers {
             awaits_status: false,
             unanswered_beat: None,
             append_round: None,
-            ahead_round: None,
             fit_since: None,
             stuck_since: None,
             progress: 0,

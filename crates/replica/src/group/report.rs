@@ -37,6 +37,9 @@ impl Replica {
         let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if self.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
+            _ if self.is_kept_aside && self.is_parting() => {
+                "it is no member, and too old for the members to tell whether they have its pushes; empty the folder to give those up"
+            }
             _ if !self.engine.is_in_group() => return None,
             _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",
             None if self.followed().is_none() => "it knows no leader",

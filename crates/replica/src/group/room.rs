@@ -2,7 +2,7 @@
 //! role before it hands an entry or a piece to its rows.
 
 use bytes::Bytes;
-use embedps_protocol::peer::Want;
+use embedps_protocol::peer::{Body, Want};
 use embedps_protocol::{
     ClusterMap, Command, Entry, NodeState, Position, Refusal, ReplicaId, ShardId, Time, max_push_bytes,
 };
@@ -259,22 +259,29 @@ impl Replica {
         self.short_of_room_since.is_some_and(|since| cx.now - since > cx.limits.out_of_memory_lifetime)
     }
 
-    /// One that is ahead may have gone another way from an old disk. It halts once it reads this replica's answers.
-    fn has_shown_claim(&mut self, cx: &Context, to: ReplicaId) -> bool {
-        self.peers.get_mut(to).is_some_and(|peer| {
-            cx.links.has_passed(&peer.node, *peer.ahead_round.get_or_insert(cx.links.rounds.newest()))
-        })
-    }
-
     /// Its checkpoint or its log may lead through more rows than the shard now has, so a replica that is stuck there takes a
     /// copy. Only if it lacks a committed entry do the others hold all that it has confirmed.
-    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, from: ReplicaId, committed: Position) {
+    fn is_stuck_behind(&self, cx: &Context, committed: Position) -> bool {
         let may_copy = self.leader.is_none() && self.floor().is_some();
-        if self.lacks_room(cx)
-            && may_copy
-            && committed.index > self.log().last().index
-            && self.has_shown_claim(cx, from)
-        {
+        self.lacks_room(cx) && may_copy && committed.index > self.log().last().index
+    }
+
+    /// One that is ahead may have gone another way from an old disk. It then halts at this question.
+    pub(super) fn ask_if_held(&self, cx: &mut Context, to: ReplicaId, committed: Position) {
+        if self.is_stuck_behind(cx, committed) {
+            self.send(cx, to, Body::IsHeld(self.proven_position()));
+        }
+    }
+
+    pub(super) fn confirm_if_held(&self, cx: &mut Context, to: ReplicaId, position: Position) {
+        if self.engine.is_in_group() && !self.lacks_entry(&self.claim_at(position)) {
+            self.send(cx, to, Body::Held(position));
+        }
+    }
+
+    /// The one that has `committed` so much has the entry at `held`.
+    pub(super) fn skip_what_does_not_fit(&mut self, cx: &mut Context, held: Position, committed: Position) {
+        if self.is_stuck_behind(cx, committed) && held == self.proven_position() {
             cx.cover("replica without room for its log takes a copy");
             match self.stage {
                 Stage::Loading(_) | Stage::Replaying | Stage::Joined { .. } => self.hollow_out(cx, committed),

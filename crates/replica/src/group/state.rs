@@ -15,7 +15,6 @@ use embedps_protocol::{
 use embedps_table::{Cursor, TableChanges, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
 
-use super::former::is_update;
 use super::{Replica, Stage};
 use crate::RowJob;
 use crate::asker::Asker;
@@ -108,7 +107,8 @@ impl Replica {
         {
             self.applied += 1;
             let before = self.state.last_update.unwrap_or(self.state.lineage.last());
-            self.state.last_update = Some(if is_update(&entry.command) { entry.position } else { before });
+            self.state.last_update =
+                Some(if self.is_update(&entry.command) { entry.position } else { before });
             self.state.lineage.extend(entry.position, MAX_REIGNS);
             if super::showing::is_visible(&entry.command) {
                 self.last_visible = self.applied;

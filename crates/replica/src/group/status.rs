@@ -81,7 +81,7 @@ impl Replica {
         if matches!(status.beat, Some(Beat::Leads { .. })) {
             self.last_leader = Some(from);
         }
-        self.skip_what_does_not_fit(cx, from, committed);
+        self.ask_if_held(cx, from, committed);
         if !self.engine.is_in_group() {
             if status.asks {
                 self.excuse(cx, from);

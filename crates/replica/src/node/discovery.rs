@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use embedps_protocol::peer::{Announcement, Frame, LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Identity, Membership, Time};
+use embedps_protocol::{Address, ClusterMap, Identity, Membership, ShardId, Time};
 
 use super::Node;
 use super::lobby::Lobby;
@@ -223,7 +223,9 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_announce(&mut self, node: &Address, announcement: Announcement) {
+    pub(super) fn handle_announce(&mut self, node: &Address, mut announcement: Announcement) {
+        // Another leader of the catalog is deposed, or one of former members.
+        announcement.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == self.cx.address);
         if let Some(map) = self.cx.map.clone() {
             self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {

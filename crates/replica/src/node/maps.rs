@@ -9,15 +9,15 @@ use std::sync::Arc;
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::peer::{Frame, MapBasis, Note};
 use embedps_protocol::{
-    Address, Change, Claim, ClusterMap, Holder, MapDelta, MapUpdate, NodeState, Placement, ShardId, Time,
-    Verdict,
+    Address, Change, Claim, ClusterMap, Durability, Holder, MapDelta, MapUpdate, NodeState, Placement,
+    ReplicaId, ShardId, Time, Verdict,
 };
 use embedps_table::TableSet;
 
 use super::Node;
 use super::steward::is_empty;
 use crate::disk::{CheckpointHead, Record, Ticket};
-use crate::group::Replica;
+use crate::group::{Replica, may_hold_other_pushes};
 
 /// Whoever is more versions behind than this gets the whole map.
 const MAX_DELTAS: usize = 256;
@@ -38,7 +38,7 @@ pub(super) struct Maps {
     writes: [Ticket; MAX_UNSYNCED_MAPS],
     is_unwritten: bool,
     /// See [`MapBasis::last_update`]. After a start or a whole map it is not known.
-    last_update: Option<Claim>,
+    last_update: Option<(Claim, Vec<ReplicaId>)>,
 }
 
 impl Maps {
@@ -127,12 +127,12 @@ impl Node {
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {
         let before = self.cx.map_version();
         for delta in deltas {
-            if let Some(MapBasis { last_update, .. }) = self.map_basis()
+            if let Some(MapBasis { last_update, voters, .. }) = self.map_basis()
                 && let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
                 && let is_idle = delta.changes.iter().all(|change| may_be_given_up(map, change))
                 && Arc::make_mut(map).apply(&delta)
             {
-                self.maps.last_update = is_idle.then_some(last_update);
+                self.maps.last_update = is_idle.then_some((last_update, voters));
                 self.maps.keep(delta);
             }
         }
@@ -190,7 +190,9 @@ impl Node {
     pub(super) fn map_basis(&self) -> Option<MapBasis> {
         let map = self.cx.map.as_ref()?;
         let (claim, catalog_index) = (map.claim(), map.catalog.members.index);
-        Some(MapBasis { claim, last_update: self.maps.last_update.unwrap_or(claim), catalog_index })
+        let own = || (claim, map.catalog.members.voters.iter().map(|voter| voter.id).collect());
+        let (last_update, voters) = self.maps.last_update.clone().unwrap_or_else(own);
+        Some(MapBasis { claim, last_update, catalog_index, voters })
     }
 
     /// Those of its checkpoints, if they come after its map.
@@ -237,6 +239,14 @@ impl Node {
         };
         let relics = self.checkpoints.iter().filter(|(shard, _)| !self.replicas.contains_key(shard));
         let relics = relics.filter(|(shard, _)| !is_rival(**shard));
+        // It may be all that is left of former members' pushes. In memory mode none is promised to last.
+        let is_in_doubt = |shard: ShardId, head| {
+            let doubts =
+                |it| self.cx.given_up.is_in_doubt(shard, it) || may_hold_other_pushes(shard, head, it);
+            map.settings.durability == Durability::Disk
+                && map.placement(shard).is_some_and(|it| doubts(&it.members))
+        };
+        let relics = relics.filter(|(shard, head)| !is_in_doubt(**shard, head));
         let useless: Vec<_> =
             relics.filter(|(shard, head)| moved_away(shard, head.position.index)).map(|(s, _)| *s).collect();
         useless.into_iter().for_each(|shard| self.delete_checkpoint(shard));
@@ -260,9 +270,7 @@ fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::{
-        ClusterId, Durability, History, HistoryId, Lineage, Member, Membership, Position, ReplicaId, Settings,
-    };
+    use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
 
     use super::*;
     use crate::disk::Found;

@@ -212,7 +212,8 @@ impl Node {
             return;
         }
         self.bury(shard);
-        if self.cx.has_room_to_join(shard, &members) && !self.replicas.contains_key(&shard) {
+        let is_barred = self.cx.given_up.bars_copy(shard, &members);
+        if self.cx.has_room_to_join(shard, &members) && !is_barred && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
         self.with(shard, |replica, cx| replica.handle_invite(cx, node, leader, members));

@@ -1,6 +1,6 @@
 //! Nodes that were drained return, on old disks or on empty ones.
 
-use embedps_protocol::{Phase, ShardId};
+use embedps_protocol::{NodeState, Op, Phase, ShardId};
 use embedps_sim::{Cut, Host, LeftBehind, World, ms};
 
 use crate::rollbacks::{has_halted, hide_from_workers};
@@ -221,9 +221,7 @@ fn the_present_map_does_not_give_way_to_that_of_busy_former_members() {
     );
 }
 
-/// Open bug: Former members delete a push that none of them still knows to be committed.
 #[test]
-#[should_panic(expected = "a push is given up in silence")]
 fn former_members_keep_a_push_that_only_their_lost_leader_knew_to_be_committed() {
     tell(
         |plan| plan.settings.shards = 1,
@@ -244,9 +242,7 @@ fn former_members_keep_a_push_that_only_their_lost_leader_knew_to_be_committed()
     );
 }
 
-/// Open bug: Former members delete the pushes of a replica that they cannot read.
 #[test]
-#[should_panic(expected = "a push is given up in silence")]
 fn former_members_keep_their_pushes_while_they_cannot_read_them() {
     tell(
         |plan| plan.settings.shards = 1,
@@ -269,9 +265,7 @@ fn former_members_keep_their_pushes_while_they_cannot_read_them() {
     );
 }
 
-/// Open bug: Busy former members can delete a replica of the present catalog, and halt it.
 #[test]
-#[should_panic(expected = "the present catalog is harmed")]
 fn busy_former_members_leave_the_present_catalog_alone() {
     tell(
         |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(40_000)),
@@ -286,6 +280,94 @@ fn busy_former_members_leave_the_present_catalog_alone() {
             (0..2).for_each(|node| world.destroy(node));
             world.mend_all();
             world.run_for(ms(20_000));
+            world.see_rollback_through();
+        },
+    );
+}
+
+/// The present members want them back, since one of those is lost.
+#[test]
+fn no_copy_takes_the_place_of_pushes_that_former_members_cannot_read() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(3000)),
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 3);
+            world.run_for(ms(8000));
+            end_job(world, worker, 3);
+            for node in 0..3 {
+                world.crash(node);
+                world.set_unreadable(node, Some(SHARD));
+                world.start(node);
+            }
+            world.mend(cut);
+            world.run_for(ms(5000));
+            let op = Op::SetNodeState { node: "n0".into(), state: NodeState::Active };
+            world.ask(world.leader(ShardId::CATALOG).unwrap(), op).unwrap().unwrap();
+            world.destroy(3);
+            world.run_for(ms(8000));
+            assert!(world.replica(0, SHARD).is_none(), "a push is given up in silence");
+            world.add_node();
+            world.drain(0);
+            (0..3).for_each(|node| world.set_unreadable(node, None));
+            assert_that_one_of_the_first_three_halts(world);
+        },
+    );
+}
+
+#[test]
+fn former_members_that_have_lost_their_logs_keep_their_checkpoints() {
+    tell(
+        |plan| (plan.settings.shards, plan.limits.checkpoint_period) = (1, ms(1000)),
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 3);
+            world.run_for(ms(5000));
+            end_job(world, worker, 3);
+            (0..3).for_each(|node| world.damage_log(node));
+            world.mend(cut);
+            world.run_for(ms(10_000));
+            // A checkpoint goes only for members that were set after it.
+            world.add_node();
+            world.run_for(ms(2000));
+            world.drain(3);
+            world.run_for(ms(3000));
+            (0..3).for_each(|node| world.start(node));
+            world.run_for(ms(5000));
+            let is_kept = |node| world.report(node).unwrap().relics.iter().any(|it| it.shard == SHARD);
+            assert!((0..3).all(is_kept), "a push is given up in silence");
+            (0..3).for_each(|node| world.destroy(node));
+            world.see_rollback_through();
+        },
+    );
+}
+
+/// Has the shard go through more leaders than it remembers.
+fn outlive_the_lineage(world: &mut World) {
+    for _ in 0..1100 {
+        let leader = world.leader(SHARD).unwrap();
+        world.crash(leader);
+        world.start(leader);
+        let is_back = |world: &World| world.replica(leader, SHARD).is_some_and(|it| it.fresh);
+        assert!(world.run_until(ms(10_000), |world| is_back(world) && world.leader(SHARD).is_some()));
+    }
+}
+
+#[test]
+fn former_members_keep_pushes_that_are_older_than_the_present_ones_remember() {
+    tell(
+        |plan| (plan.settings.shards, plan.workload.step) = (1, ms(400)),
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 3);
+            world.run_for(ms(8000));
+            assert!(!world.acknowledgements(worker, ms(0)).is_empty());
+            end_job(world, worker, 3);
+            (0..3).for_each(|node| world.crash(node));
+            outlive_the_lineage(world);
+            world.mend(cut);
+            (0..3).for_each(|node| world.start(node));
+            world.run_for(ms(5000));
+            assert!((0..3).all(|node| world.replica(node, SHARD).is_some()), "a push is given up in silence");
+            assert!(!has_halted(world, SHARD), "a sound group halts");
+            (0..3).for_each(|node| world.destroy(node));
             world.see_rollback_through();
         },
     );

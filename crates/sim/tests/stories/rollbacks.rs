@@ -358,8 +358,7 @@ fn a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history() {
 }
 
 /// The other two have gone back, and on past the end of its log. Its workers are out of reach.
-#[test]
-fn a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost() {
+fn go_past_a_replica_without_room(before_they_meet: impl Fn(&mut World)) {
     tell(
         |plan| (plan.settings.shards, plan.limits.overdraft_bytes) = (1, 0),
         |world| {
@@ -379,6 +378,7 @@ fn a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost() {
             let kept = last(world, 2);
             assert!(last(world, 0).index > kept.index);
             world.mend(cut);
+            before_they_meet(world);
             world.run_for(ms(3000));
             assert!(last(world, 2) == kept && has_halted(world, SHARD), "a push is given up in silence");
             world.crash(2);
@@ -388,4 +388,24 @@ fn a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost() {
             world.see_rollback_through();
         },
     );
+}
+
+#[test]
+fn a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost() {
+    go_past_a_replica_without_room(|_| {});
+}
+
+/// Its links work one way at a time, so the others echo its rounds and have read none of its answers.
+#[test]
+fn a_replica_without_room_keeps_its_pushes_though_its_answers_are_lost() {
+    go_past_a_replica_without_room(|world| {
+        let (own, others) = (&[Host::Node(2)][..], &[0, 1].map(Host::Node)[..]);
+        for (from, to) in [(own, others), (others, own), (own, others)] {
+            let cut = world.cut(from, to, false, None);
+            world.run_for(ms(1500));
+            let both = world.isolate(&[2]);
+            world.run_for(ms(100));
+            [cut, both].into_iter().for_each(|cut| world.mend(cut));
+        }
+    });
 }

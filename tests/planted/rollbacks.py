@@ -96,7 +96,13 @@ BUGS = [
     Bug(
         "full-replica-copies-unheard",
         "A replica without room erases its log as soon as it hears of a longer one.",
-        [Edit(f"{GROUP}/room.rs", "self.has_shown_claim(cx, from)", "(@ || true)")],
+        [
+            Edit(
+                f"{GROUP}/room.rs",
+                "self.send(cx, to, Body::IsHeld(self.proven_position()))",
+                "self.skip_what_does_not_fit(cx, self.proven_position(), committed); let _ = to",
+            )
+        ],
         story(
             "rollbacks",
             "a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost",
@@ -111,6 +117,32 @@ BUGS = [
             "former",
             "former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map",
             "given up in silence",
+        ),
+    ),
+    Bug(
+        "logged-push-proves-nothing",
+        "Former members show only what they know to be committed.",
+        [Edit(f"{REPLICA}/consensus/log.rs", "self.last_update > commit", "@ && false")],
+        story(
+            "former",
+            "former_members_keep_a_push_that_only_their_lost_leader_knew_to_be_committed",
+            "given up in silence",
+        ),
+    ),
+    Bug(
+        "unjudged-replica-ends",
+        "What nobody can compare with the members' log is deleted, though none of them would know of its pushes.",
+        [Edit("crates/protocol/src/map.rs", "earlier.is_majority(|id| !self.contains(id))", "@ && false")],
+        story(
+            "former", "former_members_keep_their_pushes_while_they_cannot_read_them", "given up in silence"
+        ),
+    ),
+    Bug(
+        "present-catalog-is-dismissed",
+        "A replica of the catalog gives way to former members though it has taken new voters.",
+        [Edit(f"{GROUP}/former.rs", "!self.state.members.is_voter(voter.id)", "@ && false")],
+        story(
+            "former", "busy_former_members_leave_the_present_catalog_alone", "the present catalog is harmed"
         ),
     ),
     Bug(

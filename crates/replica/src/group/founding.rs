@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, Reign, ReplicaId, ShardId, Source};
 
-use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
 use crate::consensus::{Engine, Log};
 use crate::context::Context;
@@ -175,7 +174,7 @@ impl Replica {
         self.meta = Self::first_meta(id, members.clone());
         (self.meta.term, self.meta.commit) = (position.term, position.index);
         (self.engine, self.journal) = (Engine::out(Log::after(position)), Journal::default());
-        self.state.lineage.extend(position, MAX_REIGNS);
+        self.state.lineage.extend(position, cx.limits.reigns);
         self.state.last_update = None;
         (self.state.members, self.applied, self.stage) = (members, position.index, Stage::Founding);
     }

@@ -21,7 +21,6 @@ use embedps_protocol::{
     ReplicaId, SignedClaim, Verdict,
 };
 
-use super::state::MAX_REIGNS;
 use super::{Replica, Stage};
 use crate::catalog::Records;
 use crate::context::Context;
@@ -83,7 +82,7 @@ impl Replica {
             return Ok(());
         }
         for signed @ SignedClaim { claim, .. } in claims {
-            let is_old = self.state.lineage.reigns_since(claim.position) > Some(MAX_REIGNS / 2);
+            let is_old = self.state.lineage.reigns_since(claim.position) > Some(cx.limits.reigns / 2);
             let fate = match self.judge(claim) {
                 Verdict::Held if is_old => {
                     ClaimFate::Renewed(cx.sign(self.shard, self.claim_at(self.applied_position())))

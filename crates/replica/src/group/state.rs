@@ -26,9 +26,6 @@ use crate::push::Outcome;
 use crate::push::sessions::{Intent, Sessions, Verdict};
 use crate::push::writers::Writers;
 
-/// A client's claim is renewed after half of these. One that is idle for them all gets an error, once.
-pub(super) const MAX_REIGNS: usize = 1024;
-
 /// Everything that the log decides, except the rows. A copy or a checkpoint starts with it.
 /// [`super::describe_checkpoint`] reads the first three fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,7 +106,7 @@ impl Replica {
             let before = self.state.last_update.unwrap_or(self.state.lineage.last());
             self.state.last_update =
                 Some(if self.is_update(&entry.command) { entry.position } else { before });
-            self.state.lineage.extend(entry.position, MAX_REIGNS);
+            self.state.lineage.extend(entry.position, cx.limits.reigns);
             if super::showing::is_visible(&entry.command) {
                 self.last_visible = self.applied;
             }

@@ -1,6 +1,7 @@
 //! Nodes that were drained return, on old disks or on empty ones.
 
-use embedps_protocol::{NodeState, Op, Phase, ShardId};
+use embedps_admin::RecoveryPlan;
+use embedps_protocol::{NodeState, Op, Phase, ShardId, Source};
 use embedps_sim::{Cut, Host, LeftBehind, World, ms};
 
 use crate::rollbacks::{has_halted, hide_from_workers};
@@ -314,6 +315,18 @@ fn no_copy_takes_the_place_of_pushes_that_former_members_cannot_read() {
     );
 }
 
+/// The operator gives up what the present members have.
+fn recover_from_former_members(world: &mut World) {
+    (3..6).for_each(|node| world.wipe(node));
+    (3..6).for_each(|node| world.start(node));
+    world.run_for(ms(3000));
+    let reports = (0..6).filter_map(|node| world.report(node)).map(|it| (it.address.clone(), it));
+    let plan = RecoveryPlan::draw(&world.map().unwrap(), &[reports.collect()]);
+    let source = plan.restarts.iter().find(|it| it.shard == SHARD).map(|it| it.source);
+    assert!(source.is_some_and(|it| it != Source::Nothing), "recover cannot use them: {plan}");
+    world.see_rollback_through();
+}
+
 #[test]
 fn former_members_that_have_lost_their_logs_keep_their_checkpoints() {
     tell(
@@ -326,35 +339,36 @@ fn former_members_that_have_lost_their_logs_keep_their_checkpoints() {
             world.mend(cut);
             world.run_for(ms(10_000));
             // A checkpoint goes only for members that were set after it.
-            world.add_node();
-            world.run_for(ms(2000));
-            world.drain(3);
+            world.wipe(3);
+            world.start(3);
             world.run_for(ms(3000));
             (0..3).for_each(|node| world.start(node));
             world.run_for(ms(5000));
             let is_kept = |node| world.report(node).unwrap().relics.iter().any(|it| it.shard == SHARD);
             assert!((0..3).all(is_kept), "a push is given up in silence");
-            (0..3).for_each(|node| world.destroy(node));
-            world.see_rollback_through();
+            recover_from_former_members(world);
         },
     );
 }
 
+const REIGNS: usize = 8;
+
 /// Has the shard go through more leaders than it remembers.
 fn outlive_the_lineage(world: &mut World) {
-    for _ in 0..1100 {
+    for _ in 0..2 * REIGNS {
         let leader = world.leader(SHARD).unwrap();
         world.crash(leader);
         world.start(leader);
         let is_back = |world: &World| world.replica(leader, SHARD).is_some_and(|it| it.fresh);
         assert!(world.run_until(ms(10_000), |world| is_back(world) && world.leader(SHARD).is_some()));
+        world.run_for(ms(500));
     }
 }
 
 #[test]
 fn former_members_keep_pushes_that_are_older_than_the_present_ones_remember() {
     tell(
-        |plan| (plan.settings.shards, plan.workload.step) = (1, ms(400)),
+        |plan| (plan.settings.shards, plan.limits.reigns) = (1, REIGNS),
         |world| {
             let (worker, cut) = return_with_a_new_job(world, 3);
             world.run_for(ms(8000));
@@ -367,8 +381,28 @@ fn former_members_keep_pushes_that_are_older_than_the_present_ones_remember() {
             world.run_for(ms(5000));
             assert!((0..3).all(|node| world.replica(node, SHARD).is_some()), "a push is given up in silence");
             assert!(!has_halted(world, SHARD), "a sound group halts");
-            (0..3).for_each(|node| world.destroy(node));
-            world.see_rollback_through();
+            recover_from_former_members(world);
+        },
+    );
+}
+
+/// The other two voters are still members, and would know of any push that it has helped to save.
+#[test]
+fn a_replica_that_was_away_for_longer_than_the_members_remember_ends() {
+    tell(
+        |plan| {
+            (plan.nodes, plan.settings.shards, plan.settings.grace) = (4, 1, ms(3000));
+            plan.limits.reigns = REIGNS;
+        },
+        |world| {
+            let away = world.voters(SHARD)[0];
+            let old = world.replica(away, SHARD).unwrap().id;
+            world.crash(away);
+            world.run_for(ms(8000));
+            outlive_the_lineage(world);
+            world.start(away);
+            world.run_for(ms(3000));
+            assert!(world.replica(away, SHARD).is_none_or(|it| it.id != old), "it stays for good");
         },
     );
 }

@@ -17,4 +17,4 @@ no other update, applied or not, and the members are newer than its own (`group/
 
 **Test.** `test_former_members_that_took_no_push_halt_nothing`, `former_members_that_have_only_elected_leaders_give_way`, `former_members_that_have_saved_a_push_are_not_dismissed`.
 
-**Attacked.** By reading and by two new stories. A former branch with pushes deleted them ([435](435-a-former-branch-deleted-its-pushes.md)), and the present map could give way to the former one ([436](436-the-present-map-gave-way.md)). Busy former members can still dismiss a replica of the catalog that both sides count as theirs. It is rebuilt, and both catalogs halt.
+**Attacked.** By reading and by two new stories. A former branch with pushes deleted them ([435](435-a-former-branch-deleted-its-pushes.md)), and the present map could give way to the former one ([436](436-the-present-map-gave-way.md)). Busy former members could dismiss a replica of the catalog that both sides count as theirs ([723](723-a-catalog-replica-on-both-sides.md)).

@@ -13,4 +13,4 @@
 
 **Test.** `former_members_that_have_saved_a_push_keep_their_rows_when_they_get_the_present_map`, and the planted bug `unlisted-replica-ends`.
 
-**Attacked.** By reading and with new stories. A restart of all three after many pushes still halts both sides. What is not covered is open as [721](721-a-push-that-no-former-member-knows-of.md) and [722](722-an-unreadable-former-replica.md).
+**Attacked.** By reading and with new stories. A restart of all three after many pushes still halts both sides. What was not covered is mended in [721](721-a-push-that-no-former-member-knows-of.md) and [722](722-an-unreadable-former-replica.md). A claim that the members had forgotten counted as held ([740](740-a-forgotten-push-counted-as-held.md)).

@@ -10,4 +10,4 @@
 
 **Test.** `the_present_map_does_not_give_way_to_that_of_busy_former_members`, and the planted bug `present-map-gives-way`.
 
-**Attacked.** By reading and with a new story. The rule holds, but a voter of both sides still loses its replica ([723](723-a-catalog-replica-on-both-sides.md)).
+**Attacked.** By reading and with a new story. The rule holds, but a voter of both sides still lost its replica ([723](723-a-catalog-replica-on-both-sides.md)).

@@ -9,3 +9,5 @@
 **Cost.** Such a copy begins a few ticks later. An echo shows that a note was read or lost, so the gap remains if all those answers are lost while later frames arrive.
 
 **Test.** `a_replica_without_room_to_load_keeps_the_pushes_that_the_others_have_lost`, and the planted bug `full-replica-copies-unheard`.
+
+**Attacked.** With a new story. The gap was real, and the round was never reset. A question and its answer have replaced the wait ([741](741-an-echo-was-taken-for-an-answer.md)).

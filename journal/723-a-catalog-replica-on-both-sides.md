@@ -1,9 +1,16 @@
-# 723: Open: busy former members delete a replica of the present catalog
+# 723: Busy former members deleted a replica of the present catalog
 
-**How it shows.** Two former members serve a job for a minute, and give up their third voter, which is a present one too. When the cut ends, that node loses its replica of the catalog, with 4 seeds of 4. With 3 of them both catalogs halt. The other two present replicas stay ([436](436-the-present-map-gave-way.md)), and `recover` ends the halt.
+**How it showed.** Two former members served a job for a minute, and gave up their third voter, which was a present one too. When the cut ended, that node lost its replica of the catalog, with 4 seeds of 4. With 3 of them both catalogs halted.
 
-**Cause.** By reading: their members have the higher index, and a replica of the catalog that is not among such members ends. Unlike a shard's, it does not [part](435-a-former-branch-deleted-its-pushes.md) first.
+**Cause.** The side whose members had the higher index counted as the present one. An index only tells who was busier.
 
-**Why it is open.** Parting would not do, since a replica that parts leaves its group too. It would have to tell which side is the present one. No fix was tried.
+**Fix.** The present side is the one that has taken a new voter, as in [436](436-the-present-map-gave-way.md).
 
-**Test.** `busy_former_members_leave_the_present_catalog_alone`, expected to fail.
+- That is an update of the catalog's log too. So former members cannot dismiss the present ones, and end when those dismiss them, whatever the index.
+- A map gives way to one with a voter that it has never had, if it has no update of its own.
+- A replica of the catalog ends at a peer's word only if those members [would know](722-an-unreadable-former-replica.md) of all that it has saved. Otherwise it waits for its node's map.
+- The catalog takes its own members from no other node's announcement.
+
+**Cost.** A node's report names the catalog's voters.
+
+**Test.** `busy_former_members_leave_the_present_catalog_alone`, unchanged, and the planted bug `present-catalog-is-dismissed`.

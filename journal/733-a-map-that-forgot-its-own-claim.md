@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `frames` in `crates/hostile`, unchanged.
+
+**Attacked.** By reading. A sound map holds its own claim in its newest reign, so it never forgets that, and the fix changes nothing for it. After one proposal a leader goes by `proposed_map` for the rest of its reign, whose claim and tables are the map's, so no other condition is due twice for one map. Nothing was found.

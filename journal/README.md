@@ -416,6 +416,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
 - [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
 - [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
+- [721: Former members deleted a push that none knew to be committed](721-a-push-that-no-former-member-knows-of.md)
+- [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
+- [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
+- [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
 - [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
 - [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
@@ -437,3 +441,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
 - [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)
 - [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)
+- [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
+- [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)

@@ -98,9 +98,9 @@ BUGS = [
         "A replica without room erases its log as soon as it hears of a longer one.",
         [
             Edit(
-                f"{GROUP}/room.rs",
-                "self.send(cx, to, Body::IsHeld(self.proven_position()))",
-                "self.skip_what_does_not_fit(cx, self.proven_position(), committed); let _ = to",
+                f"{GROUP}/status.rs",
+                "self.ask_if_held(cx, from, committed);",
+                "@ self.skip_what_does_not_fit(cx, self.proven_position(), committed);",
             )
         ],
         story(
@@ -131,7 +131,7 @@ BUGS = [
     ),
     Bug(
         "unjudged-replica-ends",
-        "What nobody can compare with the members' log is deleted, though none of them would know of its pushes.",
+        "Rows that nobody can judge are deleted, though no member would know of their pushes.",
         [Edit("crates/protocol/src/map.rs", "earlier.is_majority(|id| !self.contains(id))", "@ && false")],
         story(
             "former", "former_members_keep_their_pushes_while_they_cannot_read_them", "given up in silence"

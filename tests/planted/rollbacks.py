@@ -90,7 +90,10 @@ BUGS = [
     Bug(
         "any-branch-is-dismissed",
         "Former members are dismissed though they have saved pushes.",
-        [Edit(f"{GROUP}/former.rs", "match lacking.next()", "@.filter(|_| false)")],
+        [
+            Edit(f"{GROUP}/former.rs", "match lacking.next()", "@.filter(|_| false)"),
+            Edit(f"{GROUP}/former.rs", "self.has_entry(last_update)", "@ || true"),
+        ],
         story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
     ),
     Bug(

@@ -151,7 +151,11 @@ BUGS = [
     Bug(
         "present-map-gives-way",
         "A map gives way to another though its catalog has taken new voters.",
-        [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],
+        [
+            Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true"),
+            Edit("crates/protocol/src/peer.rs", "!self.voters.contains(&it.id)", "@ && false"),
+            Edit(f"{GROUP}/former.rs", "!self.state.members.is_voter(voter.id)", "@ && false"),
+        ],
         story(
             "former",
             "the_present_map_does_not_give_way_to_that_of_busy_former_members",

@@ -16,3 +16,5 @@ The same goes for entries that only a hung disk holds, and no memory. And a repl
 
 **Attacked.** `--removals` cuts the lane for entries and reboots replicas, among three and five, with old disks, stale marks and changes of members. About 1,800 tails in 2,000 seeds gave no wrong answer.
 Of what stayed open, all but a disk that hangs while its node loads is mended in [582](582-behind-every-witness.md).
+
+**Since.** What stayed open is mended in part in [802](802-a-tail-in-fragments.md), and in [803](803-a-tail-from-a-node-that-loads.md).

@@ -11,3 +11,5 @@
 **Test.** `test_while_status_says_healthy_any_one_node_may_be_stopped`.
 
 **Attacked.** The probe was read, and writes over nothing. A link between two followers that loses large packets is missed under load too: `while_status_says_healthy_the_followers_can_pass_entries_to_each_other` is expected to fail. Mending it takes large probes on every lane.
+
+**Since.** That is mended in [801](801-status-missed-lost-large-packets.md).

@@ -14,3 +14,5 @@
 `two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_entries` is expected to fail.
 
 **Attacked.** By reading, and by the new seeds of [580](580-a-stale-mark-and-a-removed-voter.md), in which a recovery took a copy four times. It held.
+
+**Since.** That is mended in [803](803-a-tail-from-a-node-that-loads.md).

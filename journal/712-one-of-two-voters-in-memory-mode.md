@@ -14,3 +14,5 @@
 A reader of the code found it as strict as the wipe's, but wider than its case. Faults, the watch and its demand for service are unchanged, and `recover`'s own plan must name exactly the stuck groups.
 But one flag serves the whole run: once any group may have two voters at such a crash, any stuck group may be recovered, and healing has up to 32 s more. So a group that wrongly came to need `recover` in such a run would now pass, if it lost nothing.
 A flag for each group would close that. Of seeds 1500 to 1649, only 1519 ran `recover`.
+
+**Since.** The excuse holds for each group alone: see [800](800-an-excuse-for-each-group.md).

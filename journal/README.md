@@ -443,3 +443,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)
 - [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
 - [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)
+- [800: `--lasting` let any group need `recover` once one had two voters](800-an-excuse-for-each-group.md)
+- [801: `status` missed a link that loses only large packets](801-status-missed-lost-large-packets.md)
+- [802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](802-a-tail-in-fragments.md)
+- [803: A disk hung while its node loaded, another node rebooted, and their shards refused](803-a-tail-from-a-node-that-loads.md)

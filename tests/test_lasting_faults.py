@@ -204,3 +204,38 @@ def test_a_leader_that_cannot_get_the_map_gives_way(
     busy = [port for (host, port), count in received().items() if count > before.get((host, port), count)]
     network.drop(cluster.nodes, [node], f"tcp dport {PORT} tcp sport != {{ {', '.join(busy)} }}")
     assert_saved(cluster, open_table(cluster, clients, dim=1), np.arange(1000), within_s=30)
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize(
+    ("shards", "within_s"),
+    [
+        (1, 90),
+        pytest.param(
+            16,
+            40,
+            marks=pytest.mark.open_bug(
+                "If one node can send nothing large and another reboots, their shards refuse"
+            ),
+        ),
+    ],
+)
+def test_a_rebooted_replica_gets_its_entries_from_a_node_whose_large_packets_are_lost(
+    start_cluster: StartCluster, clients: list[embedps.Client], shards: int, within_s: float
+) -> None:
+    """B reboots, and may vote for no log that lacks A's large last entry. `status` must name A's links."""
+    network = Network()
+    cluster = start_cluster(shards=shards, prepare=network.attach)
+    table, (a, b, c) = open_table(cluster, clients, dim=64), cast(cluster)
+    assert_saved(cluster, table)
+    network.drop([a], [b, c], "meta length gt 1400")
+    for node in (b, c):
+        node.pause()
+    table.push(np.arange(50), np.ones((50, table.dim), np.float32))
+    time.sleep(1)
+    b.power_off()
+    b.start()
+    c.restart()
+    assert_saved(cluster, table, within_s=within_s)
+    named = f"large packets from {a.address}"
+    eventually(lambda: named in cluster.run("status", check=False).stdout, "status names the links", 90)

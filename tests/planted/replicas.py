@@ -47,6 +47,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "fragments-mixed",
+        "A tail is put together from the fragments of two.",
+        [Edit(f"{REPLICA}/link/fragments.rs", "it.id == id && it.bytes", "it.bytes")],
+        RustTest(
+            f"{REPLICA}/link/fragments.rs",
+            "a_note_is_put_together_only_from_all_its_own_fragments_in_order",
+            "two notes are mixed",
+        ),
+    ),
+    Bug(
         "replaced-replica-deleted",
         "A replica deletes itself on the word of the one disk that `recover` has started from.",
         [Edit(f"{GROUP}/retirement.rs", "cx.is_held_by_majority(members)", "@ || true")],

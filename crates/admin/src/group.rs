@@ -198,12 +198,19 @@ impl<'a> Group<'a> {
             && self.halted().next().is_none()
             && self.voters().filter(|(_, replica)| replica.fresh).count() == voters
             && self.unheard().is_none()
+            && self.unreached().is_none()
     }
 
     /// The node of a voter, and that of another which it does not hear. They could not go on without a third.
     pub(crate) fn unheard(&self) -> Option<(&'a Address, &'a Address)> {
         let is_voter = |node: &&Address| self.voters().any(|(other, _)| other == *node);
         self.voters().find_map(|(node, replica)| Some((node, replica.missing.iter().find(is_voter)?)))
+    }
+
+    /// As [`Self::unheard`], for a voter whose large packets do not reach another.
+    pub(crate) fn unreached(&self) -> Option<(&'a Address, &'a Address)> {
+        let is_voter = |node: &&Address| self.voters().any(|(other, _)| other == *node);
+        self.voters().find_map(|(node, replica)| Some((node, replica.unreached.iter().find(is_voter)?)))
     }
 
     /// Whether replicas are still to be added or removed.

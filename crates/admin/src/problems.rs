@@ -139,9 +139,14 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         });
         return if !loading.is_empty() {
             let is_full = nodes.iter().any(|node| node.out_of_memory && loading.contains(&&node.address));
-            let remedy = match is_full {
-                true => "If that does not end, the rows do not fit, and only a higher --memory-limit helps",
-                false => "Look again once that has ended",
+            let is_hung = nodes.iter().any(|node| node.disk_trouble && loading.contains(&&node.address));
+            let remedy = if is_full {
+                "If that does not end, the rows do not fit, and only a higher --memory-limit helps"
+            } else if is_hung {
+                "If that does not end, mend the disk that does not answer; only if that is impossible, stop its node and run \
+                 `embedps recover`"
+            } else {
+                "Look again once that has ended"
             };
             format!("no leader while loading from disk on {}. {remedy}", listed(&loading))
         } else if !recovering.is_empty() && !missing.is_empty() {
@@ -151,6 +156,11 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             let (recovering, absence) = (listed(&recovering), absence(&missing, needed, nodes));
             format!(
                 "no leader: {recovering} cannot trust its disk without all other replicas, and {absence}{cost}"
+            )
+        } else if let Some((node, unreached)) = group.unreached() {
+            format!(
+                "no leader yet, and large packets from {node} do not reach {unreached}. Check the MTU between them; only if \
+                 it lasts and cannot be mended, stop the node whose links are at fault and run `embedps recover`"
             )
         } else if !recovering.is_empty() {
             let recovering = listed(&recovering);
@@ -205,6 +215,11 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
         format!("{present} of {wanted} replicas, and nothing is saved until there are {needed}. {remedy}")
     } else if !missing.is_empty() {
         format!("going on without the replica on {}. Take no other node down meanwhile", listed(&missing))
+    } else if let Some((node, unreached)) = group.unreached().filter(|_| group.unheard().is_none()) {
+        format!(
+            "large packets from {node} do not reach {unreached}, or take many seconds. Check the MTU between them, and \
+             take no node down meanwhile"
+        )
     } else if !behind.is_empty() {
         format!("catching up on {}. {WAIT}. {IF_IT_LASTS}", listed(&behind))
     } else if let Some((node, unheard)) = group.unheard() {

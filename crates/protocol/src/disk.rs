@@ -235,6 +235,8 @@ pub struct Found {
     pub pledge: Option<Pledge>,
     /// Of each shard that has a [`Meta`]: that, and its entries in order, **without their payloads**.
     pub replicas: BTreeMap<ShardId, (Meta, Vec<Entry>)>,
+    /// Of each replica that has been in its group: the entries after its commit index, with their payloads, if they can be read.
+    pub uncommitted: BTreeMap<ShardId, Vec<Entry>>,
     /// Of each finished checkpoint whose head is sound.
     pub checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The shards whose checkpoints are not among those because the disk gave an error.

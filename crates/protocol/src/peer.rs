@@ -19,7 +19,7 @@ pub enum Lane {
     Control,
     /// Entries of the log, and small notes while it is clear.
     Log,
-    /// Copies of shards, and maps.
+    /// Copies of shards, maps, and probes.
     Copy,
 }
 
@@ -167,6 +167,31 @@ pub enum Note {
     Silences(Vec<(Address, Duration)>),
     /// The tables of the restore with this key take memory that pushes need on the sender.
     Crowded(u64),
+    /// Tries whether large packets get through.
+    Probe {
+        #[serde(skip)]
+        padding: Bytes,
+    },
+    /// Answers `Probe`.
+    Probed,
+    Fragment(Fragment),
+    /// Answers `Fragment`.
+    GotFragment {
+        id: u64,
+        offset: u64,
+    },
+}
+
+/// A part of an encoded note that holds a [`Tail`], for a link that loses large packets.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Fragment {
+    /// Tells the note from all others that the sender's node has sent so.
+    pub id: u64,
+    pub offset: u64,
+    pub is_last: bool,
+    #[serde(skip)]
+    pub bytes: Bytes,
 }
 
 /// Enough of a node's map to tell whether it is that of former members, who have only moved replicas since they parted.
@@ -590,6 +615,7 @@ impl Note {
             Self::Replica { body: Body::Raft(RaftMessage { kind: RaftKind::Append, .. }), .. } => Lane::Log,
             Self::Replica { body: Body::Parcel { .. } | Body::Tail(_), .. } | Self::Map(_) => Lane::Copy,
             Self::Relayed { response, .. } if matches!(response.result, Ok(Answer::Map(_))) => Lane::Copy,
+            Self::Probe { .. } => Lane::Copy,
             Self::Relay(_) => Lane::Log,
             _ => Lane::Control,
         }
@@ -611,6 +637,7 @@ impl Message for Note {
                 tail.entries.iter_mut().for_each(|entry| entry.payloads(visit));
             }
             Self::Relay(RelayedRequest { op: Op::Push { batch, .. }, .. }) => visit(batch),
+            Self::Probe { padding: bytes } | Self::Fragment(Fragment { bytes, .. }) => visit(bytes),
             _ => {}
         }
     }

@@ -117,6 +117,8 @@ pub struct ReplicaReport {
     pub members: Membership,
     /// The nodes of the voters that it does not hear, or that have lost their replica.
     pub missing: Vec<Address>,
+    /// The nodes of the voters that its large packets do not reach.
+    pub unreached: Vec<Address>,
     /// Whom its recovery waits for. That can be a voter that only a log names, and `members` does not.
     pub awaited: Vec<Member>,
     /// If it leads, and has for some seconds got nothing done.

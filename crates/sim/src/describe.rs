@@ -83,6 +83,8 @@ fn notes(way: &str, frame: &Frame) {
             Note::Replica { shard, body, .. } => trace!(%shard, "{way} {}", self::body(body)),
             Note::Invite { shard, members, .. } => trace!(%shard, "{way} Invite {members:?}"),
             Note::Map(MapUpdate::Whole(map)) => trace!("{way} map {}", map.version),
+            Note::Probe { .. } => trace!("{way} Probe"),
+            Note::Fragment(it) => trace!("{way} Fragment {} at {}", it.id, it.offset),
             note => trace!("{way} {note:?}"),
         }
     }

@@ -86,7 +86,13 @@ impl World {
 
     /// Mends all faults, and says whether some group then needs `recover`.
     pub fn expect_refusal_if_stuck(&mut self) -> bool {
-        let groups: Vec<_> = self.shards().into_iter().chain([ShardId::CATALOG]).collect();
+        self.expect_refusal_if_stuck_among(
+            &self.shards().into_iter().chain([ShardId::CATALOG]).collect::<Vec<_>>(),
+        )
+    }
+
+    /// As [`Self::expect_refusal_if_stuck`], where all other groups must heal by themselves.
+    pub(crate) fn expect_refusal_if_stuck_among(&mut self, groups: &[ShardId]) -> bool {
         let serves = |world: &Self, group| {
             let leader = world.leader(group).and_then(|node| world.replica(node, group));
             leader.is_some_and(|it| it.fresh && it.phase == Phase::Leading)
@@ -99,7 +105,7 @@ impl World {
             }
             self.run_for(ms(1000));
         }
-        for group in groups {
+        for &group in groups {
             if !serves(self, group) {
                 self.expect_refusal_of(group);
             }

@@ -5,12 +5,12 @@
 //! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
 //!
 //! If a sound node was given up while it was away, and has yet to become a voter again, the minority may be half of the voters that
-//! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, `recover` is run
-//! at the end, and must lose nothing.
+//! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, `recover` may be run
+//! at the end, for that group alone, and must lose nothing.
 //!
 //! One kind of fault is left out, because the README's known issues list it:
-//! - A node reboots beside the minority only if that can still tell it all it has, or is no voter any more ("If a node reboots
-//!   before a dead one is given up", "If one node can send nothing large").
+//! - A node reboots beside the minority only if that can still be heard, or is no voter any more ("If a node reboots before a
+//!   dead one is given up"). Nor beside a cut lane for copies, since some seeds' logs are so short that only a copy would help.
 //!
 //! No node is full, since its shards would rightly refuse pushes. But in some seeds pushes must ask for room all the same.
 //!
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{ClusterMap, NodeState, ShardId};
+use embedps_protocol::{ClusterMap, Member, NodeState, ReplicaId, ShardId};
 use tracing::info;
 
 use crate::dice::{Dice, ms};
@@ -44,7 +44,8 @@ struct Lasting {
     mute: Vec<usize>,
     /// The nodes that were given up during a fault that passed, with each group whose voter they were.
     given_up: Vec<(usize, ShardId)>,
-    may_need_recover: bool,
+    /// The replicas that lost their data while their group may have had only one other voter.
+    lost_of_two: Vec<(ShardId, ReplicaId)>,
 }
 
 /// Returns the world with the minority's faults still in place, unless it may have needed `recover`.
@@ -57,8 +58,8 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     // A short grace has the catalog replace a node, and so hides how the group does with it.
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
-    let (world, (minority, mute, given_up)) = (World::found(plan), Default::default());
-    let mut lasting = Lasting { world, dice, minority, mute, given_up, may_need_recover: false };
+    let (world, (minority, mute, given_up, lost_of_two)) = (World::found(plan), Default::default());
+    let mut lasting = Lasting { world, dice, minority, mute, given_up, lost_of_two };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
         lasting.disturb();
         lasting.afflict();
@@ -66,7 +67,8 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     lasting.disturb();
     lasting.reboot_another();
     lasting.watch();
-    if lasting.may_need_recover && lasting.world.expect_refusal_if_stuck() {
+    let excused = lasting.may_need_recover();
+    if !excused.is_empty() && lasting.world.expect_refusal_if_stuck_among(&excused) {
         lasting.world.recover_without_loss();
     }
     lasting.world
@@ -100,9 +102,14 @@ impl Lasting {
         }
         // It may first have to recover, or to be replaced.
         if self.dice.chance(0.15) {
-            self.may_need_recover |= self.may_have_two_voters();
+            let is_wiped = self.dice.pick(&[false, true]);
+            self.lost_of_two.extend(self.losses_of_two(node, is_wiped));
             self.mute.push(node);
-            self.dice.pick(&[World::power_off, World::wipe])(&mut self.world, node);
+            if is_wiped {
+                self.world.wipe(node)
+            } else {
+                self.world.power_off(node)
+            }
             self.world.start(node);
             self.world.run_for(self.dice.span(ms(1)..=ms(1000)));
         }
@@ -112,8 +119,8 @@ impl Lasting {
     }
 
     fn deal_lasting_fault(&mut self, node: usize) {
-        let would_need_recover = !self.world.is_on_disk(ShardId(0)) && self.may_have_two_voters();
-        let Self { world, dice, mute, may_need_recover, .. } = self;
+        let lost_in_a_crash = self.losses_of_two(node, false);
+        let Self { world, dice, mute, lost_of_two, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
         let others: Vec<_> =
             (0..world.machines.len()).filter(|it| *it != node && dice.chance(share)).collect();
@@ -122,8 +129,7 @@ impl Lasting {
         let links = others.into_iter().flat_map(ways).flatten();
         let fault = dice.below(13);
         mute.extend(matches!(fault, 0..=2 | 8 | 9).then_some(node));
-        // Rows that are kept in memory end with their process.
-        *may_need_recover |= would_need_recover && fault <= 1;
+        lost_of_two.extend(lost_in_a_crash.into_iter().filter(|_| fault <= 1));
         match fault {
             0 => world.crash(node),
             1 => world.power_off(node),
@@ -249,12 +255,32 @@ impl Lasting {
         }
     }
 
-    /// The loss of one of them would need `recover`.
-    fn may_have_two_voters(&self) -> bool {
-        let map = self.world.map().expect("a node runs");
-        let is_one_given_up = map.nodes.values().any(|info| info.state == NodeState::Dead);
-        let fewest = self.groups().into_iter().map(|group| self.world.voters(group).len()).min();
-        fewest <= Some(2 + usize::from(is_one_given_up))
+    /// The voters that would end with the node's process, or with its disk too, and leave only one other. A third whose node is
+    /// given up does not count, since its removal may be in a log already.
+    fn losses_of_two(&self, node: usize, is_wiped: bool) -> Vec<(ShardId, ReplicaId)> {
+        let world = &self.world;
+        let loss = |group| {
+            let (own, others): (Vec<Member>, Vec<_>) = world
+                .newest_members(group)
+                .voters
+                .into_iter()
+                .partition(|it| world.numbers[&it.node] == node);
+            let may_shrink = others.iter().any(|it| is_given_up(world, world.numbers[&it.node]));
+            (others.len() <= 1 + usize::from(may_shrink)).then_some((group, own.first()?.id))
+        };
+        self.groups()
+            .into_iter()
+            .filter(|group| is_wiped || !world.is_on_disk(*group))
+            .filter_map(loss)
+            .collect()
+    }
+
+    /// The groups that have lost one of two voters, and have not got over that.
+    fn may_need_recover(&self) -> Vec<ShardId> {
+        let is_still_voter = |group, id| self.world.newest_members(group).is_voter(id);
+        let is_short =
+            |group: &ShardId| self.lost_of_two.iter().any(|(of, id)| of == group && is_still_voter(*of, *id));
+        self.groups().into_iter().filter(is_short).collect()
     }
 
     /// Whether the group has no sound majority, for want of a sound voter of its own that was given up while it was away.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::ShardId;
+use embedps_protocol::{NodeReport, ShardId};
 
 use crate::dice::{ms, us};
 use crate::fault_model::{FaultModel, Harm};
@@ -478,7 +478,9 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
 /// As [`lift_memory_limit`], by an orderly stop. Nothing else leads on if a group waits for a replica that has no room.
 fn lift_memory_limit_in_order(world: &mut World, node: usize) -> bool {
     let is_bounded = world.plan.limits.overdraft_bytes < u64::MAX;
-    if !is_bounded || !world.report(node).is_some_and(|report| report.out_of_memory) {
+    let waits_for_room =
+        |report: NodeReport| report.out_of_memory && report.replicas.iter().any(|it| !it.fresh);
+    if !is_bounded || !world.report(node).is_some_and(waits_for_room) {
         return false;
     }
     world.stop(node);

@@ -105,6 +105,8 @@ pub(crate) struct Network {
     /// Of the ways that carry only so many bytes of entries and copies a second: that number, and when they are
     /// next idle. A way leads to one host, or to all.
     narrow: BTreeMap<(Host, Option<Host>), (f64, Duration)>,
+    /// Of the hosts that lose all larger messages to nodes.
+    pub(crate) max_bytes: BTreeMap<Host, usize>,
     /// What every message takes on top, from a sender to a receiver.
     delays: BTreeMap<(Host, Host), Duration>,
 }
@@ -151,6 +153,7 @@ impl Network {
         self.partitions.clear();
         self.cut_lanes.clear();
         self.narrow.clear();
+        self.max_bytes.clear();
         self.delays.clear();
     }
 

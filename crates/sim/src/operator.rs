@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_admin::Status;
 use embedps_protocol::{
-    Address, Answer, ClusterId, ClusterMap, Decline, NodeReport, NodeState, Op, Phase, ReplicaReport,
-    Request, ShardId,
+    Address, Answer, ClusterId, ClusterMap, Decline, Membership, NodeReport, NodeState, Op, Phase,
+    ReplicaReport, Request, ShardId,
 };
 use embedps_table::batch;
 
@@ -120,9 +120,12 @@ impl World {
 
     /// The nodes of the shard's voters, in the newest membership that a running node knows.
     pub fn voters(&self, shard: ShardId) -> Vec<usize> {
+        self.newest_members(shard).voters.iter().map(|voter| self.numbers[&voter.node]).collect()
+    }
+
+    pub(crate) fn newest_members(&self, shard: ShardId) -> Membership {
         let known = (0..self.machines.len()).filter_map(|node| Some(self.replica(node, shard)?.members));
-        let newest = known.max_by_key(|members| members.index).unwrap_or_default();
-        newest.voters.iter().map(|voter| self.numbers[&voter.node]).collect()
+        known.max_by_key(|members| members.index).unwrap_or_default()
     }
 
     /// Sends a request, and does not wait for the response.

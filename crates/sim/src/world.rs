@@ -210,8 +210,12 @@ impl World {
         mut message: M,
         arrival: impl Fn(M) -> Event,
     ) {
-        let leaves =
-            self.network.departure(self.now, route, || codec::encode(message.clone()).to_bytes().len());
+        let bytes = || codec::encode(message.clone()).byte_len();
+        let max_bytes = self.network.max_bytes.get(&route.0).filter(|_| matches!(route.1, Host::Node(_)));
+        if max_bytes.is_some_and(|max_bytes| bytes() > *max_bytes) {
+            return tracing::trace!("(what was just sent to {} is too large)", route.1);
+        }
+        let leaves = self.network.departure(self.now, route, bytes);
         let Some((arrives, again)) = self.network.route(leaves, route, &self.weather, &mut self.dice) else {
             tracing::trace!("(what was just sent to {} is lost)", route.1);
             return;

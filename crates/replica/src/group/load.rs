@@ -103,6 +103,13 @@ impl Replica {
         replica
     }
 
+    /// So that it can pass them on as a tail, even if its disk hangs before it has loaded.
+    pub(crate) fn keep_uncommitted(&mut self, entries: Vec<Entry>) {
+        if matches!(self.stage, Stage::Loading(_)) {
+            self.engine.log_mut().add_read_back(entries);
+        }
+    }
+
     pub(super) fn start_loading(&mut self, cx: &mut Context, head: &CheckpointHead, log: Log) {
         let Some(state) = State::decode(&head.state) else {
             cx.flaws.insert(self.shard, (head.position.index, Flaw::Useless));

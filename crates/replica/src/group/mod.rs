@@ -318,6 +318,7 @@ impl Replica {
         }
         self.watch_leader(cx);
         self.try_lane_to_leader(cx);
+        self.probe_links(cx);
         self.tick_raft(cx);
         self.fetch_tail(cx);
         self.tick_halted(cx);
@@ -419,17 +420,20 @@ impl Replica {
 
     fn send(&self, cx: &mut Context, to: ReplicaId, body: Body) {
         if let Some(peer) = self.peers.get(to) {
-            let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
-            // An append names its leader's newest commit anyway.
-            let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
-            let committed = match body {
-                Body::Parting { .. } | Body::IsHeld(_) => Some(self.proven_position()),
-                _ => Some(self.committed_position()).filter(|_| !is_append),
-            };
-            let (history, last_update) = (self.history().id, self.last_update_to_show());
-            let note = Note::Replica { shard, from, to, lives, history, committed, last_update, body };
-            cx.send(&peer.node, note);
+            cx.send(&peer.node, self.note_for(to, body));
         }
+    }
+
+    fn note_for(&self, to: ReplicaId, body: Body) -> Note {
+        let (shard, from, lives) = (self.shard, self.meta.id, self.lives_for(to));
+        // An append names its leader's newest commit anyway.
+        let is_append = matches!(&body, Body::Raft(message) if message.kind == RaftKind::Append);
+        let committed = match body {
+            Body::Parting { .. } | Body::IsHeld(_) => Some(self.proven_position()),
+            _ => Some(self.committed_position()).filter(|_| !is_append),
+        };
+        let (history, last_update) = (self.history().id, self.last_update_to_show());
+        Note::Replica { shard, from, to, lives, history, committed, last_update, body }
     }
 
     pub(crate) fn respond(&self, cx: &mut Context, to: Asker, result: Result<Answer, Decline>) {

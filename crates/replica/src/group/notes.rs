@@ -64,8 +64,14 @@ impl Replica {
             Body::Complaint(complaint) => self.handle_complaint(cx, from, complaint),
             Body::GivesWay { term, doublings } => self.handle_gives_way(cx, from, term, doublings),
             Body::Joining => self.handle_joining(cx, from, sender.node),
-            // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
-            Body::Away { .. } => self.tell_members(cx, from),
+            Body::Away { .. } => {
+                // Its disk may be from before this replica was a member, and without it there may be no leader to say so.
+                self.tell_members(cx, from);
+                // Its tail begins after this, and what comes before must be had from those who know that to be committed.
+                if self.meta.members.is_voter(from) {
+                    self.learn_commit(committed.position);
+                }
+            }
             Body::Members(members) if self.meta.members.is_newer_than(&members) => {
                 self.tell_members(cx, from)
             }

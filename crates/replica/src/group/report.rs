@@ -69,6 +69,7 @@ impl Replica {
             _ if self.leader.is_some() => Phase::Leading,
             Stage::Whole | Stage::Joined { .. } => Phase::Following,
         };
+        let voters = self.meta.members.voters.iter().map(|voter| &voter.node);
         ReplicaReport {
             shard: self.shard,
             id: self.meta.id,
@@ -80,6 +81,7 @@ impl Replica {
             applied: self.applied,
             members: self.meta.members.clone(),
             missing: self.missing(cx, &self.meta.members.voters),
+            unreached: voters.filter(|node| cx.links.loses_large_packets(node)).cloned().collect(),
             awaited: self.awaited(),
             impasse: self.impasse(cx),
             rolled_back: self.is_rolled_back(),

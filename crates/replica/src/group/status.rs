@@ -131,6 +131,13 @@ impl Replica {
         is_settled
     }
 
+    /// At each tick. Any two voters may come to depend on their link.
+    pub(super) fn probe_links(&self, cx: &mut Context) {
+        if cx.ticks.is_multiple_of(cx.limits.election_ticks as u64) {
+            self.meta.members.voters.iter().for_each(|voter| cx.links.probe(&voter.node));
+        }
+    }
+
     /// A leader does not wait for the idle link's pace to find out what has become of its appends.
     pub(super) fn hurry_overdue_followers(&self, cx: &mut Context) {
         if self.leader.is_none() {

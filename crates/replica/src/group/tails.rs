@@ -10,6 +10,8 @@
 //! - It confirms the tail to nobody, so that commits nothing.
 //!
 //! A tail begins as late as the witness must. If the asker lacks the committed entry before it, it takes a copy.
+//! A witness that is still loading sends only what it has in memory, which is what it does not know to be committed.
+//! Where large packets are lost, it also goes in fragments (`link/fragments.rs`).
 
 use embedps_protocol::peer::{Body, Tail};
 use embedps_protocol::{Entry, Position, ReplicaId};
@@ -47,16 +49,34 @@ impl Replica {
 
     fn send_tail(&mut self, cx: &mut Context, to: ReplicaId, wanted: Position, floor: Position) {
         let log = self.log();
-        let unreadable = if cx.disk_trouble() { (log.cached_from() - 1).min(self.applied) } else { 0 };
+        let is_loading = matches!(self.stage, Stage::Loading(_) | Stage::Replaying);
+        let unreadable = match is_loading {
+            true => (log.cached_from() - 1).min(self.meta.commit),
+            false if cx.disk_trouble() => (log.cached_from() - 1).min(self.applied),
+            false => 0,
+        };
         let start = log.position(unreadable).unwrap_or(log.base());
         let after = if wanted.index < start.index { start } else { wanted };
-        if !matches!(self.stage, Stage::Whole | Stage::Joined { .. }) || !log.holds(after) {
+        let may_send = match is_loading {
+            true => log.cached_from() <= after.index + 1,
+            false => matches!(self.stage, Stage::Whole | Stage::Joined { .. }),
+        };
+        if !may_send || !log.holds(after) {
             return;
         }
         let through = if log.holds(floor) { floor.index } else { self.meta.commit }.min(log.synced);
         let entries: Vec<_> = log.run(after.index + 1, through, cx.replication_bytes()).cloned().collect();
         if !entries.is_empty() || after != wanted {
-            self.send(cx, to, Body::Tail(Box::new(Tail { after, floor, commit: self.meta.commit, entries })));
+            // A tail names no commit where that could send the asker into a copy which it would not get.
+            let tail = |entries, may_name_commit| {
+                let commit = if may_name_commit { self.meta.commit } else { 0 };
+                Body::Tail(Box::new(Tail { after, floor, commit, entries }))
+            };
+            if let Some(peer) = self.peers.get(to).filter(|peer| cx.links.loses_large_packets(&peer.node)) {
+                let note = self.note_for(to, tail(entries.clone(), after == wanted));
+                cx.links.post_in_fragments(&peer.node, self.shard, note);
+            }
+            self.send(cx, to, tail(entries, !is_loading));
         } else if after.index < through {
             self.wanted_tails.insert(to, (wanted, floor));
         }

@@ -10,6 +10,8 @@
 mod batches;
 mod delay;
 mod effort;
+mod fragments;
+mod probes;
 mod rounds;
 mod turns;
 
@@ -17,12 +19,14 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use embedps_protocol::codec::message_bytes;
-use embedps_protocol::peer::{Body, Lane, LinkHeader, Note, RaftKind};
-use embedps_protocol::{Address, Time};
+use embedps_protocol::peer::{Body, Fragment, Lane, LinkHeader, Note, RaftKind};
+use embedps_protocol::{Address, ShardId, Time};
 
 use self::batches::{Batches, OVERDUE_TICKS};
 pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub use self::effort::CpuTimes;
+use self::fragments::Fragments;
+use self::probes::Probes;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 use self::turns::Turns;
 use crate::Limits;
@@ -57,6 +61,8 @@ pub(crate) struct Links {
     idle_ticks: u64,
     /// The number of the last [batch](batches), on any link.
     last_batch: u64,
+    /// And that of the last note that went in [fragments].
+    last_fragmented: u64,
     /// Whether anything waits for a turn, and whether every link is to carry statuses in it.
     has_news: bool,
     are_all_due: bool,
@@ -78,6 +84,8 @@ struct Link {
     /// The newest of this node's rounds that the peer has echoed.
     echoed: Option<u64>,
     batches: Batches,
+    probes: Probes,
+    fragments: Fragments,
     /// Whether this node is in a hurry for the peer's statuses, and the peer for this node's.
     hurries: bool,
     is_hurried: bool,
@@ -97,6 +105,7 @@ impl Links {
             turn_bytes: limits.turn_bytes,
             idle_ticks: (limits.election_ticks / FRAMES_PER_TIMEOUT).clamp(1, IDLE_TICKS) as u64,
             last_batch: nonce,
+            last_fragmented: nonce,
             has_news: false,
             are_all_due: false,
             logged_bytes: 0,
@@ -112,6 +121,7 @@ impl Links {
             (self.has_news, self.are_all_due) = (true, true);
             let is_used = |link: &Link| self.rounds.ticks_since(link.used_round) < FORGET_TICKS;
             self.links.retain(|_, link| is_used(link) || !link.queue.is_empty());
+            self.send_fragments();
         }
     }
 
@@ -144,6 +154,9 @@ impl Links {
         for (to, mut note) in notes {
             // Decoded, the smallest notes take many times their encoding.
             let bytes = size_of::<Note>() + message_bytes(&mut note);
+            if note.lane() != Lane::Control && !is_tail(&note) {
+                self.link(&to).probes.count_carried(bytes);
+            }
             if waits_for_turn(&note) {
                 let link = self.link(&to);
                 link.queue.push((note, bytes));
@@ -278,6 +291,56 @@ impl Links {
         }
     }
 
+    /// Sends that node a [probe](probes), if one is due.
+    pub(crate) fn probe(&mut self, to: &Address) {
+        let probe = self
+            .links
+            .get_mut(to)
+            .and_then(|link| link.probes.poll(&self.rounds, link.echoed, &link.batches));
+        self.post(probe.map(|note| (to.clone(), note)).into_iter());
+    }
+
+    pub(crate) fn handle_probed(&mut self, from: &Address) {
+        if let Some(link) = self.links.get_mut(from) {
+            link.probes.hear_answer(&self.rounds);
+            link.fragments.stop_sending();
+        }
+    }
+
+    pub(crate) fn loses_large_packets(&self, to: &Address) -> bool {
+        self.links.get(to).is_some_and(|link| link.probes.are_lost())
+    }
+
+    /// Sends a group's note in [fragments], unless another of that group's is under way.
+    pub(crate) fn post_in_fragments(&mut self, to: &Address, shard: ShardId, note: Note) {
+        self.link(to).fragments.add(shard, note);
+    }
+
+    /// Returns the note that the fragment completes, if that is a tail.
+    pub(crate) fn handle_fragment(&mut self, from: &Address, fragment: &Fragment) -> Option<Note> {
+        let answer = Note::GotFragment { id: fragment.id, offset: fragment.offset };
+        self.post([(from.clone(), answer)].into_iter());
+        let whole = self.links.get_mut(from)?.fragments.take(&self.rounds, fragment);
+        whole.filter(is_tail)
+    }
+
+    pub(crate) fn handle_got_fragment(&mut self, from: &Address, id: u64, offset: u64) {
+        self.links
+            .get_mut(from)
+            .into_iter()
+            .for_each(|link| link.fragments.confirm(&self.rounds, id, offset));
+        self.send_fragments();
+    }
+
+    fn send_fragments(&mut self) {
+        let Self { links, rounds, last_fragmented, .. } = self;
+        let due = links.iter_mut().filter_map(|(to, link)| {
+            link.fragments.poll(rounds, last_fragmented).map(|note| (to.clone(), note))
+        });
+        let due: Vec<_> = due.collect();
+        self.post(due.into_iter());
+    }
+
     /// Whether an answer to what was posted in `round` should have come by now.
     pub(crate) fn is_overdue(&self, round: u64) -> bool {
         self.rounds.ticks_since(round) >= OVERDUE_TICKS
@@ -304,6 +367,10 @@ impl Link {
     fn header(&self, round: u64) -> LinkHeader {
         LinkHeader { round, echo: self.heard, hurry: false, batch: None, heard_batch: self.heard_batch }
     }
+}
+
+fn is_tail(note: &Note) -> bool {
+    matches!(note, Note::Replica { body: Body::Tail(_), .. })
 }
 
 fn waits_for_turn(note: &Note) -> bool {

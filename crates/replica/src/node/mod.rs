@@ -100,10 +100,9 @@ impl Node {
         let salvaged_tables = relics.filter_map(|(_, head)| tables_in(head)).max_by_key(|(it, _)| it.version);
         let mut replicas = BTreeMap::new();
         for (shard, (meta, outlines)) in found.replicas {
-            replicas.insert(
-                shard,
-                Replica::reopen(&mut cx, shard, meta, outlines, found.checkpoints.get(&shard)),
-            );
+            let mut replica = Replica::reopen(&mut cx, shard, meta, outlines, found.checkpoints.get(&shard));
+            replica.keep_uncommitted(found.uncommitted.remove(&shard).unwrap_or_default());
+            replicas.insert(shard, replica);
         }
         Self {
             discovery: Discovery::new(&mut cx, &config, has_checkpoints, found.pledge),
@@ -184,6 +183,15 @@ impl Node {
                     call.hear(sender.node, nonce, holding, may_save);
                 }
             }
+            Note::Probe { .. } => self.cx.send(sender.node, Note::Probed),
+            Note::Probed => self.cx.links.handle_probed(sender.node),
+            Note::Fragment(fragment) => {
+                if let Some(note) = self.cx.links.handle_fragment(sender.node, &fragment) {
+                    self.cx.cover("tail arrives in fragments");
+                    self.handle_note(&Sender { echo: None, ..*sender }, note);
+                }
+            }
+            Note::GotFragment { id, offset } => self.cx.links.handle_got_fragment(sender.node, id, offset),
             Note::Lobby(note) => self.handle_lobby(sender.node, note),
         }
     }

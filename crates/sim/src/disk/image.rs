@@ -119,7 +119,7 @@ impl Image {
 
     /// Reads the disk as a starting node's store does, after it has recorded what the mark says.
     pub(super) fn open(&mut self, trust: Trust, lives: &[MarkedLife], dice: &mut Dice) -> Found {
-        let mut replicas = BTreeMap::new();
+        let (mut replicas, mut uncommitted) = (BTreeMap::new(), BTreeMap::new());
         // A trimmed entry can come back only from a file that is still there.
         let kept_from = self.written_bytes - self.log_bytes();
         self.logs.retain(|shard, log| {
@@ -136,6 +136,10 @@ impl Image {
             meta.add_mark(*shard, trust, lives);
             let bare = log.entries.iter().map(|it| Entry { payload: Bytes::new(), ..it.entry.clone() });
             replicas.insert(*shard, (meta.clone(), bare.collect()));
+            let last = log.entries.iter().map(|it| &it.entry).filter(|it| it.position.index > meta.commit);
+            if matches!(meta.origin, Origin::Checkpoint(_)) {
+                uncommitted.insert(*shard, last.cloned().collect());
+            }
             true
         });
         Found {
@@ -143,6 +147,7 @@ impl Image {
             map: self.map.clone(),
             pledge: self.pledge.clone(),
             replicas,
+            uncommitted,
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
             unreadable: Default::default(),
             log_bytes: self.log_bytes(),

@@ -328,9 +328,7 @@ fn a_voter_that_is_given_up_stays_while_another_voter_hears_it() {
     });
 }
 
-/// Open bug: If one node can send nothing large and another reboots, their shards refuse.
 #[test]
-#[should_panic = "gives the workers no service"]
 fn two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_leader() {
     tell(
         |plan| plan.settings.shards = 1,
@@ -347,9 +345,7 @@ fn two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_lea
     );
 }
 
-/// Open bug: If a disk hangs while its node loads and another node reboots, their shards refuse.
 #[test]
-#[should_panic = "gives the workers no service"]
 fn two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_entries() {
     tell(
         |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(600_000)),
@@ -368,9 +364,7 @@ fn two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_
     );
 }
 
-/// Open bug: `status` misses a link that loses only large packets, until entries have to cross it.
 #[test]
-#[should_panic = "gives the workers no service"]
 fn while_status_says_healthy_the_followers_can_pass_entries_to_each_other() {
     tell(one_shard, |world| {
         let [leader, b, c] = cast(world);

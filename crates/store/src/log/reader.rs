@@ -45,7 +45,7 @@ pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) 
     Ok(())
 }
 
-fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Option<Vec<Entry>>> {
+pub(super) fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Option<Vec<Entry>>> {
     let buffer = &mut Buffer::default();
     let mut entries = Vec::with_capacity(wanted.len());
     let end = |location: &Location| location.offset + location.body.bytes();

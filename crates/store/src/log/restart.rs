@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use embedps_protocol::disk::{Found, Parked, Record, Trust};
+use embedps_protocol::disk::{Found, Origin, Parked, Record, Trust};
 use embedps_protocol::{Entry, ShardId};
 
 use super::chain::{Batch, Broken, Search};
 use super::format::{BatchId, Location, Place, decode_directory};
 use super::index::{Index, Run};
 use super::parking::fingerprint;
+use super::reader;
 use super::shelf::{self, Shelf};
 use super::writer::Writer;
 use crate::files::{Disk, Result};
@@ -80,8 +81,22 @@ pub(crate) fn open(
     // Nobody hears of entries without a `Meta`, so nobody would ever trim them.
     records.extend(entries.into_keys().map(Record::Clear));
     let (map, pledge) = (index.map.clone(), index.pledge.clone());
-    let found = Found { trust, map, pledge, replicas, log_bytes, ..Found::default() };
+    let uncommitted = read_uncommitted(disk, &data.join(FOLDER), &index);
+    let found = Found { trust, map, pledge, replicas, uncommitted, log_bytes, ..Found::default() };
     Ok((Writer::start(shelf, index, mark, end, last, &records)?, found))
+}
+
+/// Other replicas may need these to elect anybody, and the disk may hang before this one has loaded its rows. It had them
+/// in memory before, and must again before it enters its group. A failure is left for it to meet when it reads them itself.
+fn read_uncommitted(disk: &Disk, folder: &Path, index: &Index) -> BTreeMap<ShardId, Vec<Entry>> {
+    let members = index.metas.iter().filter(|(_, meta)| matches!(meta.origin, Origin::Checkpoint(_)));
+    let runs = members.filter_map(|(&shard, meta)| {
+        let locations = index.locate(shard, meta.commit.saturating_add(1), u64::MAX);
+        let entries =
+            reader::read(disk, locations.map(|it| (shelf::file_path(folder, it.file).into(), it)).collect());
+        Some((shard, entries.ok()??))
+    });
+    runs.collect()
 }
 
 fn replay(batches: Vec<Batch>) -> std::result::Result<Replayed, Broken> {

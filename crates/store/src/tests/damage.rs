@@ -187,3 +187,14 @@ fn the_log_works_again_after_each_damage() {
         assert!(machine.data().join(format!("damaged-{round}/log")).exists());
     }
 }
+
+#[test]
+fn a_start_finds_the_payloads_of_the_entries_that_are_not_known_to_be_committed() {
+    let machine = Machine::new();
+    let Record::Meta(_, fresh) = meta(A, 1) else { unreachable!() };
+    let entries = [1, 2, 3].map(|index| entry(A, 1, index, 1000));
+    let origin = embedps_protocol::disk::Origin::Checkpoint(Position::default());
+    machine.open().0.write([&[Record::Meta(A, Meta { commit: 1, origin, ..fresh })], &entries[..]].concat());
+    let found = machine.open().1.uncommitted.remove(&A).unwrap();
+    assert_eq!(Vec::from_iter(found.into_iter().map(|entry| Record::Entry(A, entry))), entries[1..]);
+}

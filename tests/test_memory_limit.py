@@ -79,6 +79,19 @@ def test_a_push_is_refused_before_its_rows_pass_the_memory_limit(
     assert max(peaks) <= limit_mib, f"MiB at the push, and after a restart: {peaks}"
 
 
+def test_new_rows_are_not_given_the_memory_that_the_replicas_themselves_have_taken(
+    start_cluster: StartCluster,
+) -> None:
+    """These rows are within what rows may take. But so many replicas have taken nearly all the rest."""
+    cluster = start_cluster(1, shards=512, replicas=1, serve_arguments=["--memory-limit", "64MiB"])
+    client, ids = cluster.connect(), np.arange(10_000)
+    table = client.table("videos", dim=256, optimizer=embedps.Adam(lr=0.01), wire="int8")
+    table.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S).exception(PATIENCE_S)
+    close_quietly(client)
+    cluster.verify()
+    assert peak_mib(cluster.nodes[0]) < 64
+
+
 def test_near_the_limit_large_pushes_go_on_unless_they_add_too_many_rows(start_cluster: StartCluster) -> None:
     """As new rows, each of these would take several times what is free."""
     cluster = start_cluster(shards=4, serve_arguments=["--memory-limit", "256MiB"])

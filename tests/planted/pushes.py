@@ -1,6 +1,6 @@
 """Bugs that lose a push, apply it twice, or misreport what became of it."""
 
-from planted.bug import GROUP, Bug, Edit, PythonTest, RustTest, Seeds, story
+from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 WINDOW = "crates/client/src/core/window.rs"
 VETTING = f"{GROUP}/vetting.rs"
@@ -30,6 +30,14 @@ BUGS = [
             Edit(f"{GROUP}/room.rs", "self.shard == ShardId::CATALOG", "true || @"),
         ],
         PythonTest(MEMORY, "test_a_voter_that_was_away_does_not_return_past_its_memory_limit", "< 256"),
+    ),
+    Bug(
+        "room-by-the-count-alone",
+        "Pushes are promised memory that buffers have taken.",
+        [Edit(f"{REPLICA}/memory.rs", "process_bytes.unwrap_or(u64::MAX)", "@.max(u64::MAX)")],
+        RustTest(
+            f"{REPLICA}/memory.rs", "pushes_are_given_no_more_than_the_process_has_left", "is not there"
+        ),
     ),
     Bug(
         "minority-acknowledges",

@@ -81,9 +81,11 @@ impl Memory {
         self.process_free_bytes.map_or(u64::MAX, bytes)
     }
 
-    /// What pushes may still add.
+    /// What pushes may still add. Buffers and all else may have left less than the count says, but cuts give way.
     pub(crate) fn free_bytes(&self, limits: &Limits) -> u64 {
-        limits.row_bytes.saturating_add(limits.overdraft_bytes).saturating_sub(self.counted_bytes)
+        let most_bytes = limits.row_bytes.saturating_add(limits.overdraft_bytes);
+        let process_bytes = self.process_free_bytes.map(|bytes| bytes.saturating_add(self.seen_cut_bytes));
+        most_bytes.saturating_sub(self.counted_bytes).min(process_bytes.unwrap_or(u64::MAX))
     }
 
     /// Whether the rows may take so much more now, for something that can no longer be refused.
@@ -282,6 +284,18 @@ mod tests {
             (0..MAX_WAITED_TICKS).all(|_| memory.judge_restore(Some(7), false)) && !memory.may_await_drop()
         );
         assert!(!memory.judge_restore(Some(8), false) && memory.may_await_drop());
+    }
+
+    #[test]
+    fn pushes_are_given_no_more_than_the_process_has_left() {
+        let (mut memory, limits) =
+            (Memory::default(), Limits { row_bytes: 1000, overdraft_bytes: 200, ..Limits::default() });
+        memory.tick(700, 0);
+        let free = [900, 300].map(|bytes| {
+            memory.note_process(bytes);
+            memory.free_bytes(&limits)
+        });
+        assert_eq!(free, [500, 300], "the room is not there");
     }
 
     #[test]

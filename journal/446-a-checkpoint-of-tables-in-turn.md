@@ -11,3 +11,4 @@
 **Test.** `test_a_node_starts_within_its_memory_limit_after_tables_have_taken_turns`.
 
 **Attacked.** By reading only. Tables that keep replacing each other can put off a hurried checkpoint too, but a full log stops the pushes, and then no table grows and the draft ends.
+Runs then found that memory mode has no such end: see [817](817-checkpoints-put-off-for-good.md).

@@ -11,3 +11,4 @@
 **Test.** `test_a_node_with_more_replicas_than_descriptors_does_not_exit`, which now also pushes, and `a_lack_of_descriptors_costs_only_time`.
 
 **Attacked.** By reading, and by running its tests. Nothing was found.
+Later the wait for a descriptor was taken out, and `a_lack_of_descriptors_costs_only_time` then failed with "Too many open files", as it should. It does not cover the bound of 16 drafts.

@@ -11,3 +11,6 @@ It goes on telling the catalog, which so drops the tables as soon as it is back.
 **Cost.** If a drop takes more than 5 s, pushes that need its memory are refused until then, where a later one could have waited.
 
 **Test.** `test_a_restore_that_cannot_be_dropped_does_not_hold_up_push_after_push`, `a_restore_stays_given_up_until_it_is_gone`.
+
+**Attacked.** By running, with the catalog paused instead of killed. Thirty pushes that needed the restore's memory were refused, and one behind them was saved, within a second. After a restart of the node that took 8 s, since it waits once more.
+Both times the catalog dropped the tables when it woke, the node stayed within its limit, and a later restore worked. By reading: a want could wait without end only for staged rows that belong to no staged table, and the next measure ends that.

@@ -447,3 +447,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [801: `status` missed a link that loses only large packets](801-status-missed-lost-large-packets.md)
 - [802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](802-a-tail-in-fragments.md)
 - [803: A disk hung while its node loaded, another node rebooted, and their shards refused](803-a-tail-from-a-node-that-loads.md)
+- [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
+- [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
+- [818: Open: what was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)

@@ -1,5 +1,6 @@
 """A node keeps to `--memory-limit`, whatever is pushed, replayed or copied, and serves on near it."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -308,3 +309,39 @@ def test_a_small_node_keeps_its_limit_whatever_its_leader_accepts(tmp_path: Path
 
 def test_equal_nodes_keep_their_limit_under_wide_pushes(tmp_path: Path) -> None:
     assert_holds("wide-pushes", tmp_path)
+
+
+@pytest.mark.open_bug("Parts of the largest size can take a node of 64 MiB a few MiB past it", always=False)
+def test_the_buffers_of_a_nearly_full_node_together_stay_within_the_least_limit(
+    start_cluster: StartCluster,
+) -> None:
+    """Parts of 4 MB keep coming, and pulls too, while two nodes at a time are paused."""
+    cluster = start_cluster(7, shards=7, replicas=5, serve_arguments=["--memory-limit", "64MiB"])
+    ids, is_over = np.arange(28_000), threading.Event()
+    gradients = np.random.default_rng(0).standard_normal((len(ids), 256), dtype=np.float32)
+    with cluster.connect() as client:
+        client.table("t", 256).load(np.ones((38_000, 256), np.float32))
+
+    def work(nth: int) -> None:
+        table = (client := cluster.connect()).table("t")
+        while not is_over.is_set():
+            with suppress(embedps.Error, TimeoutError):
+                if nth % 2:
+                    table.pull(ids, 5)
+                else:
+                    table.push(ids, gradients, 5)
+        close_quietly(client)
+
+    with ThreadPoolExecutor(8) as pool:
+        for nth in range(8):
+            pool.submit(work, nth)
+        try:
+            for first in range(5):
+                time.sleep(1)
+                for step in Node.pause, Node.resume:
+                    for node in cluster.nodes[first : first + 2]:
+                        step(node)
+                    time.sleep(1.5)
+                assert max(map(peak_mib, cluster.nodes)) < 64
+        finally:
+            is_over.set()

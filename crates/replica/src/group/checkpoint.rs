@@ -55,8 +55,10 @@ impl Replica {
             && !self.is_retiring()
     }
 
+    /// It hurries if it is overdue. At the usual pace, tables that take turns could have every draft given up.
     pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
-        self.begin_checkpoint(cx, true);
+        let is_overdue = self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period);
+        self.begin_checkpoint(cx, !is_overdue);
     }
 
     /// Whether the replica would survive a restart. If not, it works towards that.

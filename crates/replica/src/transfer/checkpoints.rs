@@ -21,6 +21,8 @@ pub(crate) struct Checkpoints {
     /// The index at which this replica's finished checkpoint began, or 0.
     covered: u64,
     last_begun: Time,
+    /// When the one that is being written was begun, or the first of those that were given up before it.
+    owed_since: Option<Time>,
     /// If the last one failed.
     retry_at: Option<Time>,
     count: u64,
@@ -52,7 +54,15 @@ pub(crate) enum CheckpointStep {
 
 impl Checkpoints {
     pub(crate) fn new(covered: u64, now: Time) -> Self {
-        Self { draft: None, covered, last_begun: now, retry_at: None, count: 0, finished: None }
+        Self {
+            draft: None,
+            covered,
+            last_begun: now,
+            owed_since: None,
+            retry_at: None,
+            count: 0,
+            finished: None,
+        }
     }
 
     /// The rows before this are in the checkpoint that is being written.
@@ -71,6 +81,11 @@ impl Checkpoints {
     /// How long ago the last one was begun.
     pub(crate) fn age(&self, now: Time) -> Duration {
         now - self.last_begun
+    }
+
+    /// Whether drafts have been given up for so long.
+    pub(crate) fn is_overdue(&self, now: Time, period: Duration) -> bool {
+        self.owed_since.is_some_and(|since| now - since > period)
     }
 
     pub(crate) fn is_backing_off(&self, now: Time) -> bool {
@@ -97,6 +112,7 @@ impl Checkpoints {
 
     pub(crate) fn begin(&mut self, now: Time, head: CheckpointHead, paced: bool) {
         self.last_begun = now;
+        self.owed_since.get_or_insert(now);
         self.draft = Some(Draft {
             newest_stamp: head.position.index,
             head,
@@ -171,14 +187,14 @@ impl Checkpoints {
         self.draft.iter_mut().for_each(|draft| draft.writing.retain(|writing| *writing != write));
         let Some(Draft { head, .. }) = self.draft.take_if(|draft| draft.finishing) else { return false };
         self.count += 1;
-        self.retry_at = None;
+        (self.owed_since, self.retry_at) = (None, None);
         self.covered = head.position.index;
         self.finished = Some(head);
         true
     }
 
     pub(crate) fn fail(&mut self, retry_at: Time) {
-        (self.draft, self.retry_at) = (None, Some(retry_at));
+        (self.draft, self.owed_since, self.retry_at) = (None, None, Some(retry_at));
     }
 
     pub(crate) fn take_finished(&mut self) -> Option<CheckpointHead> {
@@ -192,7 +208,7 @@ impl Checkpoints {
 
     /// No checkpoint so far counts any more. Returns whether one was being written.
     pub(crate) fn disown(&mut self) -> bool {
-        self.covered = 0;
+        (self.covered, self.owed_since) = (0, None);
         self.draft.take().is_some()
     }
 }

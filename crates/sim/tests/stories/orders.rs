@@ -1,7 +1,7 @@
-//! Orders to recover that come late, and the tables that they bring back.
+//! Orders to recover that come late, and tables that come back or take turns during a checkpoint.
 
 use embedps_admin::{Force, RecoveryPlan, Restart};
-use embedps_protocol::{Answer, Op, Phase, PushTag, ShardId, Source};
+use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
 
@@ -47,30 +47,41 @@ fn await_tables(world: &mut World) {
     insist(world, SHARD, &Op::AwaitTables { shard: SHARD, tables_version });
 }
 
-fn dropped_table(world: &mut World) -> Table {
+fn new_table(world: &mut World) -> Table {
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
     let create = Op::CreateTable { name: "twice".into(), spec };
     let Answer::Table { table, .. } = insist(world, ShardId::CATALOG, &create) else { panic!("no table") };
+    *table
+}
+
+fn dropped_table(world: &mut World) -> Table {
+    let table = new_table(world);
     insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
     await_tables(world);
-    *table
+    table
 }
 
 /// As `recover` does for a table of a contradicting map. The table then gets a row.
 fn bring_back(world: &mut World, table: &Table) {
     let (node, restart) = forced(world, ShardId::CATALOG);
     world.give_order(node, &Restart { tables: vec![table.clone()], ..restart });
+    add_rows(world, table, 1);
+}
+
+fn add_rows(world: &mut World, table: &Table, count: u32) {
     await_tables(world);
-    let open = Op::OpenSession { shard: SHARD, key: 7 };
+    let open = Op::OpenSession { shard: SHARD, key: table.id.0 };
     let Answer::Session(session) = insist(world, SHARD, &open) else { panic!("no session") };
-    let row = [&batch::header(table.id, 1, 1)[..], &5_u64.to_le_bytes(), &1_f32.to_le_bytes()].concat();
+    let mut rows = batch::header(table.id, 1, count).to_vec();
+    rows.extend((5_u64..).take(count as usize).flat_map(u64::to_le_bytes));
+    rows.extend(1_f32.to_le_bytes().repeat(count as usize));
     let push = Op::Push {
         shard: SHARD,
         tag: PushTag { session, sequence: 0, answered_below: 0 },
         writer: None,
         claims: Default::default(),
         tables_version: world.map().unwrap().tables.version,
-        batch: row.into(),
+        batch: rows.into(),
     };
     assert!(matches!(insist(world, SHARD, &push), Answer::Saved { .. }));
 }
@@ -147,4 +158,24 @@ fn of_two_forced_orders_on_two_nodes_at_once_only_one_is_carried_out() {
             assert_eq!(done, 1, "the orders spoil each other");
         },
     );
+}
+
+#[test]
+fn tables_that_take_turns_do_not_put_off_checkpoints_for_good() {
+    let in_memory = |plan: &mut Plan| {
+        plan.settings.durability = Durability::Memory;
+        one_slow_shard(plan);
+        plan.limits.checkpoint_period = ms(4000);
+    };
+    tell(in_memory, |world| {
+        let [_, node, _] = cast(world);
+        let counts = [0; 64].map(|_| {
+            let table = new_table(world);
+            add_rows(world, &table, 1000);
+            world.run_for(ms(250));
+            insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+            world.replica(node, SHARD).unwrap().checkpoints
+        });
+        assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
+    });
 }

@@ -6,7 +6,7 @@
 
 **Fix.** `drain` also waits until the map places nothing on the node, and every node that answers has that map.
 
-**Cost.** A drain takes a moment longer. If the catalog is down, or a node gets no map, it ends after 10 s all the same, says so, and the node can then still be called back.
+**Cost.** A drain takes a moment longer. It used to end after 10 s all the same, which [851](851-a-drain-gave-up-waiting.md) has mended.
 
 **Test.** `test_a_drained_node_with_an_empty_folder_joins_the_cluster_that_its_join_names`, unchanged, which failed in 1 run of 6 before the fix, and in none of 15 with it.
 

@@ -7,3 +7,5 @@
 **Fix.** The test waits for that measurement. The restore hangs meanwhile, so no row is added. Its limit, its load and all later checks are as they were.
 
 **Cost.** None.
+
+**Attacked,** by reading and by running it. It is as strict: the bound is the same, and the wait is before the test's subject, which is what the pushes get afterwards. The restore is still killed at once, and its lease of an hour cannot end meanwhile. A node that never held 75 MiB still fails it.

@@ -17,3 +17,10 @@
 - Beside floods of a read token, a worker kept over half of its steps on an overloaded machine. The tests ask for a tenth.
 
 **Cost.** About 3 s of test time.
+
+**Attacked,** by reading and by running the four tests in Python. Each of the five is as strict.
+
+- The first fails in 3 runs of 3 if a node forgets its pledge at a start, which undoes the fix of [430](430-a-seed-that-restarts-during-init.md): the second `init` makes a healthy cluster. Only the staging is repeated, and each attempt reads only its own part of the log. A first cluster that never forms still fails it.
+- Both open tests still fail at their last question, for the reason that they name. The row that the third waits for is none of those that it asks about.
+- The fourth counts finite lags, so an infinite or missing one fails it. It no longer needs a second reading to agree, which nothing promises.
+- The fifth has only gained a way to fail.

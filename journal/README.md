@@ -450,3 +450,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
 - [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
 - [818: Open: what was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
+- [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
+- [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)

@@ -60,6 +60,16 @@ BUGS = [
         story("former", "a_drained_node_with_an_empty_disk_is_not_called_back", "it is called back"),
     ),
     Bug(
+        "drain-ends-early",
+        "A drain ends though a node that answers still has a map with a replica there.",
+        [Edit("crates/admin/src/catalog.rs", "if behind.is_empty()", "@ || true")],
+        RustTest(
+            "crates/admin/tests/drain.rs",
+            "a_drain_waits_for_a_node_that_answers_with_an_old_map",
+            "it has ended while a map had a replica there",
+        ),
+    ),
+    Bug(
         "any-cluster-will-do",
         "A connection to a member is kept though it has reached its namesake in another cluster.",
         [Edit("crates/net/src/identity.rs", "if ours != theirs", "@ && false")],

@@ -14,11 +14,12 @@ use crate::{Admin, Error, MIN_PATIENCE, RETRY_PAUSE, without_repeats};
 /// Time enough for several elections.
 const CATALOG_PATIENCE: Duration = Duration::from_secs(20);
 const DRAIN_POLL: Duration = Duration::from_millis(500);
-/// How long a drain that has emptied its node waits for every map to say so.
-const MAP_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Has every replica on the node rebuilt elsewhere, and waits for that however long it takes.
+    ///
+    /// A map that still has a replica there would call the node back, even with an empty folder. So it also waits
+    /// until no node that answers has such a map.
     ///
     /// The catalog goes on with it if the caller stops waiting.
     pub async fn drain(&self, node: &Address, progress: impl FnMut(&str)) -> Result<(), Error> {
@@ -31,7 +32,7 @@ impl Admin {
         }
         self.set_node_state(map.clone(), node, NodeState::Draining).await?;
 
-        let (mut confirmed, mut empty_since) = (false, None);
+        let (mut confirmed, mut free_since) = (false, None);
         loop {
             let survey = self.survey_from(map).await;
             let status = survey.status();
@@ -39,30 +40,33 @@ impl Admin {
             let held =
                 status.groups().filter(|group| group.members.iter().any(|member| member.node == *node));
             let held = held.count().max(survey.reports.get(node).map_or(0, |report| report.replicas.len()));
-            if held == 0 {
-                // A node whose map still has a replica there would call it back, even with an empty folder.
-                let is_placed = map.placements().any(|(_, it)| {
-                    it.target.contains(node) || it.members.members().any(|member| member.node == *node)
-                });
-                let is_known = !is_placed && survey.reports.values().all(|it| it.map_version >= map.version);
-                if is_known {
-                    return Ok(());
-                }
-                if empty_since.get_or_insert_with(Instant::now).elapsed() > MAP_PATIENCE {
-                    progress(&format!(
-                        "{node} is empty, but not every node knows that yet; do not use its address for another cluster while `embedps status` lists it"
-                    ));
-                    return Ok(());
-                }
-                sleep(DRAIN_POLL).await;
-                continue;
-            }
-            empty_since = None;
             let state = map.nodes.get(node).map(|info| info.state);
             if confirmed && state == Some(NodeState::Active) {
                 return Err(Error::Invalid(format!("somebody has called off the draining of {node}")));
             }
             confirmed |= state == Some(NodeState::Draining);
+            let is_placed = map.placements().any(|(_, it)| {
+                it.target.contains(node) || it.members.members().any(|member| member.node == *node)
+            });
+            // The map may go on changing, and the others need not keep up with that.
+            free_since = (!is_placed).then(|| free_since.unwrap_or(map.version));
+            if held == 0 {
+                let unaware = match free_since {
+                    None => "the catalog".into(),
+                    Some(version) => {
+                        let behind = survey.reports.iter().filter(|(_, it)| it.map_version < version);
+                        let behind: Vec<_> =
+                            behind.map(|(other, _)| other).filter(|it| *it != node).collect();
+                        if behind.is_empty() {
+                            return Ok(());
+                        }
+                        listed(&behind)
+                    }
+                };
+                progress(&format!("no replicas left on {node}; waiting for {unaware} to learn of that"));
+                sleep(DRAIN_POLL).await;
+                continue;
+            }
             let stalled = status.groups().any(|group| !group.serving);
             let remark = match status.shortfall {
                 _ if stalled => "; some shards do not serve, see `embedps status`",

@@ -1,7 +1,7 @@
 //! Nodes that were drained return, on old disks or on empty ones.
 
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{NodeState, Op, Phase, ShardId, Source};
+use embedps_protocol::{NodeState, Op, Phase, Placement, ShardId, Source};
 use embedps_sim::{Cut, Host, LeftBehind, World, ms};
 
 use crate::rollbacks::{has_halted, hide_from_workers};
@@ -111,6 +111,35 @@ fn a_drained_node_with_an_empty_disk_is_not_called_back() {
             world.wipe(4);
             world.set_join(4, &["n4"]);
             world.start(4);
+            world.run_for(ms(10_000));
+            assert!(world.cluster_of(4).is_none(), "it is called back");
+            world.destroy(4);
+        },
+    );
+}
+
+/// Open bug: A node that was away during a drain can call the drained node back.
+#[test]
+#[should_panic = "it is called back"]
+fn a_drained_node_with_an_empty_disk_is_not_called_back_by_an_old_map() {
+    tell(
+        |plan| (plan.nodes, plan.settings.grace) = (5, ms(3000)),
+        |world| {
+            world.crash(3);
+            world.drain(4);
+            world.eventually(|world| {
+                let is_listed =
+                    |it: &Placement| it.members.members().any(|member| member.node == "n4".into());
+                let is_empty = !world.map().unwrap().placements().any(|(_, it)| is_listed(it));
+                is_empty.then_some(()).ok_or("it has replicas".into())
+            });
+            world.wipe(4);
+            world.set_join(4, &["n4"]);
+            world.start(4);
+            world.run_for(ms(5000));
+            assert!(world.cluster_of(4).is_none(), "the others call it");
+            world.isolate(&[3, 4]);
+            world.start(3);
             world.run_for(ms(10_000));
             assert!(world.cluster_of(4).is_none(), "it is called back");
             world.destroy(4);

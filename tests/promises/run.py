@@ -277,10 +277,10 @@ class Run:
             f"halted: {cluster.problems()}",
         )
         self.stop_workers(60 if served else 0)
-        if served:
-            self.read_everything()
+        # A cluster that was too slow may have lost something as well.
+        self.read_everything()
+        self.verify()
         if healed:
-            self.verify()
             if cluster.durability == "memory":
                 terminate(cluster.nodes, [7])
             else:

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_sim::{Host, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, short_log, tell};
 
 const WORKERS: usize = 8;
 /// The smallest inbox holds two pushes, so most workers wait outside it, as thousands do at a real one.
@@ -72,6 +72,24 @@ fn a_sudden_overload_starves_no_worker_and_costs_few_copies() {
             assert!(copies < all / 10, "{copies} copies for {all} pushes");
         });
     }
+}
+
+/// The rows take several times the log, so that pushes get in only as fast as checkpoints make room.
+#[test]
+fn a_log_that_is_full_most_of_the_time_starves_no_worker() {
+    let mut plan = Plan::calm(0);
+    crowd_with_inbox(INBOXES_BYTES[1])(&mut plan);
+    short_log(&mut plan);
+    (plan.settings.shards, plan.workload.model_rows, plan.limits.piece_bytes) = (3, 5000, 1 << 10);
+    plan.weather.rows_delay = ms(5);
+    let mut world = World::found(plan);
+    world.run_for(ms(5000));
+    let full_ticks = |world: &World| world.coverage().get("log at its bound").copied().unwrap_or(0);
+    let before = full_ticks(&world);
+    assert_fair_service(&mut world);
+    let (full, all) = (full_ticks(&world) - before, 3 * 20_000 / 25);
+    assert!(full > all / 2, "the logs were full in {full} ticks of {all}");
+    world.finish();
 }
 
 /// Each opening ends another's session, and one that waits in line looks the least used.

@@ -19,3 +19,5 @@ wall clock. Now the load keeps to the node's CPU time, with the same margin of 1
 
 **Attacked.** The new test has the old one's load, burst and margin, and asks more: the backlog must go, not just shrink. It passed three times of three on a machine that was overloaded four times or more,
 in 2 to 8 minutes. Larger parts and hundreds of shards were [mended later](787-a-burst-of-larger-parts.md).
+
+That test was [replaced again](860-tests-of-crowds-compared-times.md), by one that counts.

@@ -14,3 +14,6 @@ With three quarters of the room or more, a follower now makes up for 2 s in unde
 
 **Test.** `a_follower_with_its_leaders_room_catches_up_under_a_load_that_fills_it`. It now allows 10 s in place of 60, with the same restarts and the same bound, because its 80 runs took three minutes.
 Without the fix it still fails, at 2,767 of 3,315.
+
+**Attacked.** Ten seconds are stricter about the first catch-up, but would miss a chain of drops that begins later. All 80 runs passed when they were checked every 10 s for a minute, and every fifth restart is now watched for that long.
+An equal follower also caught up within 8 s in 16 other settings of disks, distances, losses and durability, with three seeds each. Nothing was found.

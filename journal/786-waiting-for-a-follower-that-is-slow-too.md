@@ -14,3 +14,7 @@ Only a leader has these times, so a follower that serves a copy to such a node s
 
 **Test.** `a_slow_follower_with_an_eighth_of_the_room_leaves_the_workers_half_their_pace`, and the same with a slower disk. Its faults, times and bound are unchanged, but it could not pass as it was: a follower that is not waited for ends
 8,000 entries behind, and takes one a turn, which outlasts the final healing. So the story now mends the link itself, and requires that the follower catches up within three minutes.
+
+**Attacked.** In the simulator, with and without the fix, with half and an eighth of the room. Uneven disks of 2 to 30 ms on all nodes, a disk that is 12 ms slower than the others, a round trip that is 6 ms longer, lost packets and memory mode
+all left the follower catching up within 20 s. One such case is now `a_follower_with_less_room_catches_up_among_slow_and_uneven_disks`. Real disks were not tried. With a round trip that is 12 ms longer it can stay behind: see [862](862-open-a-smaller-node-further-away.md).
+The changed story is sound. Its bound on the workers' pace is untouched, and the longer healing follows from not waiting: 8,000 entries at one in 15 ms take two minutes.

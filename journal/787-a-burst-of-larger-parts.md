@@ -18,3 +18,7 @@ Among 3,000 workers, one whose nodes are all gone asks for the map every 6 s. Pa
 **Test.** `test_a_node_gains_on_a_burst_of_larger_parts`, `small_pushes_need_no_offers_among_thousands_until_they_pile_up` and `a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes`.
 The first is unchanged. It passed 9 times of 10 on a machine that was overloaded six times. In the tenth the backlog fell too, but too slowly. The test measures the cost of a step once, before the burst,
 and the machine's load was rising, which may be the cause. The test of 502 is more sensitive to that, with this fix and without it.
+
+**Attacked.** With real nodes, a burst of parts of 60 KB took a node to its memory limit: see [861](861-a-burst-waited-in-the-nodes-memory.md). By reading, a hostile token gains nothing, since the inbox never relied on clients keeping to their grants.
+Where the log is the limit, up to 44 % of the parts of one burst got `Busy`, against 2 % or less before. In the simulator, workers that might doubt their map only every 8 s were cut off while three of four nodes were replaced.
+In 12 seeds they were served within 4 s afterwards, as without the fix, and within a second of a leader's death or pause. The test of real processes was [replaced](860-tests-of-crowds-compared-times.md).

@@ -454,3 +454,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
 - [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)
 - [841: Slow syncs repeat the push that got no answer for 60 s](841-the-push-that-waited-a-minute.md)
+- [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
+- [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
+- [862: Open: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)

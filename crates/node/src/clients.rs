@@ -12,7 +12,7 @@ use crate::audit;
 use crate::inbox::Inbox;
 use crate::intake::LARGE_BYTES;
 use crate::outlets::Outlet;
-use crate::quota::{Guest, Read};
+use crate::quota::{Guest, Read, SMALL_BYTES};
 use crate::strangers::complain;
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
@@ -61,7 +61,7 @@ async fn read_requests(open: &Open<'_>, guest: &Guest, reader: &mut Reader) -> R
                 }
                 let_in_bytes -= bytes;
             }
-            if let Some(time) = read_request(open, guest, reader, length >= LARGE_BYTES).await? {
+            if let Some(time) = read_request(open, guest, reader, length).await? {
                 let now = embedps_net::now();
                 pace.charge(now, time);
                 if pace.is_spent(now) {
@@ -84,10 +84,11 @@ async fn read_request(
     open: &Open<'_>,
     guest: &Guest,
     reader: &mut Reader,
-    is_large: bool,
+    length: usize,
 ) -> Result<Option<std::time::Duration>, Error> {
-    let (read, turn) = if is_large {
-        let (read, turn) = open.inbox.intake.in_turns(guest.read(reader)).await;
+    let takes_turns = length >= LARGE_BYTES || (length > SMALL_BYTES && guest.role == Role::Owner);
+    let (read, turn) = if takes_turns {
+        let (read, turn) = open.inbox.intake.in_turns(length, guest.read(reader)).await;
         (read, Some(turn))
     } else {
         let read = guest.read(reader).await;

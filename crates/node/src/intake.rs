@@ -10,6 +10,9 @@
 //! wait for thousands of connections, and the node would spend its time on declining what it had read too soon. All that a
 //! connection has buffered goes in together, so its answers share packets under a backlog too.
 //!
+//! Those who hold the secret have no [quota](crate::quota). So their requests of middling size take turns of their own. Otherwise
+//! each of thousands of connections would hold one while it waits for the driver.
+//!
 //! Only so many small requests of read tokens wait for the driver at once, on however many connections they come. So the
 //! backlog of a flood stays in the readers' sockets, and is not ahead of the trainers.
 
@@ -21,13 +24,15 @@ use std::task::Poll;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A smaller request takes no turn. So pulls and small pushes pass the large ones of other clients.
+/// A smaller request takes none of these turns. So pulls and small pushes pass the large ones of other clients.
 pub(crate) const LARGE_BYTES: usize = 64 << 10;
 
 /// For each thread: some hundred small pushes, or a few milliseconds.
 const PASS_BYTES: usize = 4 * LARGE_BYTES;
 /// What it costs to attend to a connection at all.
 const VISIT_BYTES: usize = 256;
+/// For each thread: at least a pass's worth, and at most a megabyte.
+const MIDDLING_TURNS: usize = 16;
 /// The driver gets through these in under a millisecond.
 const READERS_TURNS: usize = 32;
 
@@ -35,6 +40,7 @@ const READERS_TURNS: usize = 32;
 #[derive(Clone)]
 pub(crate) struct Intake {
     turns: Arc<Semaphore>,
+    middling_turns: Arc<Semaphore>,
     readers_turns: Arc<Semaphore>,
     pass: Arc<Pass>,
 }
@@ -51,8 +57,9 @@ pub(crate) type Turn = OwnedSemaphorePermit;
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
         let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
-        let [turns, readers_turns] = [threads, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
-        Self { turns, readers_turns, pass: Arc::new(pass) }
+        let [turns, middling_turns, readers_turns] =
+            [threads, threads * MIDDLING_TURNS, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
+        Self { turns, middling_turns, readers_turns, pass: Arc::new(pass) }
     }
 
     /// For a small request of a read token, which has been read.
@@ -73,11 +80,12 @@ impl Intake {
         }
     }
 
-    /// Lets `reading` go on only in a turn. Returns its result, with the turn in which it ended.
-    pub(crate) async fn in_turns<T>(&self, reading: impl Future<Output = T>) -> (T, Turn) {
+    /// Lets the `reading` of so many bytes go on only in a turn. Returns its result, with the turn in which it ended.
+    pub(crate) async fn in_turns<T>(&self, bytes: usize, reading: impl Future<Output = T>) -> (T, Turn) {
+        let turns = if bytes >= LARGE_BYTES { &self.turns } else { &self.middling_turns };
         let mut reading = pin!(reading);
         loop {
-            let mut turn = Some(self.turns.clone().acquire_owned().await.expect("it is never closed"));
+            let mut turn = Some(turns.clone().acquire_owned().await.expect("it is never closed"));
             // It is polled once more when the reading has woken the task.
             let step = poll_fn(|cx| match turn.take() {
                 Some(turn) => reading.as_mut().poll(cx).map(|result| Some((result, turn))),
@@ -105,9 +113,9 @@ mod tests {
     #[test]
     fn a_request_that_has_arrived_keeps_the_next_waiting_and_one_that_has_not_keeps_nobody() {
         let (intake, (sender, rest)) = (Intake::new(1), oneshot::channel());
-        let mut slow = pin!(intake.in_turns(rest));
+        let mut slow = pin!(intake.in_turns(LARGE_BYTES, rest));
         assert!(poll(slow.as_mut()).is_pending());
-        let Poll::Ready(((), turn)) = poll(pin!(intake.in_turns(async {}))) else {
+        let Poll::Ready(((), turn)) = poll(pin!(intake.in_turns(LARGE_BYTES, async {}))) else {
             panic!("the slow sender has kept its turn");
         };
 

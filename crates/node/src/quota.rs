@@ -25,7 +25,7 @@ use crate::unfinished::{Pace, Room, Unfinished};
 /// Decoded, a head can take many times its size. Only `recover`, with its map, needs a longer one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// A request of this size needs no room, so probes and small pulls never wait behind large pushes.
-const SMALL_BYTES: usize = 16 << 10;
+pub(crate) const SMALL_BYTES: usize = 16 << 10;
 /// A request names its ID within so many bytes.
 const ID_BYTES: usize = 64;
 

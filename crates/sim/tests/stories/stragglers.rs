@@ -136,10 +136,13 @@ fn a_follower_with_its_leaders_room_catches_up_under_a_load_that_fills_it() {
             world.crash(follower);
             world.run_for(ms(outage_ms));
             world.start(follower);
-            world.run_for(ms(10_000));
-            let [ahead, own] =
-                [cast(world)[0], follower].map(|node| world.replica(node, SHARD).unwrap().applied);
-            assert!(ahead < own + 200, "a sound follower stays behind: at {own} of {ahead}");
+            // Some are watched for a whole minute, in case a chain begins later.
+            for _ in 0..if outage_ms % 150 == 0 { 6 } else { 1 } {
+                world.run_for(ms(10_000));
+                let [ahead, own] =
+                    [cast(world)[0], follower].map(|node| world.replica(node, SHARD).unwrap().applied);
+                assert!(ahead < own + 200, "a sound follower stays behind: at {own} of {ahead}");
+            }
             world.close_worker(1);
         });
     }

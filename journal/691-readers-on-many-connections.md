@@ -12,3 +12,5 @@
 
 **Attacked.** On 100 connections, with refused commands of 1 to 60 KB, beside which the worker kept half of its steps or more, and with large pulls of one shard. Pulls of 15 KB to 1 MiB made of empty sections left it
 3 to 17% on an overloaded machine, and pulls of 7,500 real IDs 2%. That is the cost above: the worker has one connection's share of a shard that is overloaded, and empty sections do no more harm than real rows.
+
+**Attacked again.** Against a control, that cost was a bug ([868](868-readers-ahead-at-the-rows.md)).

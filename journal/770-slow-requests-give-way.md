@@ -13,3 +13,6 @@ pulls wait behind their own pushes. A quick worker's large push waits up to 2 s 
 Like any push that is still on its way, one that gives way keeps no row from expiring. A token's holder who connects anew each time can still hold up others of its role. No message has changed.
 
 **Test.** `test_a_pull_does_not_wait_for_the_slow_pushes_of_others`, `test_slow_pushes_that_give_way_to_a_quick_worker_are_saved_once`, `quick_requests_pass_slow_ones_and_none_is_sent_more_than_twice`.
+
+**Attacked.** Twelve workers sent two large pushes each at 1.5 MB/s, to one node and to three, with and without a quarter of all connections being cut every 3 s. Each push was saved once. The links carried 1.0 to 1.5 times
+their bytes, or up to twice with the cuts. Whether any was relayed was not checked. Reading found no cycle among the three waits. Its tests are as strict as before.

@@ -11,3 +11,5 @@ before the shard does. A leader also noted only 4,096 clients, and forgot any fu
 
 **Test.** The stories `a_row_outlives_the_pause_of_a_client_that_was_declined_before_its_table_came` and `a_row_outlives_the_pause_of_a_client_that_the_last_leader_declined_before_its_table_came`,
 and `a_push_is_awaited_though_there_was_no_room_to_note_it`.
+
+**Attacked.** By reading. A read token can leave no note, since it may neither push nor offer. But an honest job of over 4,096 workers could stop the age, which is mended ([870](870-a-large-job-stopped-expiry.md)).

@@ -10,3 +10,6 @@ A crowd grows with the node faster than its buffers do, so as many full ones wou
 **Cost.** Fewer pages of a shard with a large crowd are made at once, of any of its tables. The others are told `Busy`. The figure is as old as the last measure of the rows, which is about a tick.
 
 **Test.** `a_page_is_counted_with_the_crowd_that_it_may_have`.
+
+**Attacked.** By reading. The rule for frozen rows now has a test, `a_deleted_crowd_counts_for_as_long_as_rows_are_frozen`, and a thaw has the rows measured again. A crowd that is younger than the last measure is still
+not counted. But read tokens now have only one page for each thread made at once ([868](868-readers-ahead-at-the-rows.md)); a train token has no such bound.

@@ -19,3 +19,6 @@ Offers are also only one way. A push that is out of order, that names tables whi
 **Fix.** None. Late expiry costs memory, which is bounded by refusing pushes, and early expiry loses saved pushes. A train token could as well read all IDs and push zeros to them.
 
 **Test.** `test_offers_of_an_open_session_do_not_stop_expiry` stays marked as open. The story `a_row_outlives_a_link_that_carries_offers_and_loses_the_push` is the other history. The leader sees the same in both, and they ask for opposite results.
+
+**Attacked.** By reading. The two histories hold for as long as a worker's rows are to be kept before its IDs have arrived. That is a choice: a push that takes over 12 s to arrive after its grant does not keep them today.
+But a deadline would cure nothing, since a declined offer must keep its rows, and a token can have its own declined. No fix was found.

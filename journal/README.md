@@ -435,6 +435,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
 - [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
 - [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
+- [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
+- [869: Open: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
+- [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
 - [755: A rate that a schedule of 0.2.0 had left in a table counted twice](755-a-rate-that-0-2-0-has-changed.md)
 - [756: An optimizer's state did not tell the rate that it was made with](756-the-full-rate-in-the-state.md)
 - [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)

@@ -10,9 +10,9 @@ use embedps_replica::ConnectionId;
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
 use crate::inbox::Inbox;
-use crate::intake::LARGE_BYTES;
+use crate::intake::{LARGE_BYTES, Place, place_for};
 use crate::outlets::Outlet;
-use crate::quota::{Guest, Read, SMALL_BYTES};
+use crate::quota::{Arrival, Guest, Read, SMALL_BYTES};
 use crate::strangers::complain;
 
 /// Tells the driver when a connection has ended, even if its task was cancelled.
@@ -87,12 +87,11 @@ async fn read_request(
     length: usize,
 ) -> Result<Option<std::time::Duration>, Error> {
     let takes_turns = length >= LARGE_BYTES || (length > SMALL_BYTES && guest.role == Role::Owner);
-    let (read, turn) = if takes_turns {
+    let (read, mut turn) = if takes_turns {
         let (read, turn) = open.inbox.intake.in_turns(length, guest.read(reader)).await;
         (read, Some(turn))
     } else {
-        let read = guest.read(reader).await;
-        (read, if guest.role == Role::Read { Some(open.inbox.intake.readers_turn().await) } else { None })
+        (guest.read(reader).await, None)
     };
     let (arrival, _quota) = match read? {
         Read::Arrived(arrival, quota) => (arrival, quota),
@@ -101,12 +100,18 @@ async fn read_request(
             return Ok(None);
         }
     };
+    let mut place = None;
+    if guest.role == Role::Read {
+        drop(turn);
+        place = find_place(open.inbox, &arrival).await?;
+        turn = Some(open.inbox.intake.readers_turn().await);
+    }
     let room = open.inbox.room_for_request(&arrival.bytes).await;
     let request = arrival.decode()?;
     let needed = request.op.needs();
     let time = least_time(&request.op).filter(|_| guest.role == Role::Read);
     if guest.role >= needed {
-        open.inbox.request(open.id, request, (room, turn));
+        open.inbox.request(open.id, request, (room, turn, place));
     } else {
         if let Some(wish) = audit::describe(&request.op, None) {
             complain(format_args!("{}, with {}, may not {wish}", open.outlet.from, guest.role));
@@ -116,4 +121,12 @@ async fn read_request(
         let _ = open.outlet.outbox.send(Response::bare(request.id, result));
     }
     Ok(time)
+}
+
+/// The request waits as it has come. Decoded, it would hold room that trainers need.
+async fn find_place(inbox: &Inbox, arrival: &Arrival) -> Result<Option<Place>, Error> {
+    let room = inbox.room_for_request(&arrival.bytes).await;
+    let Some(needed) = place_for(&arrival.clone().decode()?.op) else { return Ok(None) };
+    drop(room);
+    Ok(Some(inbox.intake.place(needed).await))
 }

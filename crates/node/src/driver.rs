@@ -161,7 +161,7 @@ impl Driver {
     fn handle_client(&mut self, input: FromClient) {
         match input {
             FromClient::Opened(id, responses) => self.clients.open(id, responses),
-            FromClient::Request(id, request, screened, queued, _room) => {
+            FromClient::Request(id, request, screened, queued, (_room, _turn, place)) => {
                 self.look_at_memory(now());
                 let now = now();
                 let is_costly = matches!(request.op, Op::Map { .. } | Op::LatestMap { .. } | Op::Inspect);
@@ -176,7 +176,12 @@ impl Driver {
                 }
                 self.node.note_request_wait(now - queued);
                 let began = is_costly.then(machine::thread_cpu);
-                self.node.handle_screened_request(now, id, request, screened);
+                if let Some(place) = place {
+                    self.node.handle_readers_pull(now, id, request);
+                    self.rows.expect(place);
+                } else {
+                    self.node.handle_screened_request(now, id, request, screened);
+                }
                 if let Some(began) = began {
                     self.clients.charge_time(id, now, machine::thread_cpu().saturating_sub(began));
                 }
@@ -216,6 +221,7 @@ impl Driver {
                 Output::Fatal(why) => return Err(Error::Fatal(why)),
             }
         }
+        self.rows.line_up_places();
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use crate::intake::{Intake, Turn};
+use crate::intake::{Intake, Place, Turn};
 use crate::outlets::Outlet;
 use crate::view::View;
 
@@ -38,12 +38,15 @@ pub(crate) enum Urgent {
 pub(crate) enum FromClient {
     Opened(ConnectionId, Outlet),
     /// With the time at which it was queued.
-    Request(ConnectionId, Request, Option<Screened>, Time, (Room, Option<Turn>)),
+    Request(ConnectionId, Request, Option<Screened>, Time, Held),
     Closed(ConnectionId),
 }
 
 /// A place in a queue, given back when it is dropped.
 pub(crate) type Room = OwnedSemaphorePermit;
+
+/// What a request holds while it waits for the driver.
+pub(crate) type Held = (Room, Option<Turn>, Option<Place>);
 
 /// The sending side. What is sent after the driver has ended is dropped.
 #[derive(Clone)]
@@ -119,10 +122,10 @@ impl Inbox {
     }
 
     /// The caller's task reads a push's payload, so that the driver need not.
-    pub(crate) fn request(&self, id: ConnectionId, request: Request, room: (Room, Option<Turn>)) {
+    pub(crate) fn request(&self, id: ConnectionId, request: Request, held: Held) {
         let map = self.map.borrow().clone();
         let screened = map.and_then(|map| Screened::new(&request.op, map));
-        let _ = self.clients.send(FromClient::Request(id, request, screened, embedps_net::now(), room));
+        let _ = self.clients.send(FromClient::Request(id, request, screened, embedps_net::now(), held));
     }
 
     pub(crate) fn closed(&self, id: ConnectionId) {

@@ -13,8 +13,9 @@
 //! Those who hold the secret have no [quota](crate::quota). So their requests of middling size take turns of their own. Otherwise
 //! each of thousands of connections would hold one while it waits for the driver.
 //!
-//! Only so many small requests of read tokens wait for the driver at once, on however many connections they come. So the
-//! backlog of a flood stays in the readers' sockets, and is not ahead of the trainers.
+//! Only so many requests of read tokens wait for the driver at once, on however many connections they come. So the
+//! backlog of a flood stays in the readers' sockets, and is not ahead of the trainers. Nor is it ahead of them at the rows: read
+//! tokens have only so many [`Place`]s in the shards' lines.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
+use embedps_protocol::{Op, ShardId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A smaller request takes none of these turns. So pulls and small pushes pass the large ones of other clients.
@@ -35,6 +37,8 @@ const VISIT_BYTES: usize = 256;
 const MIDDLING_TURNS: usize = 16;
 /// The driver gets through these in under a millisecond.
 const READERS_TURNS: usize = 32;
+/// For each thread: the keys of 4,096 rows, which take about a millisecond. A larger pull counts as that, and so does a page.
+const PLACES_BYTES: usize = 32 << 10;
 
 /// Its clones share the turns and the bytes, which are given in order of asking.
 #[derive(Clone)]
@@ -42,6 +46,7 @@ pub(crate) struct Intake {
     turns: Arc<Semaphore>,
     middling_turns: Arc<Semaphore>,
     readers_turns: Arc<Semaphore>,
+    places: Arc<Semaphore>,
     pass: Arc<Pass>,
 }
 
@@ -54,15 +59,36 @@ struct Pass {
 /// To be kept until the driver has the request.
 pub(crate) type Turn = OwnedSemaphorePermit;
 
+/// A read token's request for rows keeps this until the shard is through with it.
+pub(crate) struct Place {
+    pub(crate) shard: ShardId,
+    _room: OwnedSemaphorePermit,
+}
+
+/// The shard of a request that needs a [`Place`], and how large a one.
+pub(crate) fn place_for(op: &Op) -> Option<(ShardId, usize)> {
+    match op {
+        Op::Pull { shard, keys, .. } => Some((*shard, PLACES_BYTES.min(VISIT_BYTES + keys.len()))),
+        Op::Scan { shard, .. } | Op::Changes { shard, .. } => Some((*shard, PLACES_BYTES)),
+        _ => None,
+    }
+}
+
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
         let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
+        let places = Arc::new(Semaphore::new(threads * PLACES_BYTES));
         let [turns, middling_turns, readers_turns] =
             [threads, threads * MIDDLING_TURNS, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
-        Self { turns, middling_turns, readers_turns, pass: Arc::new(pass) }
+        Self { turns, middling_turns, readers_turns, places, pass: Arc::new(pass) }
     }
 
-    /// For a small request of a read token, which has been read.
+    pub(crate) async fn place(&self, (shard, bytes): (ShardId, usize)) -> Place {
+        let room = self.places.clone().acquire_many_owned(bytes as u32).await;
+        Place { shard, _room: room.expect("it is never closed") }
+    }
+
+    /// For a request of a read token, which has been read.
     pub(crate) async fn readers_turn(&self) -> Turn {
         self.readers_turns.clone().acquire_owned().await.expect("it is never closed")
     }

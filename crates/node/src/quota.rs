@@ -95,6 +95,7 @@ pub(crate) enum Read {
 }
 
 /// A request that has been read, and is safe to decode.
+#[derive(Clone)]
 pub(crate) struct Arrival {
     pub(crate) bytes: Bytes,
     /// Whether its payload was left out.

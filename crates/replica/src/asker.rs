@@ -16,6 +16,8 @@ pub(crate) struct Asker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Route {
     Direct,
+    /// As `Direct`, for rows that a read token asks for.
+    Reader,
     /// This is the client's entry node, which may pass the request on.
     EntryNode,
     /// An entry node has passed it on. The connection is one of that process's.

@@ -43,6 +43,15 @@ impl Reserve {
         if bytes <= queue_bytes { Some(Loan(None)) } else { self.lend(&self.account, bytes, 0) }
     }
 
+    /// As [`Self::cover`], but never with the last half of the reserve.
+    pub(crate) fn cover_with_half(&self, bytes: usize, queue_bytes: usize) -> Option<Loan> {
+        if bytes <= queue_bytes {
+            return Some(Loan(None));
+        }
+        let is_idle = self.account.lent_bytes.load(Relaxed) == 0;
+        self.lend(&self.account, bytes, if is_idle { 0 } else { self.bound_bytes / 2 })
+    }
+
     /// As [`Self::cover`], for requests that are still to come.
     pub(crate) fn promise(&self, bytes: usize, queue_bytes: usize) -> Option<Promise> {
         if bytes <= queue_bytes {
@@ -98,5 +107,8 @@ mod tests {
         drop(huge);
         let loans = [600, 400, 101].map(|bytes| reserve.cover(bytes, 100));
         assert_eq!(loans.each_ref().map(Option::is_some), [true, true, false]);
+        drop(loans);
+        let loans = [400, 101].map(|bytes| reserve.cover_with_half(bytes, 100));
+        assert_eq!(loans.each_ref().map(Option::is_some), [true, false]);
     }
 }

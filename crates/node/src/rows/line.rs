@@ -11,6 +11,8 @@ use std::collections::VecDeque;
 use embedps_replica::disk::Ticket;
 use embedps_replica::{BegunJob, RowJob, RowResult, RowWorker};
 
+use crate::intake::Place;
+
 /// Enough for each thread to find a step, and few enough to look through for each.
 const MAX_BEGUN_JOBS: usize = 32;
 /// Some 16,000 rows of 64 floats, which take a millisecond or two.
@@ -26,6 +28,8 @@ pub(super) struct Line {
     begun: VecDeque<Begun>,
     /// How many jobs have left the line, and so the number of the first in `begun`.
     finished: u64,
+    /// Each with the number of jobs that must have left before it does.
+    places: VecDeque<(u64, Place)>,
 }
 
 struct Begun {
@@ -71,7 +75,21 @@ impl Step {
 
 impl Line {
     pub(super) fn new(worker: RowWorker) -> Self {
-        Self { waiting: VecDeque::new(), worker: Some(Box::new(worker)), begun: VecDeque::new(), finished: 0 }
+        let worker = Some(Box::new(worker));
+        Self {
+            waiting: VecDeque::new(),
+            worker,
+            begun: VecDeque::new(),
+            finished: 0,
+            places: VecDeque::new(),
+        }
+    }
+
+    /// Until the jobs that are now in line have left it.
+    pub(super) fn keep(&mut self, place: Place) {
+        if self.len() > 0 {
+            self.places.push_back((self.finished + self.len() as u64, place));
+        }
     }
 
     pub(super) fn handle_job(&mut self, job: RowJob) {
@@ -147,6 +165,7 @@ impl Line {
     pub(super) fn poll_result(&mut self) -> Option<(Ticket, RowResult)> {
         while let Some(begun) = self.begun.pop_front_if(|begun| begun.stripes == 0) {
             self.finished += 1;
+            while self.places.pop_front_if(|(jobs, _)| *jobs <= self.finished).is_some() {}
             if let Some(result) = begun.job.expect("a job is away only to visit a stripe").finish() {
                 return Some(result);
             }

@@ -25,6 +25,7 @@ use tokio::task;
 
 use self::line::{Done, Line, Step};
 use crate::inbox::{Inbox, Urgent};
+use crate::intake::Place;
 
 const TURN: Duration = Duration::from_millis(1);
 /// With fewer, the sockets would take in more than the rows get through, and pulls would wait behind it.
@@ -40,6 +41,8 @@ pub(crate) struct Rows {
     turns: Arc<Semaphore>,
     /// Of all shards.
     tasks: Arc<AtomicUsize>,
+    /// Of the requests whose jobs, if they have any, come with the node's next outputs.
+    places: Vec<Place>,
     inbox: Inbox,
 }
 
@@ -88,7 +91,20 @@ impl Shard {
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
         let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
-        Self { shards: BTreeMap::new(), threads, turns, tasks: Arc::default(), inbox }
+        Self { shards: BTreeMap::new(), threads, turns, tasks: Arc::default(), places: Vec::new(), inbox }
+    }
+
+    pub(crate) fn expect(&mut self, place: Place) {
+        self.places.push(place);
+    }
+
+    /// The jobs of the expected requests have been handed in.
+    pub(crate) fn line_up_places(&mut self) {
+        for place in self.places.drain(..) {
+            if let Some(shard) = self.shards.get(&place.shard) {
+                shard.state().line.keep(place);
+            }
+        }
     }
 
     pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {

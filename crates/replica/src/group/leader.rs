@@ -228,7 +228,7 @@ impl Replica {
         result: Result<Answer, Decline>,
     ) {
         if let (Some(leader), Some(waiter)) = (&mut self.leader, waiter) {
-            leader.aging.turned_away(waiter, cx.now);
+            leader.aging.turned_away(waiter, cx.now, self.state.sessions.len());
         }
         self.respond(cx, asker, result);
     }
@@ -238,8 +238,8 @@ impl Replica {
         let offer = Offer { asker, tag, bytes: REQUEST_COST_BYTES + bytes as usize };
         let waiter = Some(tag).filter(|tag| self.may_be_saved(*tag));
         let taken = self.check_leading(cx, Some(&[]), true).and_then(|()| {
-            let leader = self.leader_mut();
-            waiter.into_iter().for_each(|waiter| leader.aging.turned_away(waiter, cx.now));
+            let (sessions, leader) = (self.state.sessions.len(), self.leader_mut());
+            waiter.into_iter().for_each(|waiter| leader.aging.turned_away(waiter, cx.now, sessions));
             leader.inbox.offer(cx.now, offer, inbox_bounds(cx)).then_some(()).ok_or(Decline::Busy)
         });
         if let Err(decline) = taken {

@@ -281,12 +281,10 @@ impl Replica {
                 frozen_bytes,
                 lost_cuts,
             } => {
-                // A cut may still have a crowd that has been deleted.
-                let frozen_crowd = if frozen_bytes.is_empty() { 0 } else { self.row_work.largest_crowd() };
                 self.row_work.handle_measured(
                     ticket,
                     (bytes, staged_bytes),
-                    largest_crowd.max(frozen_crowd),
+                    (largest_crowd, !frozen_bytes.is_empty()),
                     change_bytes,
                     rows,
                 );

@@ -104,8 +104,8 @@ impl Replica {
     }
 
     fn room_or_decline(&self, cx: &mut Context, asker: Asker, bytes: usize) -> Option<Room> {
-        let room =
-            self.pulls.find_room(bytes, cx.queue_bound(cx.limits.pending_pull_bytes), &cx.pull_reserve);
+        let bound_bytes = cx.queue_bound(cx.limits.pending_pull_bytes);
+        let room = self.pulls.find_room(asker.route, bytes, bound_bytes, &cx.pull_reserve);
         if room.is_none() {
             cx.cover("pull declined as busy");
             self.decline_pull(cx, asker, Decline::Busy);

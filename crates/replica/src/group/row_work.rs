@@ -107,13 +107,14 @@ impl RowWork {
         &mut self,
         ticket: Ticket,
         (bytes, staged_bytes): (u64, u64),
-        largest_crowd: u64,
+        (largest_crowd, is_frozen): (u64, bool),
         change_bytes: u64,
         counts: Vec<(TableId, u64)>,
     ) {
         if let Some(measuring) = self.measuring.take_if(|ours| ours.ticket == ticket) {
             (self.measured_index, self.staged_bytes) = (measuring.index, staged_bytes);
-            self.largest_crowd = largest_crowd;
+            // A cut may still have a crowd that has been deleted.
+            self.largest_crowd = largest_crowd.max(if is_frozen { self.largest_crowd } else { 0 });
             (self.bytes, self.change_bytes, self.counts) = (bytes, change_bytes, counts);
         }
     }
@@ -159,5 +160,22 @@ impl RowWork {
     pub(super) fn digest(&self, index: u64) -> Option<(Digest, u64)> {
         let taken = self.digests.iter().find(|taken| taken.index == index)?;
         Some((taken.rows?, taken.state))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deleted_crowd_counts_for_as_long_as_rows_are_frozen() {
+        let mut work = RowWork::default();
+        let counted = [(9, false), (1, true), (2, true), (2, false)].map(|crowd| {
+            work.note_changed_rows();
+            let ticket = work.measure(0, || 0, || Ticket(0)).unwrap();
+            work.handle_measured(ticket, (0, 0), crowd, 0, Vec::new());
+            work.largest_crowd()
+        });
+        assert_eq!(counted, [9, 9, 9, 2]);
     }
 }

@@ -33,8 +33,24 @@ impl Node {
         request: Request,
         screened: Option<Screened>,
     ) {
-        self.set_time(now);
         let route = if request.relay { Route::EntryNode } else { Route::Direct };
+        self.handle_routed_request(now, from, route, request, screened);
+    }
+
+    /// As [`Node::handle_request`], for a read token's request for rows. Those leave room for the others'.
+    pub fn handle_readers_pull(&mut self, now: Time, from: ConnectionId, request: Request) {
+        self.handle_routed_request(now, from, Route::Reader, request, None);
+    }
+
+    fn handle_routed_request(
+        &mut self,
+        now: Time,
+        from: ConnectionId,
+        route: Route,
+        request: Request,
+        screened: Option<Screened>,
+    ) {
+        self.set_time(now);
         let asker = Asker { connection: from, id: request.id, route };
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
             let released = self.cx.bundles.add(now, from, request.id);

@@ -29,7 +29,7 @@ const PART_ROWS: u64 = 4096;
 const MAX_PARTS: u64 = 32;
 /// A client that was turned away and stays away for this long is gone. Its longest pause is 8 s.
 const RETRY_PATIENCE: Duration = Duration::from_secs(12);
-/// Any further client is awaited for all of that time, whether or not it comes back.
+/// Beside one note for each open session. Any further client is awaited for all of that time, whether or not it comes back.
 const MAX_TURNED_AWAY: usize = 4096;
 
 /// Decides when the shard's age may be raised. It lives as long as one term of leadership.
@@ -69,10 +69,15 @@ impl Aging {
     }
 
     /// The push was declined, so its client will send it again.
-    pub(crate) fn turned_away(&mut self, PushTag { session, sequence, .. }: PushTag, now: Time) {
+    pub(crate) fn turned_away(
+        &mut self,
+        PushTag { session, sequence, .. }: PushTag,
+        now: Time,
+        sessions: usize,
+    ) {
         if let Some(push) = self.turned_away.get_mut(&session) {
             push.last_seen = now;
-        } else if self.turned_away.len() < MAX_TURNED_AWAY {
+        } else if self.turned_away.len() < MAX_TURNED_AWAY + sessions {
             self.turned_away.insert(session, TurnedAway { sequence, since: now, last_seen: now });
         } else {
             self.held_until = now + RETRY_PATIENCE;
@@ -146,11 +151,11 @@ mod tests {
         assert!(!ages(aging, 60_000, Some(999)), "rows age while a push is in line");
         assert!(ages(aging, 60_000, Some(1000)), "a queue that moves does not stop the age");
 
-        aging.turned_away(push(1, 5), at(60_500));
+        aging.turned_away(push(1, 5), at(60_500), 0);
         aging.logged(push(1, 4));
-        aging.turned_away(push(1, 5), at(68_500));
+        aging.turned_away(push(1, 5), at(68_500), 0);
         assert!(!ages(aging, 76_000, None), "rows age while a push is turned away");
-        aging.turned_away(push(2, 0), at(76_100));
+        aging.turned_away(push(2, 0), at(76_100), 0);
         aging.logged(push(1, 5));
         assert!(ages(aging, 76_500, None));
 
@@ -159,11 +164,23 @@ mod tests {
     }
 
     #[test]
+    fn rows_age_though_all_the_workers_of_a_large_job_wait_at_each_step() {
+        let (aging, workers) = (&mut Aging::default(), 3 * MAX_TURNED_AWAY);
+        assert!(!ages(aging, 0, None));
+        for step in 0..3 {
+            let pushes = || (0..workers as u64).map(|session| push(session, step));
+            pushes().for_each(|tag| aging.turned_away(tag, at(1000 * step), workers));
+            pushes().for_each(|tag| aging.logged(tag));
+            assert!(ages(aging, 1000 * (step + 1), None), "no push waits, and the age stands still");
+        }
+    }
+
+    #[test]
     fn a_push_is_awaited_though_there_was_no_room_to_note_it() {
         let aging = &mut Aging::default();
         assert!(!ages(aging, 0, None));
         let others = || (1..=MAX_TURNED_AWAY as u64).map(|session| push(session, 0));
-        others().chain([push(0, 0)]).for_each(|tag| aging.turned_away(tag, at(500)));
+        others().chain([push(0, 0)]).for_each(|tag| aging.turned_away(tag, at(500), 0));
         others().for_each(|tag| aging.logged(tag));
         assert!(!ages(aging, 8500, None), "rows age while a push is turned away");
         assert!(ages(aging, 12_500, None));

@@ -10,7 +10,7 @@ use embedps_table::{ChangeQuery, Cursor, TableId, TableSet, batch, crowd_bytes};
 
 use super::changes;
 use crate::Limits;
-use crate::asker::{Asker, REQUEST_COST_BYTES};
+use crate::asker::{Asker, REQUEST_COST_BYTES, Route};
 use crate::disk::Ticket;
 use crate::reserve::{Loan, Reserve};
 
@@ -69,8 +69,8 @@ pub(crate) struct Pulls {
     waiting: Vec<(Pull, Room)>,
     gathering: VecDeque<(Ticket, Asker, Room)>,
     withheld: VecDeque<Withheld>,
-    /// The keys of those that wait, and the keys and rows of the others.
-    pending_bytes: usize,
+    /// The keys of those that wait, and the keys and rows of the others. Those of read tokens are second.
+    pending_bytes: [usize; 2],
     last_arrival: Time,
 }
 
@@ -86,6 +86,7 @@ struct Withheld {
 /// Found for one pull. It counts from when it is handed back with that pull.
 pub(crate) struct Room {
     bytes: usize,
+    account: usize,
     _loan: Loan,
 }
 
@@ -99,27 +100,38 @@ impl Pulls {
     }
 
     pub(crate) fn pending_bytes(&self) -> usize {
-        self.pending_bytes
+        self.pending_bytes.iter().sum()
     }
 
-    pub(crate) fn find_room(&self, bytes: usize, bound_bytes: usize, reserve: &Reserve) -> Option<Room> {
-        let _loan = reserve.cover(bytes, bound_bytes).filter(|_| self.pending_bytes < bound_bytes)?;
-        Some(Room { bytes, _loan })
+    /// Read tokens stop at half of the bound. The others have the other half, however far the last such pull has gone over.
+    pub(crate) fn find_room(
+        &self,
+        route: Route,
+        bytes: usize,
+        bound_bytes: usize,
+        reserve: &Reserve,
+    ) -> Option<Room> {
+        let ([others_bytes, readers_bytes], is_reader) = (self.pending_bytes, route == Route::Reader);
+        let fits = others_bytes + readers_bytes.min(bound_bytes / 2) < bound_bytes
+            && (!is_reader || readers_bytes <= bound_bytes / 2);
+        let cover = if is_reader { Reserve::cover_with_half } else { Reserve::cover };
+        let _loan = cover(reserve, bytes, bound_bytes).filter(|_| fits)?;
+        Some(Room { bytes, account: usize::from(is_reader), _loan })
     }
 
     pub(crate) fn hold(&mut self, pull: Pull, room: Room) {
-        self.pending_bytes += room.bytes;
+        self.pending_bytes[room.account] += room.bytes;
         self.waiting.push((pull, room));
     }
 
     /// Each must find room anew, since its rows take far more than its keys did.
     pub(crate) fn take_waiting(&mut self) -> Vec<Pull> {
-        self.pending_bytes -= self.waiting.iter().map(|(_, room)| room.bytes).sum::<usize>();
+        self.waiting.iter().for_each(|(_, room)| self.pending_bytes[room.account] -= room.bytes);
         self.waiting.drain(..).map(|(pull, _)| pull).collect()
     }
 
     pub(crate) fn begin_gathering(&mut self, ticket: Ticket, asker: Asker, room: Room) {
-        self.pending_bytes += room.bytes;
+        self.pending_bytes[room.account] += room.bytes;
         self.gathering.push_back((ticket, asker, room));
     }
 
@@ -127,12 +139,12 @@ impl Pulls {
     pub(crate) fn finish_gathering(&mut self, ticket: Ticket) -> Option<(Asker, Room)> {
         let place = self.gathering.iter().position(|(ours, ..)| *ours == ticket)?;
         let (_, asker, room) = self.gathering.remove(place)?;
-        self.pending_bytes -= room.bytes;
+        self.pending_bytes[room.account] -= room.bytes;
         Some((asker, room))
     }
 
     pub(crate) fn withhold(&mut self, since: Time, (asker, room): (Asker, Room), answer: Answer, index: u64) {
-        self.pending_bytes += room.bytes;
+        self.pending_bytes[room.account] += room.bytes;
         self.withheld.push_back(Withheld { asker, answer, index, since, room });
     }
 
@@ -144,7 +156,7 @@ impl Pulls {
     /// The oldest that is withheld.
     pub(crate) fn release(&mut self) -> Option<(Asker, Answer)> {
         let Withheld { asker, answer, room, .. } = self.withheld.pop_front()?;
-        self.pending_bytes -= room.bytes;
+        self.pending_bytes[room.account] -= room.bytes;
         Some((asker, answer))
     }
 }
@@ -175,7 +187,18 @@ mod tests {
 
     use super::*;
     use crate::ConnectionId;
-    use crate::asker::Route;
+
+    #[test]
+    fn no_pulls_of_read_tokens_take_the_room_of_the_others() {
+        let (mut pulls, reserve) = (Pulls::default(), Reserve::new(0));
+        let mut take = |route, bytes| {
+            let asker = Asker { connection: ConnectionId(0), id: 0, route };
+            let room = pulls.find_room(route, bytes, 1000, &reserve);
+            room.map(|room| pulls.begin_gathering(Ticket(0), asker, room)).is_some()
+        };
+        assert_eq!([400, 1000, 1].map(|bytes| take(Route::Reader, bytes)), [true, true, false]);
+        assert_eq!([400, 100, 1].map(|bytes| take(Route::Direct, bytes)), [true, true, false]);
+    }
 
     #[test]
     fn a_page_is_counted_with_the_crowd_that_it_may_have() {

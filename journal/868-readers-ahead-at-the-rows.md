@@ -1,0 +1,20 @@
+# 868: A read token stopped training with pulls of real rows
+
+**How it showed.** [691](691-readers-on-many-connections.md) put this down to an overloaded machine. But a worker kept all its steps while the same flood went to another node of that machine. Steps in 6 s, with two threads:
+
+| the reader's requests | flood elsewhere | before | now |
+|---|---|---|---|
+| 7,500 IDs, on 100 connections | 383 | 6 | 320 |
+| 1,000 rows of 1,024 floats, on 100 | 392 | 9 | 132 |
+| scans, on 100 | 393 | 26 | 297 |
+| 500,000 IDs, on 8 | 383 | 4 | 20 |
+
+**Cause.** Readers could put 64 MiB of pulls in a shard's line. A worker's pull waited behind all of those, or was told `Busy` since they had the room, and paused.
+
+**Fix.** A read token's request for rows needs a place, and keeps it until the shard's line is through with it (`node/intake.rs`). There are places for 4,096 IDs for each thread; a larger pull or a page counts as that many.
+The rest of a flood stays in its sockets. Readers also stop at half of a shard's room for pulls, and of the node's reserve for larger ones. That covers pulls that wait for entries, and hold no place meanwhile.
+
+**Cost.** Readers have less work under way, so their peak rate may be lower, and one shard whose rows are busy for long can hold up their pulls of others. Their requests are decoded twice.
+Since the last pull of each kind may go over its half, a shard's pulls can take three times its bound, where it was twice. No message has changed. Huge pulls remain open ([869](869-open-huge-pulls-of-readers.md)).
+
+**Test.** `test_a_read_token_does_not_stop_training_with_pulls_of_rows[large]`, `no_pulls_of_read_tokens_take_the_room_of_the_others`.

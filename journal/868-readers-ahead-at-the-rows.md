@@ -11,7 +11,7 @@
 
 **Cause.** Readers could put 64 MiB of pulls in a shard's line. A worker's pull waited behind all of those, or was told `Busy` since they had the room, and paused.
 
-**Fix.** A read token's request for rows needs a place, and keeps it until the shard's line is through with it (`node/intake.rs`). There are places for 4,096 IDs for each thread; a larger pull or a page counts as that many.
+**Fix.** A read token's request for rows needs a place, and keeps it until the shard's line is through with it (`node/intake.rs`). There are places for 8,192 IDs for each thread; a larger pull or a page counts as that many.
 The rest of a flood stays in its sockets. Readers also stop at half of a shard's room for pulls, and of the node's reserve for larger ones. That covers pulls that wait for entries, and hold no place meanwhile.
 
 **Cost.** Readers have less work under way, so their peak rate may be lower, and one shard whose rows are busy for long can hold up their pulls of others. Their requests are decoded twice.

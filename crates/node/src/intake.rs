@@ -37,8 +37,8 @@ const VISIT_BYTES: usize = 256;
 const MIDDLING_TURNS: usize = 16;
 /// The driver gets through these in under a millisecond.
 const READERS_TURNS: usize = 32;
-/// For each thread: the keys of 4,096 rows, which take about a millisecond. A larger pull counts as that, and so does a page.
-const PLACES_BYTES: usize = 32 << 10;
+/// For each thread: the keys of 8,192 rows, which take a millisecond or two. A larger pull counts as that, and so does a page.
+const PLACES_BYTES: usize = 64 << 10;
 
 /// Its clones share the turns and the bytes, which are given in order of asking.
 #[derive(Clone)]

@@ -43,6 +43,8 @@ pub(crate) struct Rows {
     tasks: Arc<AtomicUsize>,
     /// Of the requests whose jobs, if they have any, come with the node's next outputs.
     places: Vec<Place>,
+    /// The shards that those outputs have read from.
+    read_shards: Vec<ShardId>,
     inbox: Inbox,
 }
 
@@ -91,23 +93,37 @@ impl Shard {
 impl Rows {
     pub(crate) fn new(threads: usize, inbox: Inbox) -> Self {
         let turns = Arc::new(Semaphore::new(threads * TURNS_IN_A_ROW));
-        Self { shards: BTreeMap::new(), threads, turns, tasks: Arc::default(), places: Vec::new(), inbox }
+        Self {
+            shards: BTreeMap::new(),
+            threads,
+            turns,
+            tasks: Arc::default(),
+            places: Vec::new(),
+            read_shards: Vec::new(),
+            inbox,
+        }
     }
 
     pub(crate) fn expect(&mut self, place: Place) {
         self.places.push(place);
     }
 
-    /// The jobs of the expected requests have been handed in.
+    /// The jobs of the expected requests have been handed in. Where there was none, all were declined or wait elsewhere.
     pub(crate) fn line_up_places(&mut self) {
-        for place in self.places.drain(..) {
+        for place in self.places.drain(..).filter(|place| self.read_shards.contains(&place.shard)) {
             if let Some(shard) = self.shards.get(&place.shard) {
                 shard.state().line.keep(place);
             }
         }
+        self.read_shards.clear();
     }
 
     pub(crate) fn run(&mut self, id: ShardId, job: RowJob) {
+        if !self.places.is_empty()
+            && matches!(job, RowJob::Gather { .. } | RowJob::Scan { .. } | RowJob::Changes { .. })
+        {
+            self.read_shards.push(id);
+        }
         let shard = self.shards.entry(id).or_insert_with(|| {
             let line = Line::new(RowWorker::new(Striping::for_threads(self.threads)));
             Arc::new(Shard { id, state: Mutex::new(State { line, tasks: 0 }), inbox: self.inbox.clone() })

@@ -108,7 +108,8 @@ async fn pulls_that_were_held_must_find_room_for_their_rows() {
     let keys = [&batch::header(wide.id, 0, 1000)[..], &[0; 8000]].concat();
     let mut reader = cluster.dial(0, Role::Read).await;
     // They wait for the next table, and are all let go when it comes. If it comes too late they are declined.
-    for tables_version in (wide.version + 1..).take(10) {
+    let mut tables_version = wide.version + 1;
+    for _ in 0..10 {
         let pull = Op::Pull {
             shard: SHARD,
             claims: Default::default(),
@@ -124,7 +125,7 @@ async fn pulls_that_were_held_must_find_room_for_their_rows() {
         while reader.receive().await != Ok(Answer::Done) {
             unanswered -= 1;
         }
-        cluster.create_tables(1, 1, 1).await;
+        tables_version = cluster.create_tables(1, 1, 1).await.version + 1;
         for _ in 0..unanswered {
             let _ = reader.receive().await;
         }

@@ -11,3 +11,5 @@ The members hold it if the leader was merely deposed, and lack it if former memb
 **Cost.** Former members that have logged a push and never acknowledged it halt the shard too.
 
 **Test.** `former_members_keep_a_push_that_only_their_lost_leader_knew_to_be_committed`, unchanged, and the planted bug `logged-push-proves-nothing`.
+
+**Attacked.** By reading. Each place that logs an update waits for the leader's first commit, in 0.2.0 too. A log that is cut back still names a committed reign. Random runs halted no sound shard.

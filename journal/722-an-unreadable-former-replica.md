@@ -13,3 +13,5 @@ Otherwise (`Membership::may_lack_pushes_of`) the record and the checkpoint stay,
 **What is left.** Nothing halts while nobody can read the log, so the present members serve without those pushes ([428](428-former-members-out-of-reach.md)). A checkpoint without a log, or with wrong bytes, still gives way to a copy on the same node.
 
 **Test.** `former_members_keep_their_pushes_while_they_cannot_read_them`, unchanged, `no_copy_takes_the_place_of_pushes_that_former_members_cannot_read`, `former_members_that_have_lost_their_logs_keep_their_checkpoints`, and the planted bug `unjudged-replica-ends`.
+
+**Attacked.** With stories of a node that returns after two voters were replaced, with a lost log, wrong bytes or errors. With errors it takes no replica until the disk reads, and `status` names it. Otherwise repairs end. At most one checkpoint of each shard stays. What is left is now marked ([887](887-pushes-that-nobody-can-check.md)).

@@ -14,3 +14,5 @@
 **Cost.** A node's report names the catalog's voters.
 
 **Test.** `busy_former_members_leave_the_present_catalog_alone`, unchanged, and the planted bug `present-catalog-is-dismissed`.
+
+**Attacked.** With new stories. Former members with a longer log still halt the catalog ([888](888-former-members-with-a-longer-log.md)). No test failed any more without the rule of [436](436-the-present-map-gave-way.md) alone. `a_map_with_a_new_voter_does_not_give_way` does, with the planted bug `new-voter-is-only-placement`.

@@ -10,3 +10,5 @@ It halts nothing, since a node that was merely away that long, while its fellow 
 **Cost.** Such a node keeps the replica in its memory, and takes no other of that shard, until its folder is emptied. The number of reigns is now among the `Limits`, so that a story can lower it.
 
 **Test.** `former_members_keep_pushes_that_are_older_than_the_present_ones_remember`, `a_replica_that_was_away_for_longer_than_the_members_remember_ends`.
+
+**Attacked.** With new stories. The replica that stays barred a repair, and `status` did not say so ([886](886-status-hid-a-replica-that-barred-a-repair.md)). In the second test the members' logs still showed the old reign, so it passed without its rule. They now write checkpoints.

@@ -11,3 +11,5 @@
 **What is left.** An entry that is more than 1,024 leaders old passes for held here, as it does for any member that lags so far. Otherwise the replica could never catch up.
 
 **Test.** `a_replica_without_room_keeps_its_pushes_though_its_answers_are_lost`, and the planted bug `full-replica-copies-unheard`.
+
+**Attacked.** By reading, for answers that are lost, repeated or late: each status asks again, and an answer counts only for the entry that the replica would still ask about. What is left has a story ([887](887-pushes-that-nobody-can-check.md)).

@@ -412,9 +412,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
 - [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
 - [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
-- [721: Open: former members delete a push that none knows to be committed](721-a-push-that-no-former-member-knows-of.md)
-- [722: Open: former members delete a replica that they cannot read](722-an-unreadable-former-replica.md)
-- [723: Open: busy former members delete a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
 - [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [721: Former members deleted a push that none knew to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
@@ -460,3 +457,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
 - [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
 - [862: Open: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
+- [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
+- [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
+- [888: Open: former members with a longer log halt a sound cluster](888-former-members-with-a-longer-log.md)

@@ -149,6 +149,14 @@ BUGS = [
         ),
     ),
     Bug(
+        "new-voter-is-only-placement",
+        "A node takes a new voter of the catalog for a change that its map may give up.",
+        [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],
+        RustTest(
+            f"{REPLICA}/node/maps.rs", "a_map_with_a_new_voter_does_not_give_way", "the wrong map gives way"
+        ),
+    ),
+    Bug(
         "present-map-gives-way",
         "A map gives way to another though its catalog has taken new voters.",
         [

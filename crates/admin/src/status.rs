@@ -76,6 +76,8 @@ pub struct NodeStatus {
     pub copy_lacks_room: bool,
     /// Whether it has given up replicas after an error of the disk, and nothing has replaced them yet.
     pub unreadable: bool,
+    /// Whether it keeps a replica that is no member, and older than the members remember.
+    pub keeps_unjudged: bool,
     pub counters: Counters,
     pub load: Load,
     pub times: Times,
@@ -249,6 +251,7 @@ impl NodeStatus {
             disk_trouble: report.is_some_and(|report| report.disk_trouble),
             copy_lacks_room: report.is_some_and(|report| report.copy_lacks_room),
             unreadable: report.is_some_and(|report| !report.unreadable.is_empty()),
+            keeps_unjudged: report.is_some_and(|report| report.keeps_unjudged),
             counters: report.map(|report| report.counters.clone()).unwrap_or_default(),
             load,
             times: Times::default(),

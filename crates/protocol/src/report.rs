@@ -38,6 +38,8 @@ pub struct NodeReport {
     pub copy_lacks_room: bool,
     /// The shards whose replicas or checkpoints it has given up after an error of the disk. The next start tries them again.
     pub unreadable: Vec<ShardId>,
+    /// Whether it keeps a replica that is no member, and older than the members remember.
+    pub keeps_unjudged: bool,
     pub counters: Counters,
     pub replicas: Vec<ReplicaReport>,
     pub relics: Vec<Relic>,

@@ -79,6 +79,11 @@ impl Replica {
             && self.meta.halted.is_none()
     }
 
+    /// Whether it parts for good, since the members cannot tell whether they have its pushes.
+    pub(crate) fn is_unjudged(&self) -> bool {
+        self.is_kept_aside && self.is_parting()
+    }
+
     pub(super) fn begin_parting(&mut self, cx: &mut Context, members: Membership) {
         let was_parting = self.is_parting();
         if !was_parting || self.successors.as_ref().is_some_and(|it| members.is_newer_than(it)) {

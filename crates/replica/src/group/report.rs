@@ -37,7 +37,7 @@ impl Replica {
         let is_late = oldest.is_some_and(|since| cx.now - since >= cx.limits.push_patience);
         Some(match self.leader {
             _ if self.lacks_room(cx) => "its rows do not fit; raise --memory-limit",
-            _ if self.is_kept_aside && self.is_parting() => {
+            _ if self.is_unjudged() => {
                 "it is no member, and too old for the members to tell whether they have its pushes; empty the folder to give those up"
             }
             _ if !self.engine.is_in_group() => return None,

@@ -276,6 +276,58 @@ mod tests {
     use crate::disk::Found;
     use crate::{Config, Limits};
 
+    fn map_with(placement: Placement) -> ClusterMap {
+        ClusterMap {
+            cluster: ClusterId(1),
+            version: 1,
+            lineage: Lineage::default(),
+            seed: 0,
+            settings: Settings {
+                shards: 1,
+                replicas: 1,
+                durability: Durability::Memory,
+                grace: Default::default(),
+            },
+            repairs_paused: false,
+            nodes: Default::default(),
+            shards: vec![placement.clone()],
+            catalog: placement,
+            tables: Default::default(),
+        }
+    }
+
+    fn node_with(found: Found, map: ClusterMap) -> Node {
+        let config =
+            Config { address: "a".into(), zone: String::new(), join: Vec::new(), limits: Limits::default() };
+        let mut node = Node::new(config, found, 1, Time::default());
+        node.adopt_map(map.into());
+        node
+    }
+
+    #[test]
+    fn a_map_with_a_new_voter_does_not_give_way() {
+        let at = |index| Position { term: index, index, ..Position::default() };
+        let members = |index, id| {
+            let voters = vec![Member { id: ReplicaId(id), node: "b".into() }];
+            Membership { index, voters, ..Membership::default() }
+        };
+        let change = |index, id| MapDelta {
+            from: at(1),
+            to: at(index),
+            changes: vec![Change::Members(ShardId::CATALOG, members(index, id))],
+        };
+        let mut common = map_with(Placement { members: members(1, 1), target: vec!["b".into()] });
+        common.lineage.extend(at(1), 8);
+        let mut other = common.clone();
+        assert!(other.apply(&change(9, 1)));
+        for (voter, version) in [(1, 9), (2, 2)] {
+            let mut node = node_with(Found::default(), common.clone());
+            node.apply_deltas(vec![change(2, voter)]);
+            node.adopt_map(other.clone().into());
+            assert_eq!(node.cx.map_version(), version, "the wrong map gives way");
+        }
+    }
+
     #[test]
     fn a_checkpoint_of_a_history_that_the_group_does_not_know_is_kept() {
         let members = |id, above, earlier: &[u64]| {
@@ -292,32 +344,8 @@ mod tests {
         };
         for (known, relics) in [(&[0][..], 1), (&[0, 1], 0)] {
             let placement = Placement { members: members(2, 100, known), target: vec!["b".into()] };
-            let map = ClusterMap {
-                cluster: ClusterId(1),
-                version: 1,
-                lineage: Lineage::default(),
-                seed: 0,
-                settings: Settings {
-                    shards: 1,
-                    replicas: 1,
-                    durability: Durability::Memory,
-                    grace: Default::default(),
-                },
-                repairs_paused: false,
-                nodes: Default::default(),
-                shards: vec![placement.clone()],
-                catalog: placement,
-                tables: Default::default(),
-            };
-            let config = Config {
-                address: "a".into(),
-                zone: String::new(),
-                join: Vec::new(),
-                limits: Limits::default(),
-            };
             let found = Found { checkpoints: [(ShardId(0), head.clone())].into(), ..Found::default() };
-            let mut node = Node::new(config, found, 1, Time::default());
-            node.adopt_map(map.into());
+            let node = node_with(found, map_with(placement));
             assert_eq!(node.report(Time::default()).relics.len(), relics, "the wrong checkpoint is kept");
         }
     }

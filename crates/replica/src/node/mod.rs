@@ -590,6 +590,7 @@ impl Node {
                 .unreadable(cx)
                 .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
                 .collect(),
+            keeps_unjudged: replicas.clone().any(Replica::is_unjudged),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

@@ -182,7 +182,7 @@ fn former_members_that_have_saved_a_push_are_not_dismissed() {
 }
 
 /// The first `count` nodes are back on old disks and cut off, with a new job. Returns its worker, and the cut.
-fn return_with_a_new_job(world: &mut World, count: usize) -> (usize, Cut) {
+pub(crate) fn return_with_a_new_job(world: &mut World, count: usize) -> (usize, Cut) {
     let left = replace(world, count);
     let hosts = |nodes: std::ops::Range<usize>| Vec::from_iter(nodes.map(Host::Node));
     let (former, present) = (hosts(0..count), hosts(count..count + 3));
@@ -197,7 +197,7 @@ fn return_with_a_new_job(world: &mut World, count: usize) -> (usize, Cut) {
     (worker, cut)
 }
 
-fn end_job(world: &mut World, worker: usize, count: usize) {
+pub(crate) fn end_job(world: &mut World, worker: usize, count: usize) {
     world.cut(&[Host::Worker(worker as _)], &Vec::from_iter((0..count).map(Host::Node)), true, None);
 }
 
@@ -380,10 +380,10 @@ fn former_members_that_have_lost_their_logs_keep_their_checkpoints() {
     );
 }
 
-const REIGNS: usize = 8;
+pub(crate) const REIGNS: usize = 8;
 
 /// Has the shard go through more leaders than it remembers.
-fn outlive_the_lineage(world: &mut World) {
+pub(crate) fn outlive_the_lineage(world: &mut World) {
     for _ in 0..2 * REIGNS {
         let leader = world.leader(SHARD).unwrap();
         world.crash(leader);
@@ -421,7 +421,8 @@ fn a_replica_that_was_away_for_longer_than_the_members_remember_ends() {
     tell(
         |plan| {
             (plan.nodes, plan.settings.shards, plan.settings.grace) = (4, 1, ms(3000));
-            plan.limits.reigns = REIGNS;
+            // Otherwise their logs would still show that reign.
+            (plan.limits.reigns, plan.limits.checkpoint_period) = (REIGNS, ms(1000));
         },
         |world| {
             let away = world.voters(SHARD)[0];

@@ -358,7 +358,7 @@ fn a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history() {
 }
 
 /// The other two have gone back, and on past the end of its log. Its workers are out of reach.
-fn go_past_a_replica_without_room(before_they_meet: impl Fn(&mut World)) {
+pub(crate) fn go_past_a_replica_without_room(before_they_meet: impl Fn(&mut World)) {
     tell(
         |plan| (plan.settings.shards, plan.limits.overdraft_bytes) = (1, 0),
         |world| {

@@ -1,0 +1,139 @@
+//! Replicas that were away while their group moved on, and what nobody can judge of them.
+
+use embedps_protocol::{NodeState, Op, ShardId};
+use embedps_sim::{Plan, World, ms};
+
+use crate::former::{REIGNS, end_job, outlive_the_lineage, return_with_a_new_job};
+use crate::rollbacks::{go_past_a_replica_without_room, has_halted, hide_from_workers};
+use crate::{SHARD, tell};
+
+fn short_memory(plan: &mut Plan) {
+    (plan.settings.shards, plan.settings.grace) = (1, ms(3000));
+    (plan.limits.reigns, plan.limits.checkpoint_period) = (REIGNS, ms(1000));
+}
+
+/// The first node is down while it and the second are replaced, under other leaders.
+fn leave_the_first_behind(world: &mut World) {
+    (0..3).for_each(|node| world.crash(node));
+    (1..3).for_each(|node| world.start(node));
+    (0..2).for_each(|_| _ = world.add_node());
+    let await_without = |world: &mut World, node| {
+        let is_replaced = |voters: Vec<_>| voters.len() == 3 && !voters.contains(&node);
+        assert!(world.run_until(ms(30_000), |world| is_replaced(world.voters(SHARD))));
+    };
+    await_without(world, 0);
+    world.drain(1);
+    await_without(world, 1);
+    world.run_for(ms(3000));
+}
+
+/// The shard has no other node to go to.
+#[test]
+fn status_tells_how_to_be_rid_of_a_replica_that_nobody_can_judge() {
+    tell(short_memory, |world| {
+        leave_the_first_behind(world);
+        outlive_the_lineage(world);
+        world.start(0);
+        world.destroy(2);
+        world.run_for(ms(10_000));
+        let problems = world.status().unwrap().problems;
+        assert!(
+            problems.iter().any(|it| it.starts_with("n0: ") && it.contains("empty its folder")),
+            "nobody is told: {problems:?}"
+        );
+        world.wipe(0);
+        world.start(0);
+    });
+}
+
+/// The first three are former members, have saved pushes, and are down. Nothing is cut off from the present ones.
+fn end_a_second_cluster(world: &mut World) {
+    let (worker, cut) = return_with_a_new_job(world, 3);
+    world.run_for(ms(8000));
+    assert!(!world.acknowledgements(worker, ms(0)).is_empty());
+    end_job(world, worker, 3);
+    (0..3).for_each(|node| world.crash(node));
+    world.mend(cut);
+}
+
+/// Open bug: Former members' pushes that nobody can check halt nothing.
+#[test]
+#[should_panic(expected = "the shard serves without a push")]
+fn former_members_that_cannot_read_their_pushes_halt_the_shard() {
+    tell(short_memory, |world| {
+        end_a_second_cluster(world);
+        for node in 0..3 {
+            world.set_unreadable(node, Some(SHARD));
+            world.start(node);
+        }
+        world.run_for(ms(10_000));
+        assert!(has_halted(world, SHARD), "the shard serves without a push");
+        (0..3).for_each(|node| world.set_unreadable(node, None));
+        world.see_rollback_through();
+    });
+}
+
+/// Open bug: A copy takes the place of a former member's checkpoint whose log is lost.
+#[test]
+#[should_panic(expected = "a push is given up in silence")]
+fn no_copy_takes_the_place_of_a_former_members_checkpoint() {
+    tell(short_memory, |world| {
+        end_a_second_cluster(world);
+        for node in 0..3 {
+            world.damage_log(node);
+            world.start(node);
+        }
+        world.run_for(ms(5000));
+        let kept = |world: &World| {
+            world.report(0).unwrap().relics.iter().find(|it| it.shard == SHARD).map(|it| it.position)
+        };
+        let before = kept(world).unwrap();
+        let op = Op::SetNodeState { node: "n0".into(), state: NodeState::Active };
+        world.ask(world.leader(ShardId::CATALOG).unwrap(), op).unwrap().unwrap();
+        world.destroy(3);
+        world.run_for(ms(10_000));
+        assert!(kept(world) == Some(before), "a push is given up in silence");
+        world.wipe(0);
+        world.start(0);
+        world.see_rollback_through();
+    });
+}
+
+/// Open bug: Pushes that old disks have lost are not missed after 1,024 leaders.
+#[test]
+#[should_panic(expected = "a push is given up in silence")]
+fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
+    go_past_a_replica_without_room(|world| {
+        let cut = world.isolate(&[2]);
+        world.limits_for_next_starts().reigns = REIGNS;
+        outlive_the_lineage(world);
+        world.mend(cut);
+    });
+}
+
+/// Open bug: Former members with a longer log halt a sound cluster.
+#[test]
+#[should_panic(expected = "a sound group halts")]
+fn former_members_that_have_elected_many_leaders_give_way() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(90_000)),
+        |world| {
+            let (worker, cut) = return_with_a_new_job(world, 2);
+            end_job(world, worker, 2);
+            let hidden = hide_from_workers(world, &[2, 3, 4]);
+            for _ in 0..30 {
+                let apart = world.isolate(&[0]);
+                world.run_for(ms(1000));
+                world.mend(apart);
+                world.run_for(ms(2000));
+            }
+            // They give up their third voter late, so their map has the higher version.
+            world.run_for(ms(100_000));
+            world.mend(cut);
+            world.run_for(ms(10_000));
+            world.mend(hidden);
+            assert!(!has_halted(world, SHARD) && !has_halted(world, ShardId::CATALOG), "a sound group halts");
+            assert_eq!(world.see_rollback_through(), 0);
+        },
+    );
+}

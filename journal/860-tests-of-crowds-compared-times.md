@@ -14,12 +14,13 @@ The failure with 3,000 workers was one of 10 %. And the node's work for each sec
 
 **Cost.** CPU that is wasted without any message is no longer noticed. And the slower the machine, the more answers can pass for those to questions.
 
-**Test.** On a machine that was overloaded eight times they passed 3 times of 3 and 9 of 9. Each part of the two fixes was turned off in turn.
+**Test.** On a machine that was overloaded eight times they passed 5 times of 5 and 12 of 12. Each part of the two fixes was turned off in turn.
 
 | Without | Test | Result |
 |---|---|---|
 | letting in by bytes (502) | larger parts | 21 to 42 % are declined |
 | the same | 3,000 workers | pushes are refused |
-| the least standing grant (502) | 3,000 workers | passed on a machine that was overloaded eight times, with 137 MB of answers where 124 are usual and 139 allowed. `small_pushes_need_no_offers_among_thousands_until_they_pile_up` is its test |
+| the least standing grant (502) | larger parts | 15 MB of answers, where 11 are allowed |
+| the same | 3,000 workers | passed on a machine that was overloaded eight times, with 137 MB of answers where 124 are usual and 139 allowed. `small_pushes_need_no_offers_among_thousands_until_they_pile_up` is its test |
 | the grant of two parts (787) | larger parts | 22 MB of answers, where 12 are usual and 19 allowed |
 | rarer doubts of the map (787) | larger parts | passed. `a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes` is its test |

@@ -16,3 +16,5 @@ That excuse has no end in time, but the group can commit no return without the m
 
 **Second reading of the orderly stop of [638](638-seeds-that-lack-room.md).** It was wider than its reason: any full node of such a seed was restarted with more memory, though no replica there waited.
 That could hide a cluster that fails to heal around a full node. It now also takes a replica on that node that has not caught up. The stop loses nothing, and must end within a minute.
+
+**Attacked.** By reading: both changes only narrow, and no limit, timing or workload was eased. New seeds found an older flaw in the excuses ([908](908-two-false-alarms-of-the-simulator.md)).

@@ -14,3 +14,6 @@ A link on which entries queue up gets none, and entries that stand still count a
 Over a faulty link a lost probe also holds up small maps, until the connection is replaced. The fault shows after up to 20 s, or 70 s on a link that small entries keep busy, and for up to 8 s after it is mended.
 
 **Test.** `while_status_says_healthy_the_followers_can_pass_entries_to_each_other`, unchanged, and `status_names_a_link_that_loses_large_packets_for_as_long_as_it_does`. The test of [802](802-a-tail-in-fragments.md) has real packets dropped.
+
+**Attacked.** Real nodes on a busy machine went through 100 s each of restarts, pauses and cuts of up to 12 s, large pushes and idleness. None of 1,200 calls of `status` told of large packets.
+An idle node with 8 shards sent another 11 KB a second, probes included.

@@ -17,3 +17,6 @@ and so does its story that `recover` loses nothing. Where no leader is left, `st
 Copies do not go in fragments. One is needed only if saved pushes are on the stuck node alone, which takes an old disk on a second and a third that lagged. The shard then waits, and `status` names the link and `recover`.
 
 **Test.** `two_replicas_serve_though_one_has_rebooted_since_nothing_large_leaves_the_leader`, unchanged, the stories in `tails.rs`, `test_a_rebooted_replica_gets_its_entries_from_a_node_whose_large_packets_are_lost`, and the planted bug `fragments-mixed`.
+
+**Attacked.** Many shards are mended by [906](906-small-packets-for-small-notes.md). By reading only: fragments come only from holders of the cluster's secret, a link puts together one note of bounded size at a time,
+and only a tail is passed on, to the same checks as any late note.

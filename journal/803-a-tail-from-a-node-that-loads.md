@@ -18,3 +18,6 @@ Such a tail names no commit, so that it sends nobody into a copy. No rule of rec
 There `status` names `recover`, which loses nothing in the first. If the node is heard and the second is true, only the hung disk has that push. The shard then waits, and `status` says to mend the disk.
 
 **Test.** `two_replicas_serve_though_one_has_rebooted_and_only_a_hung_disk_has_the_last_entries`, unchanged, the stories in `tails.rs`, and `a_start_finds_the_payloads_of_the_entries_that_are_not_known_to_be_committed`.
+
+**Attacked.** What a start read had no bound, and the last process need not have held it all ([907](907-a-bound-on-what-a-start-reads.md)). By reading: an old disk can name only a commit that was one, and it is taken only
+for an entry that the log holds, as from a status. A tail from an old term must still lead up to the asker's floor, and damaged entries are not read. New seeds of `--rollbacks` and `--removals` found nothing.

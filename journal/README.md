@@ -460,3 +460,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
 - [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
 - [888: Open: former members with a longer log halt a sound cluster](888-former-members-with-a-longer-log.md)
+- [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
+- [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
+- [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)

@@ -207,19 +207,7 @@ def test_a_leader_that_cannot_get_the_map_gives_way(
 
 
 @pytest.mark.isolated
-@pytest.mark.parametrize(
-    ("shards", "within_s"),
-    [
-        (1, 90),
-        pytest.param(
-            16,
-            40,
-            marks=pytest.mark.open_bug(
-                "If one node can send nothing large and another reboots, their shards refuse"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("shards", "within_s"), [(1, 90), (16, 40)])
 def test_a_rebooted_replica_gets_its_entries_from_a_node_whose_large_packets_are_lost(
     start_cluster: StartCluster, clients: list[embedps.Client], shards: int, within_s: float
 ) -> None:

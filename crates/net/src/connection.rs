@@ -10,6 +10,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 
+use embedps_protocol::peer::Lane;
 use embedps_protocol::{Address, Identity};
 use futures_util::stream::{self, StreamExt};
 use socket2::{SockRef, TcpKeepalive};
@@ -32,6 +33,8 @@ const CLIENT_DEAD_AFTER: Duration = Duration::from_secs(4);
 const MAX_RETRANSMIT_MS: libc::c_int = 2000;
 /// The option that sets it, from Linux 6.15 on.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// With its headers this fits the least MTU of IPv6. So small notes get through a wrong MTU, however many TCP joins.
+const CONTROL_SEGMENT_BYTES: u32 = 1200;
 /// An idle connection is probed after this long. That only clears away dead ones that nobody uses, and a node
 /// may have thousands.
 const PROBE_AFTER: Duration = Duration::from_secs(60);
@@ -170,7 +173,7 @@ async fn try_each_secret(
     held: &Held,
 ) -> Result<Connection, Error> {
     for secret in held.secrets() {
-        let mut stream = dial(candidate).await?;
+        let mut stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
         let socket = stream.as_raw_fd();
         let calling = async {
@@ -252,9 +255,13 @@ async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>) -> Result
     timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await.map_err(|_| Error::TimedOut)?
 }
 
-async fn dial(to: SocketAddr) -> Result<TcpStream, Error> {
-    let stream =
-        timeout(CONNECT_TIMEOUT, socket_for(to)?.connect(to)).await.map_err(|_| Error::TimedOut)??;
+async fn dial(to: SocketAddr, purpose: Purpose) -> Result<TcpStream, Error> {
+    let socket = socket_for(to)?;
+    if purpose == Purpose::Peer(Lane::Control) {
+        // Set before the connection is made, it holds for both ways.
+        let _ = SockRef::from(&socket).set_tcp_mss(CONTROL_SEGMENT_BYTES);
+    }
+    let stream = timeout(CONNECT_TIMEOUT, socket.connect(to)).await.map_err(|_| Error::TimedOut)??;
     // Dialling a dead local port often enough connects a socket to itself, which blocks the port.
     if stream.local_addr()? == to {
         SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;

@@ -333,7 +333,9 @@ impl Lasting {
     }
 }
 
+/// The map forgets such a node once it holds nothing, as it does one that was drained.
 fn is_given_up(world: &World, node: usize) -> bool {
-    let state = |map: Arc<ClusterMap>| Some(map.nodes.get(&world.machines[node].address)?.state);
-    world.map().and_then(state) == Some(NodeState::Dead)
+    let machine = &world.machines[node];
+    let state = |map: Arc<ClusterMap>| map.nodes.get(&machine.address).map(|info| info.state);
+    world.map().map(state).is_some_and(|it| it.map_or(!machine.draining, |state| state == NodeState::Dead))
 }

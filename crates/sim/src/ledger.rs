@@ -277,7 +277,11 @@ impl World {
 
     /// Whether a push that was sent to the shard before then still has no answer.
     pub(crate) fn owes_answer(&self, shard: ShardId, before: Duration) -> bool {
-        let mut earlier = self.ledger.history.pushes.iter().take_while(|push| push.sent_ns < nanos(before));
-        earlier.any(|push| push.shard % Settings::MAX_SHARDS == shard.0 && push.outcome == Outcome::Pending)
+        let earlier = self.ledger.history.pushes.iter().take_while(|push| push.sent_ns < nanos(before));
+        earlier.enumerate().any(|(number, push)| {
+            push.shard % Settings::MAX_SHARDS == shard.0
+                && push.outcome == Outcome::Pending
+                && !self.workers.iter().flatten().any(|worker| worker.has_answer(shard, number))
+        })
     }
 }

@@ -65,6 +65,12 @@ impl Worker {
         self.pushes.len() + self.trials.open_pushes()
     }
 
+    /// Whether the shard has answered the ledger's push. Unless it is saved, the ledger hears that only once all shards have.
+    pub(crate) fn has_answer(&self, shard: ShardId, push: usize) -> bool {
+        let call = self.pushes.iter().find(|(_, parts)| parts.get(&shard) == Some(&push));
+        call.is_some_and(|(call, _)| self.core.unanswered(*call).iter().all(|outage| outage.shard != shard))
+    }
+
     pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         let stats = self.core.stats();
         [

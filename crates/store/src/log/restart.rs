@@ -21,6 +21,8 @@ use crate::folder::set_aside;
 use crate::mark::Mark;
 
 const FOLDER: &str = "log";
+/// The disk does not say of any shard's last entries that they are committed. Together they may be more than the memory holds.
+const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 struct Replayed {
@@ -86,15 +88,22 @@ pub(crate) fn open(
     Ok((Writer::start(shelf, index, mark, end, last, &records)?, found))
 }
 
-/// Other replicas may need these to elect anybody, and the disk may hang before this one has loaded its rows. It had them
-/// in memory before, and must again before it enters its group. A failure is left for it to meet when it reads them itself.
+/// Other replicas may need these to elect anybody, and the disk may hang before this one has loaded its rows. A failure is
+/// left for it to meet when it reads them itself, and so are the longest runs if there is too much.
 fn read_uncommitted(disk: &Disk, folder: &Path, index: &Index) -> BTreeMap<ShardId, Vec<Entry>> {
+    let locate = |shard, commit: u64| index.locate(shard, commit.saturating_add(1), u64::MAX);
     let members = index.metas.iter().filter(|(_, meta)| matches!(meta.origin, Origin::Checkpoint(_)));
-    let runs = members.filter_map(|(&shard, meta)| {
-        let locations = index.locate(shard, meta.commit.saturating_add(1), u64::MAX);
-        let entries =
-            reader::read(disk, locations.map(|it| (shelf::file_path(folder, it.file).into(), it)).collect());
-        Some((shard, entries.ok()??))
+    let mut runs: Vec<(u64, ShardId, u64)> = members
+        .map(|(&shard, meta)| {
+            (locate(shard, meta.commit).map(|it| it.body.bytes()).sum(), shard, meta.commit)
+        })
+        .collect();
+    runs.sort();
+    let mut room_bytes = MAX_UNCOMMITTED_BYTES;
+    let runs = runs.into_iter().filter_map(|(bytes, shard, commit)| {
+        room_bytes = room_bytes.checked_sub(bytes)?;
+        let wanted = locate(shard, commit).map(|it| (shelf::file_path(folder, it.file).into(), it));
+        Some((shard, reader::read(disk, wanted.collect()).ok()??))
     });
     runs.collect()
 }

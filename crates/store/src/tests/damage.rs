@@ -198,3 +198,16 @@ fn a_start_finds_the_payloads_of_the_entries_that_are_not_known_to_be_committed(
     let found = machine.open().1.uncommitted.remove(&A).unwrap();
     assert_eq!(Vec::from_iter(found.into_iter().map(|entry| Record::Entry(A, entry))), entries[1..]);
 }
+
+#[test]
+fn a_start_leaves_the_longest_runs_of_uncommitted_entries_on_the_disk_if_they_are_much() {
+    let machine = Machine::new();
+    let origin = embedps_protocol::disk::Origin::Checkpoint(Position::default());
+    let records =
+        [20 << 20, 14 << 20, 1000].into_iter().zip((0..).map(ShardId)).flat_map(|(bytes, shard)| {
+            let Record::Meta(_, fresh) = meta(shard, 1) else { unreachable!() };
+            [Record::Meta(shard, Meta { commit: 0, origin, ..fresh }), entry(shard, 1, 1, bytes)]
+        });
+    machine.open().0.write(records.collect::<Vec<_>>());
+    assert_eq!(Vec::from_iter(machine.open().1.uncommitted.into_keys()), [ShardId(1), ShardId(2)]);
+}

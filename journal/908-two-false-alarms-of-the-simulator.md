@@ -1,0 +1,14 @@
+# 908: `--lasting` blamed a group that it should have excused
+
+**How it showed.** Seed 9060488 of `--lasting` failed with "a sound majority does not serve". Shard 1 had lost a voter that was given up, and then one of the other two died. The cluster did nothing wrong.
+
+**Cause.** There were two, both in the simulator.
+
+- The map forgets a node that is given up once it holds nothing. The run then did not count it as given up, and shard 1 had no excuse.
+- A push was answered on shard 0 with the end of its session, and still waited for shard 1. The ledger hears of that only when the whole push ends, so shard 0 seemed to owe an answer.
+
+**Fix.** A node that the map has forgotten counts as given up, unless it was drained. A shard owes no answer that the worker's client has had from it.
+
+**Cost.** The simulator is less strict in those two cases.
+
+**Test.** That seed, which needs both.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users`, expected to fail.
 
-**Since.** [755](755-a-rate-that-0-2-0-has-changed.md) mends it in that way, but for a worker that has only an old map.
+**Since.** [755](755-a-rate-that-0-2-0-has-changed.md) and [876](876-a-shard-refuses-a-factor-on-an-old-rate.md) mend it in that way.

@@ -10,9 +10,14 @@ The guess of 420 and [557](557-an-old-checkpoint-saved-again.md) is gone. It als
 
 **Cost.** One `set_lr` for each such table, also where the rate was the user's, and now also after `load`. A worker that had opened the table before asks the catalog once. 0.2.0 cannot read a manifest with the new key.
 
-**Still open.** While the catalog has no leader, a worker opens a table by a node's map. If that lacks every change of the rate, the worker sees no reason to raise. The new test showed it, in half of its runs on a busy machine,
+**Left open, and since mended by [876](876-a-shard-refuses-a-factor-on-an-old-rate.md).** While the catalog has no leader, a worker opens a table by a node's map. If that lacks every change of the rate, the worker sees no reason to raise. The new test showed it, in half of its runs on a busy machine,
 by killing the node just after the only change. To ask the catalog before the first step would break the promise that new workers do without it. The shard could refuse instead, if a push said that it is an attached one. That was not tried.
 `test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it` keeps that history as an expected failure, and the other test now waits for the catalog, as the steps of an upgrade do.
 
 **Test.** `test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users` was replaced. It stood in for 0.2.0 with today's `set_lr`, whose rate must be kept. It now sends the bytes that 0.2.0 sent, and accepts only a refusal and then the right step.
 It takes the place of the three tests of the guess too, one of which demanded this bug: the same history as the warm restart, with the rate kept. Planted: `old-rate-is-trusted`.
+
+**Attacked.** By running the real 0.2.0 with schedules that ended at 0.01, 1, 0 and -0, and then an upgrade after a kill and after a stop, `load`, an import, `set_lr`, a restart and `verify`. By reading, every use of a rate: none sees the sign.
+It found [877](877-an-imported-rate-passed-for-an-old-one.md) and [881](881-a-rate-of-minus-zero.md), and [876](876-a-shard-refuses-a-factor-on-an-old-rate.md) mends what was open.
+A negative rate in a log of 0.2.0, which its replicas ignored, would now be applied. Only a request by hand could have put one there.
+A second reader found the new test stricter than the one it replaced, which accepted any refusal and whose `set_lr` is now by definition the user's. The three removed tests held the guess in place. What they guarded besides, that the mark outlives a second save and that a new rate is kept, is in the new one.

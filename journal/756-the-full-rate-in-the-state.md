@@ -12,3 +12,6 @@ A load in place leaves our own key in a state whose files lack it. So a state al
 A state of 0.2.0 that was lowered to exactly the new optimizer's rate passes for one that began there. If its rows had followed, [755](755-a-rate-that-0-2-0-has-changed.md) asks for their rate.
 
 **Test.** `test_an_optimizer_that_is_resumed_with_a_higher_rate_and_no_scheduler_is_right_or_refused`, `test_the_full_rate_goes_wherever_the_dense_one_goes`, `test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it`.
+
+**Attacked.** By running: a state, `save`, an old state and, where they allow it, a copy, each into an optimizer with the same rate and with another. That for SGD, a rate that is a tensor, two wrappers that share groups, `ZeroRedundancyOptimizer` and two of TorchRec's,
+and a flattened state of `torch.distributed.checkpoint`. It found [878](878-an-old-state-loaded-into-a-copy.md). TorchRec's with `save_param_groups(True)` refuse an old state for its lack of the key, which the changelog now says.

@@ -9,3 +9,5 @@
 **Cost.** Two more methods of PyTorch's are wrapped.
 
 **Test.** The case "a copy" of `test_rows_are_never_pushed_unclipped`, and `test_a_copy_of_an_attached_optimizer_is_attached`.
+
+**Attacked.** By running: copies of TorchRec's wrappers, and of an optimizer whose rate is a tensor. They were attached. See [878](878-an-old-state-loaded-into-a-copy.md) for a copy before `attach`.

@@ -9,3 +9,5 @@
 **Cost.** Each lookup that trains adds and removes one hook.
 
 **Test.** `test_other_hooks_that_clip_are_refused`, and more cases of `test_a_hook_that_changes_the_stand_ins_gradient_is_refused`.
+
+**Attacked.** By running some 40 hooks that only read and 20 that write. Of the former only `squeeze_` of a view was refused. It found [879](879-a-hook-that-dropped-the-gradient.md) and [880](880-open-a-hook-that-writes-to-raw-memory.md).

@@ -9,3 +9,5 @@
 **Cost.** Windows that overlap are compared in full. Objects within such an object are not followed, since they may lead to the whole data set.
 
 **Test.** `test_prefetch_notices_a_write_to_any_array_of_a_batch`, `test_windows_may_overlap_while_the_loader_writes_beyond_them`.
+
+**Attacked.** By reading only. Tensors in `__slots__`, or in a list or dict that is an attribute, are not followed either.

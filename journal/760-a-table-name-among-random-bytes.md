@@ -8,3 +8,5 @@ No failing map was kept, so this is inferred from those of other runs. Three oth
 **Fix.** It takes the last place, since the tables end the map.
 
 **Test.** The test for 755 now has a long name, checks that its request took effect, and passed 60 times.
+
+**Attacked.** Only by running the tests that use it.

@@ -463,3 +463,9 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
 - [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
 - [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
+- [876: A worker that had not heard of a rate of 0.2.0 put its factor on top](876-a-shard-refuses-a-factor-on-an-old-rate.md)
+- [877: A rate that nobody had changed passed for one of 0.2.0 after an import](877-an-imported-rate-passed-for-an-old-one.md)
+- [878: A copy of an optimizer took an old state's lowered rate for the full one](878-an-old-state-loaded-into-a-copy.md)
+- [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
+- [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
+- [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)

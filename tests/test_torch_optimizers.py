@@ -193,16 +193,26 @@ def test_a_hook_that_changes_the_stand_ins_gradient_is_refused(
     assert saved(client, counter) == (-20 if is_harmless else -5)
 
 
-@pytest.mark.parametrize("way", ["through NumPy", "on its node"])
+@pytest.mark.parametrize("way", ["through NumPy", "on its node", "to nothing"])
 def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embedding, way: str) -> None:
     optimizer, node = attach(SGD(counter.parameters(), 1.0)), get_gradient_edge(counter.stand_in).node
     if way == "on its node":
         node.register_prehook(lambda grads: (grads[0].clamp(-1, 1),))
+    elif way == "to nothing":
+        node.register_prehook(lambda _: (None,))
     else:
         counter.stand_in.register_hook(lambda grad: np.copyto(grad.numpy(), grad.numpy().clip(-1, 1)))
     with pytest.raises((RuntimeError, ValueError), match=r"register_hook|read-only"):
         train(optimizer, counter)
     assert saved(client, counter) == 0
+
+
+@pytest.mark.open_bug("A hook that clips a stand-in's gradient through its raw memory is not noticed")
+def test_a_hook_that_clips_through_raw_memory_is_refused(counter: Embedding) -> None:
+    optimizer = attach(SGD(counter.parameters(), 1.0))
+    counter.stand_in.register_hook(lambda grad: torch.from_dlpack(grad).clamp_(-1, 1).grad)
+    with pytest.raises(RuntimeError, match="register_hook"):
+        train(optimizer, counter)
 
 
 @pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])

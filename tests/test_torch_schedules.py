@@ -266,7 +266,7 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
         """The table's rate goes into files, and comes back."""
         if way == "an upgrade":
             cluster.nodes[0].restart()
-            # Only the catalog answers this. Without it there is the open bug below.
+            # Only the catalog answers this. Without it the shard may be the one to refuse, as below.
             client.tables(PATIENCE_S)
         elif way == "an import":
             cluster.run("export", name, str(folder))
@@ -302,20 +302,63 @@ def test_a_rate_that_an_old_schedule_left_is_not_taken_for_the_users(
         assert saved(client, module) == pytest.approx(-1.25 * lr)
 
 
-@pytest.mark.open_bug(
-    "A rate of 0.2.0 can pass unnoticed if its table is opened without the catalog", always=False
-)
 def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: StartCluster, name: str) -> None:
     """The node dies before it has written its map, and the worker comes before the catalog has a leader."""
     cluster = start_cluster(1, shards=1, replicas=1)
     with cluster.connect() as client:
         client.table(name, 1)
         set_rate_as_0_2_0_did(cluster, name, 0.01)
+        wait_until_the_shard_has_the_rate(client, name)
         cluster.nodes[0].restart()
     with cluster.connect() as client:
-        module = Embedding(client.table(name))
-        with pytest.raises(ValueError, match="set_lr"):
-            step(attach(SGD(module.parameters(), 1.0)), module)
+        assert_no_step_is_taken(client, Embedding(client.table(name)), 1.0)
+
+
+@pytest.mark.parametrize("factor", [1.0, 0.25])
+def test_an_old_rate_is_noticed_though_the_table_was_opened_before_it(
+    start_cluster: StartCluster, name: str, factor: float
+) -> None:
+    """So it is for a worker that runs while an export of 0.2.0 is imported with `--restore-lr`."""
+    cluster = start_cluster(1, shards=1, replicas=1)
+    with cluster.connect() as client, cluster.connect() as other:
+        module = Embedding(client.table(name, 1))
+        set_rate_as_0_2_0_did(cluster, name, 0.01)
+        wait_until_the_shard_has_the_rate(other, name)
+        optimizer = assert_no_step_is_taken(client, module, factor)
+        # Without a schedule, nothing counts twice.
+        Embedding(module.table)(IDS).sum().backward()
+        assert saved(client, module) == pytest.approx(-0.01)
+        other.table(name).set_lr(1.0)
+        wait_until_the_shard_has_the_rate(other, name)
+        step(optimizer, module)
+        assert saved(client, module) == pytest.approx(-0.01 - factor)
+
+
+def wait_until_the_shard_has_the_rate(client: embedps.Client, name: str) -> None:
+    client.tables(PATIENCE_S)[name].push([8], [[1.0]]).result(PATIENCE_S)
+
+
+def assert_no_step_is_taken(client: embedps.Client, module: Embedding, factor: float) -> Any:
+    """A shard's refusal is raised by the next lookup or flush."""
+    optimizer = attach(SGD(module.parameters(), 1.0))
+    optimizer.param_groups[0]["lr"] = factor
+    with pytest.raises((ValueError, embedps.PushError), match=r"set_lr\(1\).*set_lr\(0.01\)"):
+        step(optimizer, module)
+        client.flush(PATIENCE_S)
+    assert module.table.pull([7]).item() == 0
+    return optimizer
+
+
+def test_a_rate_that_is_imported_into_another_table_is_not_taken_for_an_old_one(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    client.table(f"{name}-source", 1, optimizer=embedps.SGD(0.5))
+    client.table(name, 1)
+    cluster.run("export", f"{name}-source", str(tmp_path))
+    cluster.run("import", str(tmp_path), "--table", name, "--restore-lr")
+    module = Embedding(client.tables(PATIENCE_S)[name])
+    step(attach(SGD(module.parameters(), 1.0)), module)
+    assert saved(client, module) == -0.5
 
 
 def resume(client: embedps.Client, module: Embedding, lr: float, has_scheduler: bool) -> None:
@@ -368,7 +411,7 @@ def test_the_full_rate_goes_wherever_the_dense_one_goes(
     assert saved(client, counter) == pytest.approx(-old.param_groups[0]["lr"] / 0.1)
 
 
-@pytest.mark.parametrize("way", ["load_state_dict", "load"])
+@pytest.mark.parametrize("way", ["load_state_dict", "load", "into a copy"])
 @pytest.mark.parametrize(("lr", "lowered"), [(0.1, 0.1), (0.1, 0.025), (10.0, 0.1), (0.001, 0.1)])
 def test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it(
     client: embedps.Client, counter: Embedding, tmp_path: Path, way: str, lr: float, lowered: float
@@ -377,6 +420,8 @@ def test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it(
     state = SGD([nn.Parameter(torch.zeros(1))], 0.1).state_dict()
     state["param_groups"][0]["lr"] = lowered
     optimizer = SGD(counter.parameters(), lr)
+    if way == "into a copy":
+        counter, optimizer = copy.deepcopy((counter, optimizer))
     if way == "load":
         save({"model": counter, "optimizer": state}, tmp_path, client).result(PATIENCE_S)
         load({"model": counter, "optimizer": optimizer}, tmp_path, client)

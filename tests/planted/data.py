@@ -148,6 +148,12 @@ BUGS = [
         PythonTest("tests/test_torch_schedules.py", "test_a_table_takes_one_factor_in_a_step", "assert"),
     ),
     Bug(
+        "shard-trusts-old-rate",
+        "A shard puts a schedule's factor on top of a rate that may hold an older schedule.",
+        [Edit(SCREENING, "table.has_old_rate()", "@ && false")],
+        RustTest(SCREENING, "no_factor_comes_on_top_of_an_old_rate", "assertion failed"),
+    ),
+    Bug(
         "any-factor-passes",
         "A factor of NaN for the learning rate enters the log.",
         [

@@ -62,7 +62,7 @@ pub async fn import(job: &Job<'_>, name: Option<&str>, restore_lr: bool) -> Resu
         Some(table) => table,
         None => job.client.create_table(name, spec, job.patience).await?,
     };
-    let exported_rate = manifest.as_ref().map(Described::rate);
+    let exported_rate = manifest.as_ref().map(|manifest| manifest.rate_for(&spec));
     if let Some(rate) = exported_rate.filter(|_| is_new || restore_lr) {
         table = job.client.set_rate(&table, rate, job.patience).await?;
     }

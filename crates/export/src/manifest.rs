@@ -64,6 +64,12 @@ impl Described {
     pub(crate) fn rate(&self) -> Rate {
         Rate { lr: self.lr, is_chosen: self.lr_is_chosen }
     }
+
+    /// A rate that nobody has changed must not look changed in a table that was created with another.
+    pub(crate) fn rate_for(&self, spec: &TableSpec) -> Rate {
+        let is_first = self.lr == self.definition.optimizer.lr();
+        if is_first && self.lr != spec.optimizer.lr() { Rate::chosen(self.lr) } else { self.rate() }
+    }
 }
 
 impl Subject for Described {

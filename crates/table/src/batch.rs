@@ -6,7 +6,7 @@
 //! table: u64 | dim: u16 | action: u16 | count: u32 | count x id: u64 | count x dim x value: f32
 //! ```
 //!
-//! Gradients with a [factor for the learning rate](Section::rate_factor) other than 1 have an action of their own, and
+//! Gradients with a [factor for the learning rate](Section::rate_factor) have an action of their own, and
 //! the factor follows their values as one more `f32`.
 //!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.

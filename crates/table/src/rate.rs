@@ -5,6 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Release 0.2.0 took -0 for a rate, so the sign of a zero says nothing.
+const CHOSEN_ZERO: f32 = f32::NEG_INFINITY;
+
 /// A learning rate. No valid one is negative, so it is encoded as one float whose sign says `is_chosen`. Those in the logs and
 /// checkpoints of release 0.2.0 thus read as not chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,13 +28,16 @@ impl Rate {
 
 impl From<f32> for Rate {
     fn from(encoded: f32) -> Self {
-        Self { lr: encoded.abs(), is_chosen: encoded.is_sign_negative() }
+        Self { lr: if encoded == CHOSEN_ZERO { 0.0 } else { encoded.abs() }, is_chosen: encoded < 0.0 }
     }
 }
 
 impl From<Rate> for f32 {
     fn from(rate: Rate) -> Self {
-        rate.lr.copysign(if rate.is_chosen { -1.0 } else { 1.0 })
+        match rate {
+            Rate { lr: 0.0, is_chosen: true } => CHOSEN_ZERO,
+            Rate { lr, is_chosen } => lr.copysign(if is_chosen { -1.0 } else { 1.0 }),
+        }
     }
 }
 
@@ -46,6 +52,8 @@ mod tests {
                 assert_eq!(Rate::from(f32::from(rate)), rate);
             }
         }
-        assert_eq!(Rate::from(0.5), Rate { lr: 0.5, is_chosen: false });
+        for lr in [0.5, 0.0, -0.0] {
+            assert_eq!(Rate::from(lr), Rate { lr, is_chosen: false });
+        }
     }
 }

@@ -55,8 +55,10 @@ class _WatchedHook:
         grad = given[0] if isinstance(given, tuple) else given
         grad = None if grad is None else grad.as_subclass(_Versioned)
         version = None if grad is None else grad._version
-        new = (self.hook((grad,)) or (None,))[0] if isinstance(given, tuple) else self.hook(grad)
-        if grad is not None and ((new is not None and new is not grad) or grad._version != version):
+        result = self.hook((grad,) if isinstance(given, tuple) else grad)
+        # A `None` within a tuple drops the gradient.
+        new = grad if result is None else result[0] if isinstance(given, tuple) else result
+        if grad is not None and (new is not grad or grad._version != version):
             raise RuntimeError(
                 "the rows got nothing from this pass, because a hook has changed the gradient of their "
                 "stand_in; leave that parameter out of register_hook, and clip with torch.nn.utils after "

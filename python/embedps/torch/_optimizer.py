@@ -195,6 +195,10 @@ def _watch_copies() -> None:
     @wraps(set_state)
     def set_and_attach(self: Any, state: dict[str, Any]) -> None:
         set_state(self, state)
+        # A copy has none of the optimizer's hooks.
+        for group in state.get("param_groups", ()):
+            if FULL_RATE in group:
+                note_full_rate(self, group)
         if vars(self).pop(_IS_ATTACHED, False):
             _attached_copies.add(self)
             _join(self)

@@ -41,8 +41,8 @@ class Gradient:
     in_background: bool
     # What `values` have yet to be multiplied by. A tensor has one element.
     factor: float | Tensor
-    # What the servers multiply the table's learning rate by.
-    rate_factor: float = 1.0
+    # What the servers multiply the table's learning rate by. Only an optimizer's step has one.
+    rate_factor: float | None = None
 
     def times(self, factor: float | Tensor) -> "Gradient":
         if isinstance(factor, Tensor) and isinstance(self.factor, Tensor):
@@ -145,7 +145,7 @@ def _rate_factors(gradients: Iterable[Gradient]) -> dict[str, float]:
     """By the table's name. A row takes one step, at one rate."""
     factors: dict[str, float] = {}
     for each in gradients:
-        if not math.isclose(
+        if each.rate_factor is not None and not math.isclose(
             factors.setdefault(each.table.name, each.rate_factor), each.rate_factor, rel_tol=1e-6
         ):
             raise ValueError(

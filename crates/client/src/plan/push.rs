@@ -45,6 +45,8 @@ impl PushPlan {
     }
 
     /// As [`Self::new`], with a factor for the learning rate of each table, in their order. Those left out are 1.
+    ///
+    /// Even a factor of 1 is sent, so that a shard can refuse it on top of [an old rate](Table::has_old_rate).
     pub fn scheduled(map: &ClusterMap, gradients: &[Gradients], rate_factors: &[f32]) -> Result<Self, Error> {
         if let Some((Gradients { table, .. }, factor)) =
             gradients.iter().zip(rate_factors).find(|(_, factor)| !batch::is_rate_factor(**factor))
@@ -102,7 +104,7 @@ fn batch(
     shard: usize,
 ) -> Result<(Vec<u8>, f32), Error> {
     let distinct: Vec<_> = deals.iter().map(|deal| deal.distinct(shard)).collect();
-    let factors = (0..).map(|nth| rate_factors.get(nth).filter(|factor| **factor != 1.0));
+    let factors = (0..).map(|nth| rate_factors.get(nth));
     let sections =
         gradients.iter().zip(deals).zip(factors).zip(&distinct).filter(|(_, it)| !it.ids.is_empty());
     let sizes = sections.clone().map(|(((gradients, _), factor), it)| {

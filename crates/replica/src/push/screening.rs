@@ -57,7 +57,14 @@ pub(crate) fn check(
         let section = section.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let table = tables.get(section.table).ok_or(Refusal::TableDropped(section.table))?;
         let (name, spec) = (&table.name, &table.spec);
-        if screened.is_some_and(|screened| screened.knew(table)) {
+        // A worker refuses this by itself, unless the map from which it has opened the table lacked that rate.
+        if section.rate_factor.is_some() && table.has_old_rate() {
+            let (first, now) = (spec.optimizer.lr(), table.rate.lr);
+            return invalid(format!(
+                "release 0.2.0 has changed the learning rate of {name:?}; call set_lr({first}) on the table if a \
+                 scheduler did that, or set_lr({now}) if the rate is your own"
+            ));
+        } else if screened.is_some_and(|screened| screened.knew(table)) {
             continue;
         } else if let Err(rule) = spec.validate() {
             return invalid(format!("the definition of table {name:?} is damaged ({rule}); drop it"));
@@ -100,7 +107,7 @@ fn check_ids(batch: &[u8], shard: ShardId, map: &ClusterMap) -> Result<(), Refus
 #[cfg(test)]
 mod tests {
     use embedps_protocol::{ClusterId, Durability, Placement, PushTag, SessionId, Settings};
-    use embedps_table::{Init, Optimizer, TableId, TableSpec, Wire};
+    use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec, Wire};
 
     use super::*;
 
@@ -182,6 +189,20 @@ mod tests {
         };
         assert_eq!([0.0, 0.5, f32::MAX].map(passes), [true; 3]);
         assert_eq!([-0.5, f32::NAN, f32::INFINITY].map(passes), [false; 3]);
+    }
+
+    #[test]
+    fn no_factor_comes_on_top_of_an_old_rate() {
+        let map = map(1, 1, Wire::Float32);
+        let id = (0..).find(|id| map.shard_of(*id) == OURS).unwrap();
+        let (plain, header) = (batch(id, 0), batch::scheduled_header(TableId(1), 1, 1));
+        let scheduled = [&header[..], &plain[header.len()..], &1f32.to_le_bytes()].concat().into();
+        let passes = |batch: &Bytes, is_chosen| {
+            let mut tables = map.tables.clone();
+            tables.tables[0].rate = Rate { lr: 0.0, is_chosen };
+            check(batch, OURS, &map, &tables, screen(batch, &map).as_ref()).is_ok()
+        };
+        assert!(!passes(&scheduled, false) && passes(&scheduled, true) && passes(&plain, false));
     }
 
     /// Only a node that lies can make such a map. The width of this table's whole rows is 3, modulo 2³².

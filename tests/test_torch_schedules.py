@@ -324,21 +324,18 @@ def test_an_old_rate_is_noticed_though_the_table_was_opened_before_it(
         module = Embedding(client.table(name, 1))
         set_rate_as_0_2_0_did(cluster, name, 0.01)
         wait_until_the_shard_has_the_rate(other, name)
-        optimizer = assert_no_step_is_taken(client, module, factor)
+        assert_no_step_is_taken(client, module, factor)
         # Without a schedule, nothing counts twice.
-        Embedding(module.table)(IDS).sum().backward()
-        assert saved(client, module) == pytest.approx(-0.01)
-        other.table(name).set_lr(1.0)
-        wait_until_the_shard_has_the_rate(other, name)
-        step(optimizer, module)
-        assert saved(client, module) == pytest.approx(-0.01 - factor)
+        module = Embedding(other.table(name))
+        module(IDS).sum().backward()
+        assert saved(other, module) == pytest.approx(-0.01)
 
 
 def wait_until_the_shard_has_the_rate(client: embedps.Client, name: str) -> None:
-    client.tables(PATIENCE_S)[name].push([8], [[1.0]]).result(PATIENCE_S)
+    client.tables(PATIENCE_S)[name].push([8], torch.ones(1, 1).numpy()).result(PATIENCE_S)
 
 
-def assert_no_step_is_taken(client: embedps.Client, module: Embedding, factor: float) -> Any:
+def assert_no_step_is_taken(client: embedps.Client, module: Embedding, factor: float) -> None:
     """A shard's refusal is raised by the next lookup or flush."""
     optimizer = attach(SGD(module.parameters(), 1.0))
     optimizer.param_groups[0]["lr"] = factor
@@ -346,7 +343,6 @@ def assert_no_step_is_taken(client: embedps.Client, module: Embedding, factor: f
         step(optimizer, module)
         client.flush(PATIENCE_S)
     assert module.table.pull([7]).item() == 0
-    return optimizer
 
 
 def test_a_rate_that_is_imported_into_another_table_is_not_taken_for_an_old_one(

@@ -58,7 +58,7 @@ class _WatchedHook:
         result = self.hook((grad,) if isinstance(given, tuple) else grad)
         # A `None` within a tuple drops the gradient.
         new = grad if result is None else result[0] if isinstance(given, tuple) else result
-        if grad is not None and (new is not grad or grad._version != version):
+        if grad is not None and (grad._version != version or new is not grad):
             raise RuntimeError(
                 "the rows got nothing from this pass, because a hook has changed the gradient of their "
                 "stand_in; leave that parameter out of register_hook, and clip with torch.nn.utils after "

@@ -469,3 +469,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
 - [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
 - [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
+- [909: Open: a leader keeps handing over to a node that gets entries but no votes](909-a-handover-that-keeps-failing.md)

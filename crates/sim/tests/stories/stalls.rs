@@ -123,3 +123,27 @@ fn nothing_moves_while_repairs_are_paused_or_the_grace_period_is_longer() {
         });
     }
 }
+
+/// Open bug: A leader keeps handing over to a node that gets entries but no votes.
+#[test]
+#[should_panic = "hands over again and again"]
+fn a_handover_that_cannot_succeed_is_not_repeated_every_second() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards, plan.settings.replicas) = (5, 5, 5),
+        |world| {
+            let heir = world.leader(SHARD).unwrap();
+            world.pause(heir);
+            world.run_for(ms(2000));
+            let leader = world.leader(SHARD).unwrap();
+            for node in (0..5).filter(|node| ![heir, leader].contains(node)) {
+                world.cut_lane(node, heir, embedps_protocol::peer::Lane::Control);
+            }
+            world.resume(heir);
+            let term = |world: &World| world.replica(leader, SHARD).unwrap().term;
+            let before = term(world);
+            world.run_for(ms(20_000));
+            let terms = term(world) - before;
+            assert!(terms <= 10, "the leader hands over again and again: {terms} terms");
+        },
+    );
+}

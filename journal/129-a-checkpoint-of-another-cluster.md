@@ -10,3 +10,5 @@ Ranking checkpoints with replicas ([121](121-an-old-replica-beat-a-new-checkpoin
 **Test.** `test_recover_takes_no_checkpoint_of_another_cluster`.
 
 **Cost.** Eight bytes behind the head's fields, where 0.2.0 wrote and read nothing. Its checkpoints still load, and are trusted as before until they are next written.
+
+**Attacked.** The suspicion was looked at once more. Its test and that of [384](384-unreadable-checkpoints-joined-another-cluster.md) pass. By reading, `init` refuses a node with checkpoints too, so only those of 0.2.0 are still trusted unnamed.

@@ -13,3 +13,5 @@ That call failed once more afterwards, beside four cold builds at a load of 250 
 **Test.** `many_barriers_wait_at_a_node_together`, `test_changes_keeps_what_it_has_read_while_it_waits_for_other_shards`.
 
 **Attacked.** By reading only. Kept pages are all from the same call and table, and no batch is made while one is missing. It held.
+
+By running, later: with the pages thrown away after each attempt again, the test in Python fails in 2 runs of 2. With eight turns for small requests, the other fails too.

@@ -9,3 +9,5 @@
 **Cost.** A command may outlast its `--timeout` while an answer arrives. A late page is still asked of every voter, so a narrow link carries it up to that many times. A large *request* of a command still has 5 s.
 
 **Test.** `test_a_snapshot_ends_though_its_page_outlasts_every_timeout`.
+
+**Attacked,** with real processes, while a page of 0.9 MiB arrived at 70 KB/s. When its connection got stuck, the snapshot asked again and ended. When the node was paused too, it failed within 5 s. By reading, pulses put no timeout off under TLS either, since only their own four bytes are counted. It held.

@@ -9,3 +9,5 @@
 **Cost.** One system call for each connection every 2 s. A node that is paused or cut off in that state is given up after about 12 s, not 4. Nodes keep the kernel's deadline of 5 s, towards each other and towards clients.
 
 **Test.** `test_a_push_that_keeps_a_slow_proxy_full_is_acknowledged`.
+
+**Attacked,** with real processes. A proxy stopped reading in the middle of a push of 10 MiB and still passed the node's pulses on, so the client saw no silence. The node hung up, and the push was saved after 12 s. A push of 12 MiB to a paused leader was saved by the next one within a second. It held.

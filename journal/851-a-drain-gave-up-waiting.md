@@ -10,7 +10,12 @@
 
 **Test.** `crates/admin/tests/drain.rs`, of whose four tests three fail without the fix. The fourth shows that a node that is down holds nothing up.
 
-## Open: a node that was away
+**Attacked,** with real processes. Drains ended across `recover --force all`, three at once, and while tables were created without pause. One did not end beside an empty node: see [917](917-drains-that-never-ended.md).
+By reading, a node of another cluster gives no report, and a former member whose map cannot be brought up to date is named until it is stopped. The Ray integration never drains.
+
+## Left open then: a node that was away
+
+[916](916-an-old-map-called-a-drained-node-back.md) has mended this.
 
 A drain cannot wait for a node that is down, which may never return. If it does return, it has the old map. The emptied node then sees the same in these two histories:
 
@@ -18,4 +23,3 @@ A drain cannot wait for a node that is down, which may never return. If it does 
 2. It has lost its disk, and so have the other seeds. A surviving node shows it the same map, and needs it in order to regrow.
 
 It must join in the second, so it does in the first. Asking the catalog first would only narrow this, since in the second history there may be none, and it was not tried.
-`a_drained_node_with_an_empty_disk_is_not_called_back_by_an_old_map` is expected to fail.

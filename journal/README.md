@@ -452,6 +452,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [818: Open: what was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
 - [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
 - [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
+- [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
+- [917: Two drains that never ended](917-drains-that-never-ended.md)
 - [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)
 - [841: Slow syncs repeat the push that got no answer for 60 s](841-the-push-that-waited-a-minute.md)
 - [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)

@@ -60,6 +60,26 @@ BUGS = [
         story("former", "a_drained_node_with_an_empty_disk_is_not_called_back", "it is called back"),
     ),
     Bug(
+        "old-map-calls-back",
+        "An empty node joins any cluster whose map counts on it, however old that is.",
+        [Edit(LOBBY, "if is_founder", "@ || true")],
+        story(
+            "former",
+            "a_drained_node_with_an_empty_disk_is_not_called_back_by_an_old_map",
+            "it is called back",
+        ),
+    ),
+    Bug(
+        "init-though-called",
+        "An empty node takes part in `init` though it is shown a map that counts on it.",
+        [Edit(LOBBY, "cx.now < self.called_until", "@ && false")],
+        story(
+            "former",
+            "an_empty_node_that_a_map_counts_on_makes_no_cluster_and_joins_on_the_leaders_word",
+            "it has made a second cluster|a term has two leaders|a stale replica takes itself for fresh",
+        ),
+    ),
+    Bug(
         "drain-ends-early",
         "A drain ends though a node that answers still has a map with a replica there.",
         [Edit("crates/admin/src/catalog.rs", "if behind.is_empty()", "@ || true")],

@@ -45,6 +45,13 @@ impl Admin {
                 return Err(Error::Invalid(format!("somebody has called off the draining of {node}")));
             }
             confirmed |= state == Some(NodeState::Draining);
+            // Either this map is from before the drain, or that was called off before any survey saw it.
+            if state == Some(NodeState::Active)
+                && let Ok(latest) = self.latest_map_within(map.clone(), CATALOG_PATIENCE).await
+            {
+                (map, confirmed) = (latest, true);
+                continue;
+            }
             let is_placed = map.placements().any(|(_, it)| {
                 it.target.contains(node) || it.members.members().any(|member| member.node == *node)
             });
@@ -54,7 +61,9 @@ impl Admin {
                 let unaware = match free_since {
                     None => "the catalog".into(),
                     Some(version) => {
-                        let behind = survey.reports.iter().filter(|(_, it)| it.map_version < version);
+                        // A node with no map calls nobody, and may never take one.
+                        let behind =
+                            survey.reports.iter().filter(|(_, it)| (1..version).contains(&it.map_version));
                         let behind: Vec<_> =
                             behind.map(|(other, _)| other).filter(|it| *it != node).collect();
                         if behind.is_empty() {

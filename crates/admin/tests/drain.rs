@@ -14,6 +14,7 @@ use embedps_protocol::{Address, Answer, ClusterMap, MapUpdate, NodeInfo, NodeSta
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
+const DRAINED: &str = "127.0.0.1:1";
 const NONE: [bool; 3] = [false; 3];
 const ALL: [bool; 3] = [true; 3];
 /// Longer than a drain used to wait for the maps.
@@ -32,14 +33,19 @@ fn map(nodes: [&str; 3], drained: &str, is_later: bool, state: NodeState) -> Clu
     map
 }
 
-/// Drains a node that is down. Those that `lag` get the later map only after a while, and it gives the node this `state`.
-async fn drain(lag: [bool; 3], state: NodeState) -> Result<(), Error> {
+async fn listen() -> (Vec<TcpListener>, [String; 3]) {
     let mut listeners = Vec::new();
     for _ in 0..3 {
         listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
     }
     let names = [0, 1, 2].map(|node| listeners[node].local_addr().unwrap().to_string());
-    let (nodes, drained) = (names.each_ref().map(String::as_str), "127.0.0.1:1");
+    (listeners, names)
+}
+
+/// Drains a node that is down. Those that `lag` get the later map only after a while, and it gives the node this `state`.
+async fn drain(lag: [bool; 3], state: NodeState) -> Result<(), Error> {
+    let (listeners, names) = listen().await;
+    let (nodes, drained) = (names.each_ref().map(String::as_str), DRAINED);
     let is_over = Arc::new(AtomicBool::new(false));
 
     for ((listener, name), lags) in listeners.into_iter().zip(nodes).zip(lag) {
@@ -94,5 +100,36 @@ async fn a_drain_does_not_wait_for_a_node_that_is_down() {
 #[tokio::test]
 async fn a_drain_that_is_called_off_while_it_waits_fails() {
     let error = drain(ALL, NodeState::Active).await.unwrap_err();
+    assert!(error.to_string().contains("called off"), "{error}");
+}
+
+/// Drains a node that is down. All have this map, but the last only says that it has a map of `last_version`.
+async fn drain_at_once(is_later: bool, state: NodeState, last_version: u64) -> Result<(), Error> {
+    let (listeners, names) = listen().await;
+    let nodes = names.each_ref().map(String::as_str);
+    for (listener, name) in listeners.into_iter().zip(nodes) {
+        let map = map(nodes, DRAINED, is_later, state);
+        let mut report = fixtures::well(nodes).remove(&name.into()).unwrap();
+        report.map_version = if name == nodes[2] { last_version } else { map.version };
+        tokio::spawn(scripted::serve(listener, move |op| {
+            Ok(match op {
+                Op::Inspect => Answer::Report(report.clone().into()),
+                _ => Answer::Map(MapUpdate::Whole(map.clone().into())),
+            })
+        }));
+    }
+    let admin = Admin::new(vec![nodes[0].into()], Credentials::default());
+    timeout(PATIENCE, admin.drain(&DRAINED.into(), |_| ())).await.expect("it ends")
+}
+
+/// As one that was drained before, and waits with an empty folder for another cluster.
+#[tokio::test]
+async fn a_drain_does_not_wait_for_a_node_that_has_no_map() {
+    drain_at_once(true, NodeState::Draining, 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drain_that_is_called_off_before_its_first_look_fails() {
+    let error = drain_at_once(false, NodeState::Active, 500).await.unwrap_err();
     assert!(error.to_string().contains("called off"), "{error}");
 }

@@ -246,6 +246,8 @@ pub struct Announcement {
     pub silences: Vec<(Address, Duration)>,
     /// Whether this process found replicas on its disk. A drained node has none, unless the disk is an old one.
     pub found_replicas: bool,
+    /// Whether its `--join` leads to the recipient. Otherwise it only takes that for a member of the catalog.
+    pub is_to_seed: bool,
 }
 
 /// How far a replica has come on its way into its group. Later steps are greater.

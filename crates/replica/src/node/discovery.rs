@@ -95,11 +95,18 @@ impl Node {
     }
 
     pub(super) fn hear_claim(&mut self, frame: &Frame) {
-        let announces = || frame.notes.iter().any(|note| matches!(note, Note::Announce(_)));
-        if let Some(cluster) = frame.cluster.filter(|_| self.cx.map.is_none() && announces())
-            && self.discovery.seeds.hear_claim(cluster)
-        {
-            self.discovery.lobby.listen_on(&self.cx);
+        let Some(cluster) = frame.cluster.filter(|_| self.cx.map.is_none()) else { return };
+        let Discovery { seeds, lobby, .. } = &mut self.discovery;
+        for note in &frame.notes {
+            match note {
+                Note::Announce(said) if seeds.hear_claim(cluster, said.is_to_seed) => {
+                    lobby.listen_on(&self.cx)
+                }
+                Note::Welcome { leads: true } => {
+                    lobby.hear_leader(&self.cx, &frame.from, (cluster, frame.map_version))
+                }
+                _ => {}
+            }
         }
     }
 
@@ -183,10 +190,14 @@ impl Node {
         let leader = discovery.catalog_leader.as_ref();
         // A seed that the map has forgotten may return empty. It should hear of its cluster before `init` finds it.
         let is_due = |seed: &&Address| seeds_are_due || leader.is_none() || !map.nodes.contains_key(seed);
-        recipients.extend(discovery.seeds.names(Some(map.cluster)).filter(is_due).cloned());
+        let seeds: BTreeSet<_> = discovery.seeds.names(Some(map.cluster)).cloned().collect();
+        recipients.extend(seeds.iter().filter(is_due).cloned());
         let grace = grace(cx, map);
-        let note = Note::Announce(Box::new(Announcement { groups, loads, ..self.condition(grace) }));
-        recipients.iter().for_each(|node| self.cx.send(node, note.clone()));
+        let said = Announcement { groups, loads, ..self.condition(grace) };
+        for node in &recipients {
+            let said = Announcement { is_to_seed: seeds.contains(node), ..said.clone() };
+            self.cx.send(node, Note::Announce(Box::new(said)));
+        }
         true
     }
 

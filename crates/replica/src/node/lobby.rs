@@ -12,12 +12,15 @@
 //! that returns without a map has made no cluster, and lets the others go.
 //!
 //! A seed with an empty disk may have a cluster all the same, which calls on it. So it first listens for that.
+//!
+//! Any node may be shown a map that counts on it. That may be from before it was drained, or from all that is left of its
+//! cluster. So it neither joins nor takes part in `init`, until the leader of that catalog has said which.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use embedps_protocol::peer::{LobbyNote, Note};
-use embedps_protocol::{Address, ClusterMap, Decline, NodeInfo, Time};
+use embedps_protocol::{Address, ClusterId, ClusterMap, Decline, NodeInfo, Time};
 
 use super::seeds::Seeds;
 use crate::context::Context;
@@ -38,6 +41,12 @@ pub(super) struct Lobby {
     owed_answer: Option<Address>,
     /// Until then a seed takes part in no `init`.
     listens_until: Time,
+    /// And until then no node does, since it has been shown a map that counts on it.
+    called_until: Time,
+    /// The last node that has said that it leads a catalog, and when it first did.
+    leader: Option<(Address, Time)>,
+    /// The cluster and the version of the map of one that has said so for longer than a deposed leader would.
+    present_map: Option<(ClusterId, u64)>,
     /// The map that this node's bid has made, while it is being written.
     pub(super) first_map: Option<(Arc<ClusterMap>, Ticket)>,
     /// When `init` last asked this node as the host.
@@ -69,6 +78,9 @@ impl Lobby {
             pledge_write: None,
             owed_answer: None,
             listens_until: cx.now + cx.limits.arrival_time,
+            called_until: Time::default(),
+            leader: None,
+            present_map: None,
             first_map: None,
             last_asked: Time::default(),
         }
@@ -85,8 +97,33 @@ impl Lobby {
         self.listens_until = cx.now + cx.limits.arrival_time;
     }
 
+    pub(super) fn hear_leader(&mut self, cx: &Context, node: &Address, map: (ClusterId, u64)) {
+        self.leader.take_if(|(leader, _)| leader != node);
+        let (_, since) = self.leader.get_or_insert_with(|| (node.clone(), cx.now));
+        if cx.now - *since >= cx.limits.arrival_time {
+            self.present_map = Some(map);
+        }
+    }
+
+    /// This map counts on the node. Returns whether it is known to be the present one.
+    pub(super) fn hear_call(&mut self, cx: &Context, map: &ClusterMap) -> bool {
+        let is_founder = map.nodes.get(&cx.address).is_some_and(|info| info.founder == Some(self.process));
+        let present = self.present_map.filter(|(cluster, _)| *cluster == map.cluster);
+        if is_founder || present.is_some_and(|(_, version)| map.version >= version) {
+            return true;
+        }
+        if cx.now >= self.called_until {
+            tracing::info!(
+                "a node of cluster {} counts on this one, so it takes part in no `init`; it joins if that catalog's leader agrees",
+                map.cluster
+            );
+        }
+        self.called_until = cx.now + cx.limits.arrival_time;
+        false
+    }
+
     fn is_listening(&self, cx: &Context, seeds: &Seeds) -> bool {
-        cx.now < self.listens_until && seeds.may_lead_here()
+        cx.now < self.called_until || (cx.now < self.listens_until && seeds.may_lead_here())
     }
 
     pub(super) fn handle_synced(&mut self, cx: &mut Context) {

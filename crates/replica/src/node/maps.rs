@@ -90,7 +90,7 @@ impl Node {
             MapUpdate::Whole(map) => {
                 if self.cx.map.is_some()
                     || self.discovery.seeds.vouch_for(from, map.cluster)
-                    || counts_on(&map, &self.cx.address)
+                    || (counts_on(&map, &self.cx.address) && self.discovery.lobby.hear_call(&self.cx, &map))
                 {
                     self.adopt_map(map);
                 }

@@ -61,11 +61,12 @@ impl Seeds {
 
     /// A node of this cluster has announced itself to this one, which has none. Returns whether it is a seed.
     ///
-    /// A seed belongs to it then, because those who have it in their `--join` may be all that is left of its
+    /// A seed belongs to it if the sender has it in its `--join` too, because such nodes may be all that is left of its
     /// cluster. Another node does not: it may have been moved here from a cluster that still calls on it.
-    pub(super) fn hear_claim(&mut self, cluster: ClusterId) -> bool {
-        self.claimant = (self.nodes.is_empty() || self.lead_to(&self.own_name)).then_some(cluster);
-        self.claimant.is_some()
+    pub(super) fn hear_claim(&mut self, cluster: ClusterId, is_to_seed: bool) -> bool {
+        let is_seed = self.nodes.is_empty() || self.lead_to(&self.own_name);
+        self.claimant = is_to_seed.then_some(cluster).or(self.claimant).filter(|_| is_seed);
+        is_seed
     }
 
     /// Whether a node without a cluster should join the one that `from` has shown it. The catalog's mere call on a

@@ -1,8 +1,8 @@
 //! Nodes that were drained return, on old disks or on empty ones.
 
 use embedps_admin::RecoveryPlan;
-use embedps_protocol::{NodeState, Op, Phase, Placement, ShardId, Source};
-use embedps_sim::{Cut, Host, LeftBehind, World, ms};
+use embedps_protocol::{ClusterId, NodeState, Op, Phase, Placement, Settings, ShardId, Source};
+use embedps_sim::{Cut, Host, LeftBehind, Plan, World, ms};
 
 use crate::rollbacks::{has_halted, hide_from_workers};
 use crate::{SHARD, tell};
@@ -30,6 +30,14 @@ fn forget_the_first_three(world: &mut World) {
         (world.map().unwrap().nodes.len() == 3).then_some(()).ok_or("they are still listed".into())
     });
     world.await_service(&[SHARD]);
+}
+
+fn await_empty(world: &mut World, name: &str) {
+    world.eventually(|world| {
+        let is_listed = |it: &Placement| it.members.members().any(|member| member.node == name.into());
+        let is_empty = !world.map().unwrap().placements().any(|(_, it)| is_listed(it));
+        is_empty.then_some(()).ok_or("it has replicas".into())
+    });
 }
 
 fn assert_nothing_old_is_served(world: &mut World) {
@@ -118,21 +126,14 @@ fn a_drained_node_with_an_empty_disk_is_not_called_back() {
     );
 }
 
-/// Open bug: A node that was away during a drain can call the drained node back.
 #[test]
-#[should_panic = "it is called back"]
 fn a_drained_node_with_an_empty_disk_is_not_called_back_by_an_old_map() {
     tell(
         |plan| (plan.nodes, plan.settings.grace) = (5, ms(3000)),
         |world| {
             world.crash(3);
             world.drain(4);
-            world.eventually(|world| {
-                let is_listed =
-                    |it: &Placement| it.members.members().any(|member| member.node == "n4".into());
-                let is_empty = !world.map().unwrap().placements().any(|(_, it)| is_listed(it));
-                is_empty.then_some(()).ok_or("it has replicas".into())
-            });
+            await_empty(world, "n4");
             world.wipe(4);
             world.set_join(4, &["n4"]);
             world.start(4);
@@ -143,6 +144,63 @@ fn a_drained_node_with_an_empty_disk_is_not_called_back_by_an_old_map() {
             world.run_for(ms(10_000));
             assert!(world.cluster_of(4).is_none(), "it is called back");
             world.destroy(4);
+        },
+    );
+}
+
+/// It is a seed, and was a voter of the catalog. So the leader that it had announces itself, and says that it leads.
+#[test]
+fn a_drained_node_with_an_empty_disk_is_not_called_back_by_a_deposed_leader() {
+    tell(
+        |plan| (plan.nodes, plan.settings.grace) = (7, ms(3000)),
+        |world| {
+            // The nodes that were started first are the only seeds.
+            let is_seed = |node: &usize| *node < 3;
+            (0..2).for_each(|node| world.drain(node));
+            world.settle();
+            let away = world.leader(ShardId::CATALOG).unwrap();
+            let voters = world.voters(ShardId::CATALOG);
+            let drained = voters.into_iter().find(|node| *node != away && !is_seed(node)).unwrap();
+            let name = format!("n{drained}");
+            world.pause(away);
+            world.run_for(ms(3000));
+            world.drain(drained);
+            await_empty(world, &name);
+            world.wipe(drained);
+            world.set_join(drained, &[&name]);
+            let cut = world.isolate(&[away, drained]);
+            world.start(drained);
+            world.resume(away);
+            world.run_for(ms(10_000));
+            assert!(world.cluster_of(drained).is_none(), "it is called back");
+            world.mend(cut);
+            world.run_for(ms(5000));
+            assert!(world.cluster_of(drained).is_none(), "it is called back");
+            world.destroy(drained);
+        },
+    );
+}
+
+/// It has only lost its disk, and its `--join` leads only to a new node.
+#[test]
+fn an_empty_node_that_a_map_counts_on_makes_no_cluster_and_joins_on_the_leaders_word() {
+    tell(
+        |plan| (plan.nodes, plan.settings.grace) = (5, ms(60_000)),
+        |world| {
+            world.wipe(4);
+            (4..6).for_each(|node| world.set_join(node, &["n5"]));
+            world.add_node();
+            let cut = world.isolate(&[3, 4, 5]);
+            world.start(4);
+            world.run_for(ms(3000));
+            let settings = Settings { replicas: 1, ..Plan::calm(0).settings };
+            for _ in 0..100 {
+                world.tell_as(4, false, Op::Init { cluster: ClusterId(7), nodes: 2, settings });
+                world.run_for(ms(100));
+                assert!(world.cluster_of(4) != Some(ClusterId(7)), "it has made a second cluster");
+            }
+            world.mend(cut);
+            assert!(world.run_until(ms(10_000), |world| world.cluster_of(4).is_some()), "it stays out");
         },
     );
 }

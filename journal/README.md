@@ -472,3 +472,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
 - [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
 - [909: Open: a leader keeps handing over to a node that gets entries but no votes](909-a-handover-that-keeps-failing.md)
+- [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
+- [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
+- [897: Open: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)

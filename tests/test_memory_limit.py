@@ -311,7 +311,6 @@ def test_equal_nodes_keep_their_limit_under_wide_pushes(tmp_path: Path) -> None:
     assert_holds("wide-pushes", tmp_path)
 
 
-@pytest.mark.open_bug("Parts of the largest size can take a node of 64 MiB a few MiB past it", always=False)
 def test_the_buffers_of_a_nearly_full_node_together_stay_within_the_least_limit(
     start_cluster: StartCluster,
 ) -> None:

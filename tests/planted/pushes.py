@@ -3,6 +3,7 @@
 from planted.bug import GROUP, REPLICA, Bug, Edit, PythonTest, RustTest, Seeds, story
 
 WINDOW = "crates/client/src/core/window.rs"
+GATE = "crates/node/src/memory.rs"
 VETTING = f"{GROUP}/vetting.rs"
 SESSIONS = "crates/replica/src/push/sessions.rs"
 RELAY = "crates/replica/src/node/relay.rs"
@@ -37,6 +38,14 @@ BUGS = [
         [Edit(f"{REPLICA}/memory.rs", "process_bytes.unwrap_or(u64::MAX)", "@.max(u64::MAX)")],
         RustTest(
             f"{REPLICA}/memory.rs", "pushes_are_given_no_more_than_the_process_has_left", "is not there"
+        ),
+    ),
+    Bug(
+        "large-messages-all-at-once",
+        "Each connection reads a large message into the same free memory.",
+        [Edit(GATE, "held_bytes + coming_bytes", "held_bytes + coming_bytes / 8")],
+        RustTest(
+            GATE, "a_large_message_waits_for_those_that_are_being_read_but_not_for_ever", "both are let in"
         ),
     ),
     Bug(

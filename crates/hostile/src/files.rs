@@ -112,7 +112,7 @@ fn folder_in_memory() -> tempfile::TempDir {
 
 /// Also returns a function that waits for the store's next event.
 fn open(root: &Path) -> (Store, Found, impl Fn() -> DiskEvent + use<>) {
-    let options = Options { log_file_bytes: 64 << 10, mark_folder: root.join("marks") };
+    let options = Options { log_file_bytes: 64 << 10, mark_folder: root.join("marks"), ..Options::default() };
     fs::create_dir_all(&options.mark_folder).unwrap();
     let (sender, events) = mpsc::channel();
     let opened =

@@ -88,10 +88,10 @@ async fn read_request(
 ) -> Result<Option<std::time::Duration>, Error> {
     let takes_turns = length >= LARGE_BYTES || (length > SMALL_BYTES && guest.role == Role::Owner);
     let (read, mut turn) = if takes_turns {
-        let (read, turn) = open.inbox.intake.in_turns(length, guest.read(reader)).await;
+        let (read, turn) = open.inbox.intake.in_turns(length, guest.read(reader, &open.inbox.gate)).await;
         (read, Some(turn))
     } else {
-        (guest.read(reader).await, None)
+        (guest.read(reader, &open.inbox.gate).await, None)
     };
     let (arrival, _quota) = match read? {
         Read::Arrived(arrival, quota) => (arrival, quota),

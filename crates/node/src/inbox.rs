@@ -16,6 +16,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::intake::{Intake, Place, Turn};
+use crate::memory::Gate;
 use crate::outlets::Outlet;
 use crate::view::View;
 
@@ -59,6 +60,7 @@ pub(crate) struct Inbox {
     client_room: Arc<Semaphore>,
     bound_bytes: u32,
     pub(crate) intake: Intake,
+    pub(crate) gate: Arc<Gate>,
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
 
@@ -80,7 +82,7 @@ impl Inputs {
 }
 
 /// Each queue holds at most `bound_bytes`, or one message that is larger.
-pub(crate) fn new(bound_bytes: u32, threads: usize) -> (Inbox, Inputs) {
+pub(crate) fn new(bound_bytes: u32, threads: usize, gate: Arc<Gate>) -> (Inbox, Inputs) {
     let (urgent, bulk, clients) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
     let room = || Arc::new(Semaphore::new(bound_bytes as usize));
     let map = watch::channel(None);
@@ -93,6 +95,7 @@ pub(crate) fn new(bound_bytes: u32, threads: usize) -> (Inbox, Inputs) {
         client_room: room(),
         bound_bytes,
         intake: Intake::new(threads),
+        gate,
         map: map.1,
     };
     (inbox, Inputs { urgent: urgent.1, bulk: bulk.1, clients: clients.1, map: map.0 })
@@ -158,10 +161,11 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::limits::Budget;
 
     #[tokio::test]
     async fn a_long_head_takes_the_room_of_what_it_may_decode_to() {
-        let (inbox, _inputs) = new(32 << 20, 1);
+        let (inbox, _inputs) = new(32 << 20, 1, Arc::new(Gate::new(&Budget::new(1 << 30))));
         let message = |head_bytes: u32| [&head_bytes.to_le_bytes()[..], &vec![0; 1 << 20]].concat();
         let (push, swelling) = (message(50), message(1 << 20));
         let pushes = (inbox.room_for_request(&push).await, inbox.room_for_request(&push).await);

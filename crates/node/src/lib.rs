@@ -165,8 +165,12 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
         tracing::warn!("callers will turn this node down: {fault}");
     }
 
-    let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads);
-    let mut store_options = embedps_store::Options::default();
+    let (inbox, inputs) = inbox::new(budget.inbox_bytes(), threads, memory.gate.clone());
+    let mut store_options = embedps_store::Options {
+        buffer_bytes: Some(budget.store_buffer_bytes()),
+        read_gate: Some(memory.gate.clone()),
+        ..Default::default()
+    };
     // The folder may not be there yet.
     let disk = options.data.ancestors().chain([Path::new(".")]).find_map(|it| machine::disk(it).ok());
     let max_file_bytes = store_options.log_file_bytes.min(budget.max_log_file_bytes());

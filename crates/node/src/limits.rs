@@ -74,6 +74,11 @@ impl Budget {
         self.share(4, usize::MAX)
     }
 
+    /// For each of the buffers through which the store writes.
+    pub(crate) fn store_buffer_bytes(&self) -> usize {
+        self.share(32, usize::MAX)
+    }
+
     /// A start reads the directories of whole files, with all that is no longer needed in the first.
     pub(crate) fn max_log_file_bytes(&self) -> u64 {
         (self.slack_bytes / 8).next_multiple_of(1 << 20)

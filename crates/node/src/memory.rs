@@ -5,9 +5,14 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use embedps_protocol::Time;
+use embedps_store::ReadGate;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::limits::Budget;
 
@@ -16,10 +21,12 @@ const MIN_LAVISH_SLACK_BYTES: u64 = 512 << 20;
 /// Even at 4 GB a second, the process takes only an eighth of its slack between two looks.
 const SLACK_BYTES_PER_MS: u64 = 32 << 20;
 const MAX_PERIOD_MS: u64 = 100;
+/// What finds no room is read after so long at the front of its line. What fills the process may be waiting for it.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) struct Gauge {
-    /// Kept open, since descriptors may run out.
-    statm: Option<File>,
+    pub(crate) gate: Arc<Gate>,
     period: Duration,
     due: Time,
     /// From here on the allocator keeps nothing that is free.
@@ -43,7 +50,7 @@ impl Gauge {
             set_frugal(true);
         }
         Self {
-            statm: File::open("/proc/self/statm").ok(),
+            gate: Arc::new(Gate::new(budget)),
             period: Duration::from_millis((slack_bytes / SLACK_BYTES_PER_MS).min(MAX_PERIOD_MS)),
             due: Time::default(),
             frugal_bytes: if is_small { 0 } else { limit_bytes - slack_bytes / 2 },
@@ -59,13 +66,82 @@ impl Gauge {
             return None;
         }
         self.due = now + self.period;
-        let mut held_bytes = self.held_bytes()?;
+        let mut held_bytes = self.gate.held_bytes()?;
         if self.is_frugal != (held_bytes >= self.frugal_bytes) {
             self.is_frugal = !self.is_frugal;
             (self.set_frugal)(self.is_frugal);
-            held_bytes = self.held_bytes()?;
+            held_bytes = self.gate.held_bytes()?;
         }
         Some(self.full_bytes.saturating_sub(held_bytes))
+    }
+}
+
+/// Leaves large messages in their sockets, and large entries on the disk, while the process has no room for them.
+///
+/// A queue can turn a message down only once it has been read, and every connection may be bringing one.
+#[derive(Debug)]
+pub(crate) struct Gate {
+    /// Kept open, since descriptors may run out.
+    statm: Option<File>,
+    /// What the process may hold with a message.
+    socket_bytes: u64,
+    /// Likewise with entries. It is more, since others wait for those.
+    disk_bytes: u64,
+    /// What is smaller does not wait.
+    large_bytes: u64,
+    /// Of the messages that are being read. The kernel counts only what has arrived.
+    coming_bytes: AtomicU64,
+    line: Mutex<()>,
+}
+
+/// To be kept until the message has been read.
+pub(crate) struct Coming<'a>(&'a Gate, u64);
+
+impl Drop for Coming<'_> {
+    fn drop(&mut self) {
+        self.0.coming_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl ReadGate for Gate {
+    fn await_room(&self, bytes: u64) {
+        let deadline = Instant::now() + PATIENCE;
+        while bytes >= self.large_bytes && !self.fits(bytes, self.disk_bytes) && Instant::now() < deadline {
+            std::thread::sleep(RETRY_PERIOD);
+        }
+    }
+}
+
+impl Gate {
+    pub(crate) fn new(budget: &Budget) -> Self {
+        let eighth_bytes = budget.slack_bytes / 8;
+        Self {
+            statm: File::open("/proc/self/statm").ok(),
+            socket_bytes: budget.row_bytes + 5 * eighth_bytes,
+            disk_bytes: budget.row_bytes + 6 * eighth_bytes,
+            large_bytes: eighth_bytes / 2,
+            coming_bytes: AtomicU64::new(0),
+            line: Mutex::new(()),
+        }
+    }
+
+    pub(crate) async fn let_in(&self, length: usize) -> Option<Coming<'_>> {
+        let bytes = length as u64;
+        if bytes < self.large_bytes {
+            return None;
+        }
+        let _front = self.line.lock().await;
+        let deadline = Instant::now() + PATIENCE;
+        while !self.fits(bytes, self.socket_bytes) && Instant::now() < deadline {
+            sleep(RETRY_PERIOD).await;
+        }
+        self.coming_bytes.fetch_add(bytes, Relaxed);
+        Some(Coming(self, bytes))
+    }
+
+    fn fits(&self, bytes: u64, most_bytes: u64) -> bool {
+        let coming_bytes = self.coming_bytes.load(Relaxed);
+        self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes)
     }
 
     /// What is resident, less the pages of files, which the kernel can take back.
@@ -75,5 +151,25 @@ impl Gauge {
         let mut pages = str::from_utf8(&line[..len]).ok()?.split(' ').skip(1).map(str::parse::<u64>);
         let (resident, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
         Some(resident.saturating_sub(of_files) * rustix::param::page_size() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_message_waits_for_those_that_are_being_read_but_not_for_ever() {
+        const TIB: usize = 1 << 40;
+        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
+        let at_once = async |bytes| timeout(PATIENCE / 2, gate.let_in(bytes)).await;
+        let first = at_once(3 * TIB).await.unwrap();
+        assert!(at_once(3 * TIB).await.is_err(), "both are let in");
+        drop(first);
+        let _second = at_once(3 * TIB).await.unwrap();
+        let _third = timeout(2 * PATIENCE, gate.let_in(3 * TIB)).await.unwrap();
+        assert!(at_once(TIB / 4).await.is_ok());
     }
 }

@@ -99,8 +99,10 @@ impl Exchange {
         let arrivals = reader.arrivals();
         let reading = async {
             loop {
+                let size = arrivals.unless_silent(reader.announced_bytes()).await?;
+                let coming = if lane == Lane::Control { None } else { self.inbox.gate.let_in(size).await };
                 let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
-                let size = bytes.len();
+                drop(coming);
                 if size > 0 {
                     self.inbox.frame(lane, decode(bytes)?, size).await;
                 }

@@ -2,7 +2,7 @@
 //!
 //! Each role has a quota of its own, so readers that misbehave take nothing from trainers, and neither can
 //! lock out nodes and operators. Those hold the cluster's secret, with which one may as well stop the
-//! cluster, so their requests wait for nobody's. But workers may hold the secret too, and so its connections share
+//! cluster, so their requests wait only for memory. But workers may hold the secret too, and so its connections share
 //! the trainers' descriptors. When those are gone, a few more are left in which the newest caller displaces the oldest.
 //! A command needs its connection only for a moment, so it gets in however many workers there are.
 //!
@@ -19,6 +19,7 @@ use embedps_protocol::{Request, Role};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
+use crate::memory::Gate;
 use crate::strangers::complain;
 use crate::unfinished::{Pace, Room, Unfinished};
 
@@ -166,11 +167,12 @@ impl Guest {
     }
 
     /// The next request. It may take any time to arrive, but one that stands still ends its connection.
-    pub(crate) async fn read(&self, reader: &mut Reader) -> Result<Read, Error> {
+    pub(crate) async fn read(&self, reader: &mut Reader, gate: &Gate) -> Result<Read, Error> {
         let (length, is_owner) = (reader.announced_bytes().await?, self.role == Role::Owner);
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
         if length <= SMALL_BYTES || (is_owner && !is_too_large) {
+            let _coming = gate.let_in(length).await;
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
             return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
         }
@@ -184,6 +186,8 @@ impl Guest {
         } else {
             Some(requests.take(held_bytes, is_lasting).await)
         };
+        // Only within its role's room, or announcements alone could hold everybody up.
+        let _coming = gate.let_in(held_bytes).await;
         let read = async {
             if !is_too_large {
                 return reader.read_bytes().await;

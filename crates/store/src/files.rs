@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustix::fs::{Advice, CWD, OFlags, RenameFlags};
 use rustix::io::Errno;
 use rustix::rand::{GetRandomFlags, getrandom};
 
-use crate::FileError;
 use crate::error::Action;
+use crate::{FileError, ReadGate};
 
 /// No disk in use has larger sectors, so a torn write harms no block but its own.
 pub const BLOCK_BYTES: u64 = 4096;
@@ -26,6 +27,8 @@ pub(crate) static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
 pub(crate) const IN_PLACE_BYTES: usize = 128 << 10;
 /// The most bytes that are copied for one system call that writes. Enough to keep a disk busy.
 const WRITE_BYTES: usize = 4 << 20;
+/// The most that a buffer takes beyond its largest use.
+const SPARE_BYTES: usize = 256 << 10;
 /// The files hold rows and the keys of sessions, so they are for the node's user alone.
 const FILE_MODE: u32 = 0o600;
 const FOLDER_MODE: u32 = 0o700;
@@ -67,12 +70,21 @@ pub(crate) type Fault = dyn Fn(Action, &Path) -> io::Result<()> + Send + Sync;
 pub(crate) struct Disk {
     /// To the log and to checkpoints, with their padding.
     pub(crate) written_bytes: Arc<AtomicU64>,
+    /// See [`Options::buffer_bytes`](crate::Options::buffer_bytes).
+    pub(crate) buffer_bytes: Option<usize>,
+    pub(crate) read_gate: Option<Arc<dyn ReadGate>>,
     /// Runs before each step.
     #[cfg(test)]
     pub(crate) fault: Option<Arc<Fault>>,
 }
 
 impl Disk {
+    /// The size of a buffer that would gain nothing from more than `usual_bytes`.
+    pub(crate) fn buffer_bytes(&self, usual_bytes: usize) -> usize {
+        self.buffer_bytes
+            .map_or(usual_bytes, |bytes| usual_bytes.min(bytes).next_multiple_of(BLOCK_BYTES as usize))
+    }
+
     /// Waits while there is no descriptor to be had. Nothing has happened to the file then.
     fn step<T>(&self, action: Action, path: &Path, mut step: impl FnMut() -> io::Result<T>) -> Result<T> {
         #[cfg(test)]
@@ -195,7 +207,7 @@ impl File {
         let mut chunk: &[u8] = &[];
         while offset < end {
             let mut left = (end - offset) as usize;
-            let copies = buffer.aligned(WRITE_BYTES.min(left));
+            let copies = buffer.aligned(self.disk.buffer_bytes(WRITE_BYTES).min(left));
             // Each with the number of copied bytes that come before it.
             let (mut in_place, mut copied) = (Vec::new(), 0);
             while left > 0 && copied < copies.len() {
@@ -281,7 +293,9 @@ impl Buffer {
     pub(crate) fn aligned(&mut self, bytes: usize) -> &mut [u8] {
         let block = BLOCK_BYTES as usize;
         if self.0.len() < bytes + block {
-            self.0 = vec![0; bytes.next_power_of_two() + block];
+            // Zeroing may touch all of it, so a large one has little to spare.
+            self.0 = Vec::new();
+            self.0 = vec![0; bytes.next_power_of_two().min(bytes.next_multiple_of(SPARE_BYTES)) + block];
         }
         let start = self.0.as_ptr().addr().wrapping_neg() % block;
         &mut self.0[start..start + bytes]
@@ -330,5 +344,14 @@ impl<'a> Window<'a> {
         }
         let held = self.buffer.aligned((end - self.held.start) as usize);
         Ok(Some(&held[(offset - self.held.start) as usize..]))
+    }
+
+    /// As [`Self::read`], but into memory of its own, which the caller keeps.
+    pub(crate) fn take(&mut self, offset: u64, bytes: u64) -> Result<Option<Bytes>> {
+        (*self.buffer, self.held) = (Buffer::default(), 0..0);
+        let start = self.read(offset, bytes, 0)?.map(|read| read.as_ptr().addr());
+        let all = Bytes::from(std::mem::take(self.buffer).0);
+        self.held = 0..0;
+        Ok(start.map(|start| start - all.as_ptr().addr()).map(|at| all.slice(at..at + bytes as usize)))
     }
 }

@@ -62,12 +62,27 @@ pub struct Options {
     pub log_file_bytes: u64,
     /// `$EMBEDPS_MARK_DIR`, or else `/dev/shm`. Unless it is in memory, the node does without a mark.
     pub mark_folder: PathBuf,
+    /// The most that is kept for packing entries, and as much for copies on their way to a file. It must not be 0.
+    pub buffer_bytes: Option<usize>,
+    /// Is asked before entries are read back.
+    pub read_gate: Option<Arc<dyn ReadGate>>,
+}
+
+/// Knows whether the process has memory to spare.
+pub trait ReadGate: std::fmt::Debug + Send + Sync {
+    /// Returns when so much may be read.
+    fn await_room(&self, bytes: u64);
 }
 
 impl Default for Options {
     fn default() -> Self {
         let mark_folder = std::env::var_os("EMBEDPS_MARK_DIR").unwrap_or_else(|| "/dev/shm".into());
-        Self { log_file_bytes: 64 << 20, mark_folder: mark_folder.into() }
+        Self {
+            log_file_bytes: 64 << 20,
+            mark_folder: mark_folder.into(),
+            buffer_bytes: None,
+            read_gate: None,
+        }
     }
 }
 
@@ -95,7 +110,12 @@ impl Store {
         options: &Options,
         events: impl Fn(StoreEvent) + Send + Sync + 'static,
     ) -> Result<(Self, Found), OpenError> {
-        Self::open_on(&Disk::default(), folder, address, options, Box::new(events))
+        let disk = Disk {
+            buffer_bytes: options.buffer_bytes,
+            read_gate: options.read_gate.clone(),
+            ..Disk::default()
+        };
+        Self::open_on(&disk, folder, address, options, Box::new(events))
     }
 
     fn open_on(

@@ -1,5 +1,7 @@
 //! Orders to recover that come late, and tables that come back or take turns during a checkpoint.
 
+use std::time::Duration;
+
 use embedps_admin::{Force, RecoveryPlan, Restart};
 use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
 use embedps_sim::{Plan, World, ms};
@@ -162,6 +164,17 @@ fn of_two_forced_orders_on_two_nodes_at_once_only_one_is_carried_out() {
 
 #[test]
 fn tables_that_take_turns_do_not_put_off_checkpoints_for_good() {
+    take_turns(Duration::ZERO);
+}
+
+/// Open bug: In memory mode, tables that replace each other faster than the disk writes them put checkpoints off.
+#[test]
+#[should_panic(expected = "no checkpoint in over two periods")]
+fn tables_that_take_turns_faster_than_the_disk_do_not_put_off_checkpoints() {
+    take_turns(ms(20));
+}
+
+fn take_turns(disk_delay: Duration) {
     let in_memory = |plan: &mut Plan| {
         plan.settings.durability = Durability::Memory;
         one_slow_shard(plan);
@@ -169,6 +182,7 @@ fn tables_that_take_turns_do_not_put_off_checkpoints_for_good() {
     };
     tell(in_memory, |world| {
         let [_, node, _] = cast(world);
+        world.slow_disk(node, disk_delay);
         let counts = [0; 64].map(|_| {
             let table = new_table(world);
             add_rows(world, &table, 1000);

@@ -19,11 +19,12 @@ use embedps_protocol::disk::Record;
 
 use super::packing::{max_packed_bytes, max_unpacked_bytes, pack, unpack};
 use crate::checksum::{checksum, decode_body, decode_words, encode_body, encode_words};
-use crate::files::{Buffer, IN_PLACE_BYTES, ZEROS, whole_blocks};
+use crate::files::{Buffer, Disk, IN_PLACE_BYTES, ZEROS, whole_blocks};
 
 pub(super) const HEADER_BYTES: u64 = 64;
 /// The most that the packed bodies of a batch take. The rest stay as they are, lest a huge entry be in memory twice.
 pub(super) const MAX_PACKED_BYTES: usize = 16 << 20;
+const LARGE_BODY_BYTES: u32 = 1 << 20;
 
 /// Names a batch, and with it all those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -145,6 +146,17 @@ impl Body {
         let payload = if self.is_packed { unpack(stored)?.into() } else { Bytes::copy_from_slice(stored) };
         Some(Entry { payload, ..entry })
     }
+
+    /// Whether it is worth [decoding in place](Self::decode_in_place), lest it be in memory twice.
+    pub(super) fn is_large_and_plain(&self) -> bool {
+        !self.is_packed && self.stored_bytes >= LARGE_BODY_BYTES
+    }
+
+    /// As [`Self::decode`], for one that is not packed.
+    pub(super) fn decode_in_place(&self, bytes: &Bytes) -> Option<Entry> {
+        let (entry, stored) = decode_body(0, bytes, self.checksum)?;
+        Some(Entry { payload: bytes.slice_ref(stored), ..entry })
+    }
 }
 
 /// Where an entry's body is.
@@ -169,12 +181,12 @@ pub(super) struct Contents<'a> {
 }
 
 impl<'a> Contents<'a> {
-    pub(super) fn new(records: &'a [Record], buffer: &'a mut Buffer) -> Self {
+    pub(super) fn new(records: &'a [Record], buffer: &'a mut Buffer, disk: &Disk) -> Self {
         let max_bytes = |entry: &Entry| encoded_bytes(entry) + max_packed_bytes(entry.payload.len());
         let wanted = records
             .iter()
             .map(|record| if let Record::Entry(_, entry) = record { max_bytes(entry) } else { 0 });
-        let room = buffer.aligned(wanted.sum::<usize>().min(MAX_PACKED_BYTES));
+        let room = buffer.aligned(wanted.sum::<usize>().min(disk.buffer_bytes(MAX_PACKED_BYTES)));
         let (mut used, mut unpacked) = (0, Vec::new());
         let describe = |record: &'a Record| {
             let Record::Entry(_, entry) = record else { return (record, Body::default()) };

@@ -111,7 +111,8 @@ impl Queue<'_> {
         }
         let mut locations = Vec::new().into_iter();
         if !writes.is_empty() {
-            let Some(appended) = self.append(&Contents::new(&writes, bodies))? else { return Ok(false) };
+            let contents = Contents::new(&writes, bodies, &self.writer.shelf.disk);
+            let Some(appended) = self.append(&contents)? else { return Ok(false) };
             locations = appended.into_iter();
         } else if write_count > 0 {
             self.writer.probe()?;

@@ -28,6 +28,9 @@ pub(crate) struct Read {
 /// Serves reads until their channel is closed or the disk fails.
 pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) -> Result<()> {
     for Read { shard, ticket, entries } in reads.iter().take_while(|_| !outbox.has_failed()) {
+        if let Some(gate) = &disk.read_gate {
+            gate.await_room(entries.iter().map(|(_, at)| at.body.max_decoded_bytes() as u64).sum());
+        }
         let entries = match read(disk, entries) {
             Err(error) if error.is_missing() => Err(Damaged),
             Err(error) if error.is_loss() => {
@@ -55,8 +58,13 @@ pub(super) fn read(disk: &Disk, wanted: Vec<(Arc<Path>, Location)>) -> Result<Op
             let cluster_end = end(&cluster[cluster.len() - 1].1);
             for (_, location) in cluster {
                 let ahead_bytes = READ_AHEAD_BYTES.min(cluster_end - end(location));
-                let body = window.read(location.offset, location.body.bytes(), ahead_bytes)?;
-                let Some(entry) = body.and_then(|body| location.body.decode(body)) else { return Ok(None) };
+                let Location { offset, body, .. } = *location;
+                let entry = if body.is_large_and_plain() {
+                    window.take(offset, body.bytes())?.and_then(|bytes| body.decode_in_place(&bytes))
+                } else {
+                    window.read(offset, body.bytes(), ahead_bytes)?.and_then(|bytes| body.decode(bytes))
+                };
+                let Some(entry) = entry else { return Ok(None) };
                 entries.push(entry);
             }
         }

@@ -35,7 +35,7 @@ pub(super) fn list(disk: &Disk, folder: &Path) -> Result<Vec<u64>> {
 }
 
 pub(super) struct Shelf {
-    disk: Disk,
+    pub(super) disk: Disk,
     folder: PathBuf,
     /// The size at which a file is full.
     pub(super) file_bytes: u64,

@@ -48,7 +48,7 @@ impl Writer {
         let mut writer =
             Self { index, shelf, mark, buffer, file, end, last, nonce, first_file, summary_bytes: 0 };
         let bodies = &mut Buffer::default();
-        let contents = Contents::new(records, bodies);
+        let contents = Contents::new(records, bodies, &writer.shelf.disk);
         match writer.append_here(&contents, false) {
             Ok(locations) => {
                 records.iter().zip(locations).for_each(|(record, at)| writer.index.apply(record, at))
@@ -102,7 +102,7 @@ impl Writer {
 
     /// Does nothing if there is no room even so.
     fn write_in_reserve(&mut self, records: &[Record]) -> Result<()> {
-        match self.append_here(&Contents::new(records, &mut Buffer::default()), false) {
+        match self.append_here(&Contents::new(records, &mut Buffer::default(), &self.shelf.disk), false) {
             Ok(locations) => records.iter().zip(locations).for_each(|(it, at)| self.index.apply(it, at)),
             Err(error) if error.wants_room() => {}
             Err(error) => return Err(error),

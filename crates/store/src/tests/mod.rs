@@ -39,6 +39,7 @@ struct Machine {
     root: TempDir,
     memory: TempDir,
     fault: Arc<Mutex<Option<Arc<Fault>>>>,
+    buffer_bytes: Option<usize>,
 }
 
 impl Machine {
@@ -47,6 +48,7 @@ impl Machine {
             root: tempfile::tempdir().unwrap(),
             memory: tempfile::tempdir_in("/dev/shm").unwrap(),
             fault: Arc::default(),
+            buffer_bytes: None,
         };
         fs::create_dir(machine.marks()).unwrap();
         machine
@@ -67,9 +69,10 @@ impl Machine {
                 let fault = fault.lock().unwrap().clone();
                 fault.map_or(Ok(()), |fault| fault(action, path))
             })),
+            buffer_bytes: self.buffer_bytes,
             ..Disk::default()
         };
-        let options = Options { log_file_bytes: FILE_BYTES, mark_folder: self.marks() };
+        let options = Options { log_file_bytes: FILE_BYTES, mark_folder: self.marks(), ..Options::default() };
         let (sender, events) = mpsc::channel();
         let send = Box::new(move |event| drop(sender.send(event)));
         let (store, found) = Store::open_on(&disk, &self.data(), &address.into(), &options, send)?;

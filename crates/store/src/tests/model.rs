@@ -194,3 +194,15 @@ fn gradients_take_less_room_and_come_back_whole_from_batches_of_any_size() {
     // The second has no room to be packed in, and so the third is not packed either.
     write(&[300_000, 17 << 20, 5_000]);
 }
+
+#[test]
+fn entries_of_any_size_go_through_small_buffers_and_come_back_whole() {
+    let (machine, mut state) = (Machine { buffer_bytes: Some(10_000), ..Machine::new() }, State::default());
+    let sizes = [5, 9_000, 1 << 20, 7, (3 << 20) + 1, 1 << 20, 200_000, 0];
+    let records = (1..).zip(sizes).map(|(index, bytes)| entry(A, 1, index, bytes));
+    let records = Vec::from_iter(records.chain([meta(A, 1)]));
+    machine.open().0.write(records.clone());
+    state.apply(&records);
+    let (running, found) = machine.open();
+    assert!(running.contents(&found).unwrap() == state);
+}

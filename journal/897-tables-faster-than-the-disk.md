@@ -1,0 +1,10 @@
+# 897: Open: tables that take turns faster than the disk, in memory mode
+
+**How it showed.** The story of [817](817-checkpoints-put-off-for-good.md), with 20 ms more for each step of one disk. That replica finishes no checkpoint, so `recover` could go back by any length of time if only its disk were left.
+
+**Cause.** Even a hurried draft sees two tables take turns, and is given up ([446](446-a-checkpoint-of-tables-in-turn.md)).
+
+**Fix.** None was tried. To finish the draft anyway leaves a checkpoint that may not fit the node. To hold new rows back until it is finished lets one slow disk stop a cluster that was chosen for not waiting on disks.
+A draft that leaves out the tables which were made after it began would do, but its pieces would no longer be what their stamps say.
+
+**Test.** `tables_that_take_turns_faster_than_the_disk_do_not_put_off_checkpoints` is expected to fail.

@@ -12,3 +12,6 @@ A restore that lacks memory for the writers alone now succeeds with a warning, w
 
 **Test.** `test_a_restore_is_not_refused_for_the_writers_of_other_tables`, `test_the_writers_that_a_restore_has_no_room_for_are_stopped_until_they_are_forgotten`,
 `a_full_shard_stops_the_writers_that_it_has_no_room_for_until_it_is_told_to_forget_them`. Planted: `unlisted-writer-goes-on`.
+
+**Attacked.** By running: one of two shards was full at a restore, and a snapshot of that went back into the same cluster and into one of three shards. There the writer was forgotten, and then `(unlisted)` on one shard after another,
+and a snapshot of that went into a third cluster. The writer stayed stopped, and changed no row, until the last shard had forgotten the name. A user's writer of that name stops nobody, since no batch has the number that means unknown. Followers were not tried. The planted bug is caught.

@@ -9,3 +9,6 @@
 **Cost.** A large push of new rows is refused sooner on a node whose buffers and replicas take over half of their part of the limit.
 
 **Test.** `test_new_rows_are_not_given_the_memory_that_the_replicas_themselves_have_taken`, `pushes_are_given_no_more_than_the_process_has_left`. Planted: `room-by-the-count-alone`.
+
+**Attacked.** By running: three workers pushed 4 MB each to rows that exist, on nodes of 64 MiB, amid snapshots and restores. With four shards, over 80% full, none of 330 was refused. With 200 shards most were refused, with this fix and without it:
+the whole process was full. Since [896](896-large-buffers-that-nobody-summed.md) it was 4 of 50. The four files of tests about memory passed three times on a busy machine, and the planted bug is caught.

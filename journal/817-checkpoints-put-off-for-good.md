@@ -9,3 +9,5 @@
 **Cost.** One such burst in a period, while tables take turns. If they do so faster than the disk can write the shard, it still gets no checkpoint.
 
 **Test.** `tables_that_take_turns_do_not_put_off_checkpoints_for_good`.
+
+**Attacked.** By running its story with a slow disk. The case that its cost names is now marked as open: see [897](897-tables-faster-than-the-disk.md).

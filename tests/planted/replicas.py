@@ -83,6 +83,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "invitation-retires-no-record",
+        "Unreadable replicas serve the old history again, though the new one has invited their nodes.",
+        [Edit("crates/replica/src/node/mod.rs", "&members.history.replaced", "@[..0]")],
+        story(
+            "unreadable",
+            "unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation",
+            "saves pushes",
+        ),
+    ),
+    Bug(
         "unreadable-does-not-retire",
         "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
         [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],

@@ -15,7 +15,8 @@
 //!
 //! Meanwhile its entries are parked, so that they do not keep all that the node's other shards write after them.
 //!
-//! Before `recover` replaces its history, the record is marked, so that the replica can come back only to [retire](super::retirement).
+//! Before `recover` replaces its history, or else when the new one invites this node, the record is marked, so that the replica
+//! can come back only to [retire](super::retirement).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -96,7 +97,7 @@ impl GivenUp {
     }
 }
 
-/// An order is about to replace these histories. The record's entries stay.
+/// An order has replaced these histories, or is about to. The record's entries stay.
 pub(crate) fn retire_record(cx: &mut Context, shard: ShardId, ending: &[HistoryId]) {
     let Some(meta) = cx.given_up.active(shard).filter(|it| ending.contains(&it.members.history.id)) else {
         return;

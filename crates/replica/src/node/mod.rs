@@ -32,7 +32,7 @@ use self::roll_call::RollCall;
 use self::steward::Steward;
 use crate::context::Context;
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
-use crate::group::{Fate, Read, Replica, Sender, map_in, tables_in};
+use crate::group::{Fate, Read, Replica, Sender, map_in, retire_record, tables_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
 use crate::{Config, Output, RowResult};
 
@@ -220,6 +220,8 @@ impl Node {
             return;
         }
         self.bury(shard);
+        // A replica that could be read would retire now. The one that is given up must, if it comes back.
+        retire_record(&mut self.cx, shard, &members.history.replaced);
         let is_barred = self.cx.given_up.bars_copy(shard, &members);
         if self.cx.has_room_to_join(shard, &members) && !is_barred && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));

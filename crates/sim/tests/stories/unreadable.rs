@@ -72,8 +72,22 @@ fn carry_out(world: &mut World, plan: &RecoveryPlan) {
     }
 }
 
-fn come_back_after_the_map(miss_the_roll_call: bool) {
+/// The shard is to move to two new nodes, which are down. So no history invites the followers' nodes.
+fn send_the_followers_away(world: &mut World) {
+    let new = [(); 2].map(|()| world.add_node());
+    assert!(world.run_until(ms(5000), |world| world.map().unwrap().nodes.len() == 5));
+    new.into_iter().for_each(|node| world.crash(node));
+    let [_, followers @ ..] = cast(world);
+    followers.into_iter().for_each(|node| world.drain(node));
+    let old = followers.map(|node| world.report(node).unwrap().address);
+    assert!(world.run_until(ms(5000), |world| {
+        world.map().unwrap().placement(SHARD).unwrap().target.iter().all(|node| !old.contains(node))
+    }));
+}
+
+fn come_back_after_the_map(miss_the_roll_call: bool, prelude: fn(&mut World)) {
     tell(slow_copies, |world| {
+        prelude(world);
         let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
         // They keep the map that they have.
         let hidden = hide_from_workers(world, &[0, 1, 2]);
@@ -100,12 +114,31 @@ fn come_back_after_the_map(miss_the_roll_call: bool) {
 
 #[test]
 fn unreadable_replicas_that_the_map_has_replaced_save_nothing() {
-    come_back_after_the_map(false);
+    come_back_after_the_map(false, |_| {});
 }
 
 #[test]
 fn unreadable_replicas_that_missed_the_roll_call_learn_from_the_map() {
-    come_back_after_the_map(true);
+    come_back_after_the_map(true, |_| {});
+    come_back_after_the_map(true, send_the_followers_away);
+}
+
+#[test]
+fn unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation() {
+    tell(slow_copies, |world| {
+        let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
+        let hidden = hide_from_workers(world, &[0, 1, 2]);
+        let cut = world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
+        give_until(world, a, &order, |world| has_begun(world, a));
+        world.mend(cut);
+        let are_invited = |world: &World| followers.iter().all(|it| world.replica(*it, SHARD).is_some());
+        assert!(world.run_until(ms(5000), are_invited));
+        world.crash(a);
+        followers.into_iter().for_each(|node| world.set_unreadable(node, None));
+        world.run_for(ms(4000));
+        world.mend(hidden);
+        assert_nothing_is_saved_without(world, a);
+    });
 }
 
 #[test]

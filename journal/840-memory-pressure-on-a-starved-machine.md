@@ -21,3 +21,7 @@ The checker now reads all rows and runs `verify` also if the cluster did not ser
 None comes near what is offered, and the last needs memory and disk just when they may be short.
 
 **Test.** `a_log_that_is_full_most_of_the_time_starves_no_worker` passes without a change. It shows that such a log still serves all workers in turn.
+
+**Attacked.** By reading only. `finish()` does all that it did, and reads and verifies in more cases. Its last read also tells the oracle which unanswered pushes were never applied, as in any run that is served.
+A cluster that is only slow may now be charged with P16 too. The verdict holds for P12 as it is worded: the shards kept saving pushes, and no promise bounds a wait under overload.
+But the checker asks for more, a *new* push of each client within 40 s. So that run stays broken, and the scenario shows P12 only where it gets its CPU.

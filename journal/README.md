@@ -475,3 +475,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
 - [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
 - [897: Open: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
+- [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
+- [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)

@@ -85,7 +85,7 @@ BUGS = [
     Bug(
         "invitation-retires-no-record",
         "Unreadable replicas serve the old history again, though the new one has invited their nodes.",
-        [Edit("crates/replica/src/node/mod.rs", "&members.history.replaced", "@[..0]")],
+        [Edit(f"{REPLICA}/node/mod.rs", "&members.history.replaced", "@[..0]")],
         story(
             "unreadable",
             "unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation",

@@ -24,3 +24,6 @@ The failure with 3,000 workers was one of 10 %. And the node's work for each sec
 | the same | 3,000 workers | passed on a machine that was overloaded eight times, with 137 MB of answers where 124 are usual and 139 allowed. `small_pushes_need_no_offers_among_thousands_until_they_pile_up` is its test |
 | the grant of two parts (787) | larger parts | 22 MB of answers, where 12 are usual and 19 allowed |
 | rarer doubts of the map (787) | larger parts | passed. `a_crowd_whose_pushes_are_late_asks_for_the_map_no_more_often_than_it_probes` is its test |
+
+**Attacked.** By reading, and one run of the test of larger parts. The old bound was wrong, and the load is the same or harder. The new tests ask more of declines, copies and saved pushes, but are not as strict in all:
+the node is no longer throttled, and nothing in them would notice a waiting step that costs more CPU without a message. That is a matter of speed, which is now for benchmarks to show.

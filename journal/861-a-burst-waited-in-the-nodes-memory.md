@@ -13,3 +13,5 @@ With parts of 25 KB it fell from 231 to 125.
 **Cost.** One more semaphore for each such request. Its time was not measured. What has arrived of a request that is not whole yet is still held, as for large ones.
 
 **Test.** `test_a_burst_of_parts_that_need_no_offers_stays_in_the_sockets`.
+
+**Attacked.** With these turns taken away, the test fails as the node refuses a push at its limit. By reading only: a sender that stalls holds no turn, and no token can take one.

@@ -8,7 +8,9 @@
 
 **Cost.** More packets on that connection where a frame of statuses is longer than that. Entries and copies keep their full size.
 
-**What stays.** A node that loses even such packets is cut off, which is [481](481-a-reboot-before-the-dead-node-is-given-up.md). With a limit of 1,000 bytes, `status` then says to check the links, and does not name `recover`.
-It never does for nodes that are up and do not hear each other.
+**What stays.** A node that loses even such packets is cut off, which is [481](481-a-reboot-before-the-dead-node-is-given-up.md). With a limit of 1,000 bytes, `status` then says to check the links, and names `recover` ([950](950-a-node-that-is-up-and-not-heard.md)).
 
 **Test.** `test_a_rebooted_replica_gets_its_entries_from_a_node_whose_large_packets_are_lost` with 16 shards, unchanged. By hand, 24 runs with 8 to 64 shards and limits of 1,280 and 1,400 bytes all saved a push within 28 s.
+
+**Attacked.** With real nodes. Under TLS, 16 shards and a limit of 1,280 bytes, a push was saved after 26 s. Over IPv4 and IPv6 alike, both ends of these connections have the small segments, and no others do.
+Where the system refuses the option, the cluster serves with full segments, and says nothing of it. Three idle nodes with 64 shards on loopback sent 410 packets a second in place of 111, for the same bytes.

@@ -10,3 +10,5 @@ A start read them before any limit on memory applied, and so would every further
 **Cost.** Those cannot send a tail while they load. If the disk hangs then and another node reboots, their shards wait, and `status` says to mend the disk or to run `recover`.
 
 **Test.** `a_start_leaves_the_longest_runs_of_uncommitted_entries_on_the_disk_if_they_are_much`.
+
+**Attacked.** With the bound taken away the test fails, as all three runs are read. By reading only: the sum cannot overflow, and a run that is left out is treated as one that could not be read.

@@ -12,3 +12,7 @@
 **Cost.** The simulator is less strict in those two cases.
 
 **Test.** That seed, which needs both.
+
+**Attacked.** The old judge was wrong in both cases: with either put back, the seed fails, once for shard 0, which saved 265 pushes meanwhile, and once for shard 1, whose third voter the log shows to be given up.
+The first change is exact, since the map forgets only nodes that are given up or drained. The second excused too much: a push that the client left open with no shard to wait for, or that waited only
+for a shard where it had no rows of the ledger's, counted against nobody. Now an open push counts against every shard that it waits for, and against its own if there is none. So whatever the old judge counted still counts.

@@ -1,10 +1,14 @@
-# 909: Open: a leader keeps handing over to a node that gets entries but no votes
+# 909: A leader kept handing over to a node that got entries but no votes
 
 **How it showed.** Seed 9061009 of `--lasting`, the only failure among 1,500 new ones: a shard of five replicas went through 20 terms in 10 s. It kept serving, and lost nothing.
 
 **Cause.** The node that the catalog prefers got nothing from three voters on the lane for small notes. Their statuses still came, since those ride with entries, so it said that it was fit to lead.
 Their votes did not come. Each handover failed, another was elected, and that one handed over again a second later.
 
-**What would mend it.** A wait that doubles with each handover to the same heir, until that has been seen to lead. It was not tried: there was no time to run the stories of leaders and drains against it.
+**Fix.** Every voter counts the elections in which another has stood as an heir, until it sees that one lead (`group/handover.rs`). As a leader it then waits 4, 16, and from then on 32 s before the next try.
+A leader that stops, is to leave its node or lacks the map does not wait. Nothing in the protocol has changed.
 
-**Test.** `a_handover_that_cannot_succeed_is_not_repeated_every_second`, which is expected to fail.
+**Cost.** Once the links are mended, the lead can return up to 32 s later. While they are not, pushes still wait for an election once in 32 s.
+A voter that the heir's request does not reach counts nothing, and so tries once itself if it is elected.
+
+**Test.** `a_handover_that_cannot_succeed_is_not_repeated_every_second`, unchanged, that seed, and `an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended`.

@@ -471,9 +471,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
 - [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
 - [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
-- [909: Open: a leader keeps handing over to a node that gets entries but no votes](909-a-handover-that-keeps-failing.md)
+- [909: A leader kept handing over to a node that got entries but no votes](909-a-handover-that-keeps-failing.md)
 - [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
 - [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
 - [897: Open: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
 - [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
+- [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)

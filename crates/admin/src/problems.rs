@@ -169,9 +169,13 @@ fn cause(group: &Group, nodes: &[NodeStatus]) -> String {
             )
         } else if !recovering.is_empty() {
             let recovering = listed(&recovering);
+            let otherwise = group.unheard().map_or(
+                "",
+                |_| "; only if that cannot be mended, stop the node whose links are at fault and run `embedps recover`",
+            );
             format!(
                 "no leader while checking the disk of {recovering}. If that lasts, check that the nodes can \
-                 reach each other"
+                 reach each other{otherwise}"
             )
         } else if !missing.is_empty() {
             let missing = listed(&missing);

@@ -275,13 +275,12 @@ impl World {
         service
     }
 
-    /// Whether a push that was sent to the shard before then still has no answer.
+    /// Whether a push from before then still waits for the shard. One that is open and waits for none counts against its own.
     pub(crate) fn owes_answer(&self, shard: ShardId, before: Duration) -> bool {
         let earlier = self.ledger.history.pushes.iter().take_while(|push| push.sent_ns < nanos(before));
-        earlier.enumerate().any(|(number, push)| {
-            push.shard % Settings::MAX_SHARDS == shard.0
-                && push.outcome == Outcome::Pending
-                && !self.workers.iter().flatten().any(|worker| worker.has_answer(shard, number))
+        earlier.enumerate().filter(|(_, push)| push.outcome == Outcome::Pending).any(|(number, push)| {
+            let awaited: Vec<_> = self.workers.iter().flatten().flat_map(|it| it.awaited(number)).collect();
+            awaited.contains(&shard) || (awaited.is_empty() && push.shard % Settings::MAX_SHARDS == shard.0)
         })
     }
 }

@@ -94,6 +94,7 @@ impl Replica {
             message.position = position.max(self.log().last());
         }
         let Some(checked) = self.engine.check(from, &message) else { return };
+        self.note_bids(cx, from, &message);
         match message.kind {
             RaftKind::PreVote | RaftKind::Vote if self.floor().is_none_or(|floor| position < floor) => {
                 return cx.cover("vote withheld below the floor");

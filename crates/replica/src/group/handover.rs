@@ -6,11 +6,12 @@
 
 use std::time::Duration;
 
-use embedps_protocol::peer::{Body, Complaint};
-use embedps_protocol::{Address, Member, ReplicaId, ShardId};
+use embedps_protocol::peer::{Body, Complaint, RaftKind, RaftMessage};
+use embedps_protocol::{Address, Member, ReplicaId, ShardId, Time};
 
 use super::Replica;
 use super::leader::TURNS_PER_ENTRY;
+use super::peers::Peer;
 use crate::consensus::Voters;
 use crate::context::Context;
 use crate::link::Ages;
@@ -22,7 +23,31 @@ pub(super) fn time_for_size(bytes: usize) -> Duration {
     TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX)
 }
 
+/// An heir may be fit by its own word and yet get no votes, and each try ends a term. So after one, two, and more tries in
+/// vain, the next waits for so many times the usual delay.
+const RETRY_DELAYS: [u32; 3] = [4, 16, 32];
+
+/// Every voter that is asked keeps them, since any may be the next leader.
+#[derive(Clone, Copy)]
+pub(super) struct Bids {
+    earlier: usize,
+    term: u64,
+    at: Time,
+}
+
 impl Replica {
+    pub(super) fn note_bids(&mut self, cx: &Context, from: ReplicaId, message: &RaftMessage) {
+        let Some(Peer { bids, .. }) = self.peers.get_mut(from) else { return };
+        match message.kind {
+            RaftKind::Vote if message.handover && bids.is_none_or(|it| it.term < message.term) => {
+                let earlier = bids.map_or(0, |it| (it.earlier + 1).min(RETRY_DELAYS.len() - 1));
+                *bids = Some(Bids { earlier, term: message.term, at: cx.now });
+            }
+            RaftKind::Append | RaftKind::Heartbeat => *bids = bids.filter(|it| it.term > message.term),
+            _ => {}
+        }
+    }
+
     pub(super) fn voters(&self, cx: &Context) -> Voters {
         let health = |voter: &Member| {
             if voter.id == self.meta.id { Some(cx.delays.own()) } else { cx.delays.of(cx.now, &voter.node) }
@@ -147,7 +172,9 @@ impl Replica {
         }
         // A handover holds up pushes for a moment, so it waits until both sides have been steady.
         let (delay, peer) = (cx.limits.handover_delay, self.peers.get(best.id)?);
-        let is_as_good = self.wants_lead(cx, best.id) && voters.is_about_as_quick(best.id, self.meta.id);
+        let is_as_good = self.wants_lead(cx, best.id)
+            && voters.is_about_as_quick(best.id, self.meta.id)
+            && peer.bids.is_none_or(|it| cx.now - it.at >= delay * RETRY_DELAYS[it.earlier]);
         let steady = cx.now - self.leader.as_ref()?.last_handover >= delay
             && cx.now - peer.fit_since? >= delay
             && (is_as_good || self.is_leaving(cx, &cx.address))

@@ -7,6 +7,7 @@ use std::time::Duration;
 use embedps_protocol::peer::{Body, Headway, Prospects, Room};
 use embedps_protocol::{Address, Membership, ReplicaId, Time};
 
+use super::handover::Bids;
 use crate::grants::{Stopwatch, Straggler};
 
 /// Replicas that are not members and are remembered all the same: a leader not yet known, or one just removed.
@@ -42,6 +43,8 @@ pub(super) struct Peer {
     pub(super) append_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
+    /// The elections in which it has stood as an heir since it was last seen to lead.
+    pub(super) bids: Option<Bids>,
     /// Since when it has said without a break that it cannot recover.
     stuck_since: Option<Time>,
     /// It needs no entry up to here.
@@ -144,6 +147,7 @@ impl Peers {
             unanswered_beat: None,
             append_round: None,
             fit_since: None,
+            bids: None,
             stuck_since: None,
             progress: 0,
             progressed: None,

@@ -65,10 +65,10 @@ impl Worker {
         self.pushes.len() + self.trials.open_pushes()
     }
 
-    /// Whether the shard has answered the ledger's push. Unless it is saved, the ledger hears that only once all shards have.
-    pub(crate) fn has_answer(&self, shard: ShardId, push: usize) -> bool {
-        let call = self.pushes.iter().find(|(_, parts)| parts.get(&shard) == Some(&push));
-        call.is_some_and(|(call, _)| self.core.unanswered(*call).iter().all(|outage| outage.shard != shard))
+    /// The shards that the ledger's push waits for, if it is this worker's. Unless it is saved, it ends only with all its parts.
+    pub(crate) fn awaited(&self, push: usize) -> impl Iterator<Item = ShardId> {
+        let calls = self.pushes.iter().filter(move |(_, parts)| parts.values().any(|it| *it == push));
+        calls.flat_map(|(call, _)| self.core.unanswered(*call)).map(|outage| outage.shard)
     }
 
     pub(crate) fn coverage(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {

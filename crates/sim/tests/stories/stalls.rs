@@ -124,9 +124,7 @@ fn nothing_moves_while_repairs_are_paused_or_the_grace_period_is_longer() {
     }
 }
 
-/// Open bug: A leader keeps handing over to a node that gets entries but no votes.
 #[test]
-#[should_panic = "hands over again and again"]
 fn a_handover_that_cannot_succeed_is_not_repeated_every_second() {
     tell(
         |plan| (plan.nodes, plan.settings.shards, plan.settings.replicas) = (5, 5, 5),
@@ -144,6 +142,26 @@ fn a_handover_that_cannot_succeed_is_not_repeated_every_second() {
             world.run_for(ms(20_000));
             let terms = term(world) - before;
             assert!(terms <= 10, "the leader hands over again and again: {terms} terms");
+        },
+    );
+}
+
+#[test]
+fn an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards, plan.settings.replicas) = (5, 5, 5),
+        |world| {
+            let heir = world.leader(SHARD).unwrap();
+            world.pause(heir);
+            world.run_for(ms(2000));
+            let leader = world.leader(SHARD).unwrap();
+            for node in (0..5).filter(|node| ![heir, leader].contains(node)) {
+                world.cut_lane(node, heir, embedps_protocol::peer::Lane::Control);
+            }
+            world.resume(heir);
+            world.run_for(ms(25_000));
+            world.mend_all();
+            assert!(world.run_until(ms(35_000), |world| world.leader(SHARD) == Some(heir)));
         },
     );
 }

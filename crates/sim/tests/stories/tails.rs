@@ -1,7 +1,7 @@
 //! A rebooted replica needs entries from a node that can hardly give any.
 
 use embedps_protocol::peer::Lane;
-use embedps_sim::{DiskHealth, Plan, Weather, World, ms};
+use embedps_sim::{DiskHealth, Host, Plan, Weather, World, ms};
 
 use crate::{SHARD, cast, short_log, tell};
 
@@ -123,4 +123,39 @@ fn two_replicas_of_one_shard_serve_though_one_has_rebooted_beside_a_wrong_mtu() 
             world.await_service(&[SHARD]);
         },
     );
+}
+
+/// Nothing that a node sends reaches the others, but `status` hears it. Then another reboots. Returns the first.
+fn reboot_beside_a_mute_node(world: &mut World) -> usize {
+    let [mute, rebooted, sound] = cast(world);
+    world.cut(&[Host::Node(mute)], &[rebooted, sound].map(Host::Node), false, None);
+    world.power_off(rebooted);
+    world.run_for(ms(100));
+    world.start(rebooted);
+    world.run_for(ms(1000));
+    mute
+}
+
+/// Open bug: If a node reboots before a dead one is given up, their shards refuse.
+#[test]
+#[should_panic = "two sound nodes save nothing"]
+fn two_replicas_serve_though_one_has_rebooted_beside_a_node_that_is_up_and_not_heard() {
+    tell(nobody_is_given_up, |world| {
+        reboot_beside_a_mute_node(world);
+        let since = world.now();
+        world.run_for(ms(60_000));
+        assert!(world.service(SHARD, since).pushes_saved > 0, "two sound nodes save nothing");
+    });
+}
+
+#[test]
+fn beside_a_node_that_is_up_and_not_heard_status_names_recover_and_that_loses_nothing() {
+    tell(nobody_is_given_up, |world| {
+        let mute = reboot_beside_a_mute_node(world);
+        assert_refuses(world, "stop the node whose links are at fault");
+        world.destroy(mute);
+        world.expect_refusal();
+        world.add_node();
+        world.recover_without_loss();
+    });
 }

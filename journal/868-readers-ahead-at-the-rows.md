@@ -22,3 +22,5 @@ Since the last pull of each kind may go over its half, a shard's pulls can take 
 
 **A test was changed.** `pulls_that_were_held_must_find_room_for_their_rows` took each new table to raise the version by one. But a creation may raise it by more, and later goes were then not held at all.
 Such pulls used to be declined, and are now served in turn. Each go now waits for the version after the last table's. The limit and the load are the same.
+
+**Attacked.** Only the changed test, which is as strict. With the rows of held pulls left uncounted it failed 3 times of 3, having gathered 7,812 MiB, which is every pull of every go. As it is, it gathers 39 MiB of the 320 allowed.

@@ -12,3 +12,5 @@ It halts nothing, since a node that was merely away that long, while its fellow 
 **Test.** `former_members_keep_pushes_that_are_older_than_the_present_ones_remember`, `a_replica_that_was_away_for_longer_than_the_members_remember_ends`.
 
 **Attacked.** With new stories. The replica that stays barred a repair, and `status` did not say so ([886](886-status-hid-a-replica-that-barred-a-repair.md)). In the second test the members' logs still showed the old reign, so it passed without its rule. They now write checkpoints.
+
+**Attacked.** The changed story had a second reader. With the exception for a witness taken out of the rule, it fails with "it stays for good", and passes without its checkpoints. So it is stricter than it was.

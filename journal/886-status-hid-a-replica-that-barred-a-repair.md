@@ -10,3 +10,5 @@
 **Cost.** One more field in the report. The cluster is not healthy until the operator acts.
 
 **Test.** `status_tells_how_to_be_rid_of_a_replica_that_nobody_can_judge`.
+
+**Attacked.** By reading. The field is set only while a replica parts and a member has answered that it cannot tell, so the advice needs a member that answers, and ends with a halt, a dismissal or `recover`. A restart clears it until the next answer. Nothing broke. Checkpoints now get the same line ([940](940-a-copy-replaced-a-former-members-checkpoint.md)).

@@ -1,6 +1,6 @@
 # 887: Open: pushes that nobody can check
 
-Three gaps are left by [722](722-an-unreadable-former-replica.md), [740](740-a-forgotten-push-counted-as-held.md) and [741](741-an-echo-was-taken-for-an-answer.md). Each needs a majority on old disks, and a second fault.
+Three gaps were left by [722](722-an-unreadable-former-replica.md), [740](740-a-forgotten-push-counted-as-held.md) and [741](741-an-echo-was-taken-for-an-answer.md). Each needs a majority on old disks, and a second fault.
 
 **The present members serve without pushes that former members cannot read.** Take two histories:
 
@@ -8,10 +8,9 @@ Three gaps are left by [722](722-an-unreadable-former-replica.md), [740](740-a-f
 2. The same, but before that A and B ran apart from the others, and saved pushes.
 
 What differs is in the bytes that cannot be read, or in reigns that the members have forgotten. To halt would stop a sound shard for one broken disk that is not even a member's. The rows are kept, and both sides halt once they can be read.
-A checkpoint without a log does name a position, and could show that. It was not tried: the last checkpoint of a replica that retires has entries that were never committed, and would halt a sound shard.
+A checkpoint that can be read now does halt the shard ([941](941-a-checkpoints-pushes-halted-nothing.md)). Pushes that are only in a log which cannot be replayed do not. The sound part of such a log could show some, which was not tried.
 
-**A copy takes the place of such a checkpoint.** The same two histories, with a log that is lost or wrong for good. If the checkpoint barred the copy, a cluster of three would stay at two replicas in the first history, which risks pushes that were surely saved.
-A fix is possible: keep that checkpoint under another name. That needs a second place for each shard in the folder, and in `recover`.
+**A copy took the place of such a checkpoint.** That is mended ([940](940-a-copy-replaced-a-former-members-checkpoint.md)).
 
 **A claim that is 1,024 leaders old passes.** Take two histories:
 
@@ -20,4 +19,4 @@ A fix is possible: keep that checkpoint under another name. That needs a second 
 
 Only the reign of C's last entry differs, and A and B have forgotten theirs. If C kept its log, it would never catch up in the first. A longer list only moves the bound. It is the same for a replica with room.
 
-**Test.** `former_members_that_cannot_read_their_pushes_halt_the_shard`, `no_copy_takes_the_place_of_a_former_members_checkpoint` and `a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, expected to fail.
+**Test.** `former_members_that_cannot_read_their_pushes_halt_the_shard` and `a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, expected to fail.

@@ -1,11 +1,6 @@
-# 888: Open: former members with a longer log halt a sound cluster
+**The catalog's part is mended** ([942](942-a-longer-map-halted-the-catalog.md)). With 30 or 70 leaders nothing halts now. With 130 their shard's members have a higher index than the present ones, so they are not dismissed. They halt, and `status` calls the shard halted, while the present members serve.
 
-**How it shows.** Two former members return on old disks, cut off, and elect thirty leaders while the present ones are idle. Then they give up their third voter. When the cut ends, the present catalog halts.
-If the shard has had no push since they parted, the voter that both sides count as theirs changes sides, and the shard halts too. If it has, the present shard goes on. No run lost a push.
+**Why it is open.** The shards would need the rule of [723](723-a-catalog-replica-on-both-sides.md). But replicas, the map and `status` all order a shard's members by their index, and that decides what is deleted.
+A fix seems possible, and was not tried: it could not have been attacked in time, and would spare one `recover` after a very rare fault.
 
-**Cause.** A map gives way only to one that contradicts it. Theirs has a version beyond the present catalog's log, so it passes for one that the catalog has lost. And a shard's members still count as newer by their index.
-
-**Why it is open.** Their nodes would have to take a map with a lower version, and nodes and clients ask for maps by version. The shards would need the rule of [723](723-a-catalog-replica-on-both-sides.md).
-Both change what may be deleted, to spare one `recover` after a very rare fault. Neither was tried.
-
-**Test.** `former_members_that_have_elected_many_leaders_give_way`, expected to fail.
+**Test.** `former_members_that_have_outgrown_a_shards_log_give_way`, expected to fail.

@@ -461,7 +461,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [862: Open: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
 - [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
 - [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
-- [888: Open: former members with a longer log halt a sound cluster](888-former-members-with-a-longer-log.md)
+- [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
 - [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
 - [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
 - [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
@@ -478,3 +478,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
 - [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
+- [940: A copy took the place of a former member's checkpoint](940-a-copy-replaced-a-former-members-checkpoint.md)
+- [941: Pushes in a former member's checkpoint halted nothing](941-a-checkpoints-pushes-halted-nothing.md)
+- [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)

@@ -149,6 +149,26 @@ BUGS = [
         ),
     ),
     Bug(
+        "copy-replaces-unjudged-checkpoint",
+        "A copy takes the place of a former member's checkpoint that the members cannot check.",
+        [Edit(f"{REPLICA}/node/relics.rs", "is_sure: true, ..", "..")],
+        story(
+            "remains",
+            "status_tells_how_to_be_rid_of_a_checkpoint_that_nobody_can_judge",
+            "given up in silence",
+        ),
+    ),
+    Bug(
+        "checkpoint-proves-nothing",
+        "A shard goes on though a former member's checkpoint has pushes that it lacks.",
+        [Edit(f"{GROUP}/load.rs", "reign.is_some()", "@ && false")],
+        story(
+            "remains",
+            "former_members_whose_checkpoints_have_pushes_halt_the_shard",
+            "serves without a push",
+        ),
+    ),
+    Bug(
         "new-voter-is-only-placement",
         "A node takes a new voter of the catalog for a change that its map may give up.",
         [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],

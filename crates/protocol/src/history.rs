@@ -187,6 +187,12 @@ impl Lineage {
         self.ends.last().copied().unwrap_or_default()
     }
 
+    /// The first entry by the leader of the newest.
+    pub fn start_of_last_reign(&self) -> Position {
+        let before = self.ends.iter().rev().nth(1).map_or(self.forgotten_through, |end| end.index);
+        Position { index: before.saturating_add(1), ..self.last() }
+    }
+
     /// How many reigns have begun since this entry, if it is part of the state.
     pub fn reigns_since(&self, position: Position) -> Option<usize> {
         self.ends.iter().rev().position(|end| end.covers(position))

@@ -213,11 +213,16 @@ impl MapBasis {
     /// Busy former members can have the higher index. But a map with a new voter gives way to none that lacks it.
     pub fn gives_way_to(&self, map: &ClusterMap) -> bool {
         let members = &map.catalog.members;
-        self.claim.history == map.claim().history
-            && map.judge(&self.claim) == Verdict::Contradicted
+        let has_new_voter = members.voters.iter().any(|it| !self.voters.contains(&it.id));
+        let is_present = match map.judge(&self.claim) {
+            Verdict::Contradicted => has_new_voter || members.index > self.catalog_index,
+            // It has the lower version. But no map on the way from `last_update` to this one had that voter.
+            Verdict::Ahead => has_new_voter,
+            _ => false,
+        };
+        is_present
+            && self.claim.history == map.claim().history
             && map.judge(&self.last_update) == Verdict::Held
-            && (members.index > self.catalog_index
-                || members.voters.iter().any(|it| !self.voters.contains(&it.id)))
     }
 }
 

@@ -175,7 +175,7 @@ impl Replica {
         (self.meta.term, self.meta.commit) = (position.term, position.index);
         (self.engine, self.journal) = (Engine::out(Log::after(position)), Journal::default());
         self.state.lineage.extend(position, cx.limits.reigns);
-        self.state.last_update = None;
+        (self.state.last_update, self.state.updated_reign) = (None, None);
         (self.state.members, self.applied, self.stage) = (members, position.index, Stage::Founding);
     }
 

@@ -1,6 +1,6 @@
 //! Coming back from the disk: read the checkpoint, then replay the log up to its commit index.
 
-use embedps_protocol::{Entry, Holder, Lineage, Membership, Relic, ShardId};
+use embedps_protocol::{Entry, Holder, Lineage, Membership, Position, Relic, ShardId};
 use embedps_table::{Cursor, Piece};
 
 use super::state::State;
@@ -48,6 +48,15 @@ pub(crate) fn may_hold_other_pushes(shard: ShardId, head: &CheckpointHead, membe
     shard != ShardId::CATALOG
         && !members.position().covers(head.position)
         && postcard::take_from_bytes(&head.state).is_ok_and(|(own, _)| members.may_lack_pushes_of(&own))
+}
+
+/// An entry that the members hold if they have a checkpoint's pushes, and whether it was surely committed.
+///
+/// The checkpoint's own position need not be, if its replica retired. `None` if it has no pushes, or cannot be loaded.
+pub(crate) fn proof_of_pushes(head: &CheckpointHead) -> Option<(Position, bool)> {
+    let state = State::decode(&head.state).filter(|it| it.updates > 0)?;
+    let reign = state.updated_reign.filter(|it| !state.lineage.has_forgotten(*it));
+    Some((reign.unwrap_or(head.position), reign.is_some()))
 }
 
 impl Replica {

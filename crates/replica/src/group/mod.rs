@@ -62,7 +62,7 @@ pub(crate) use self::founding::{FIRST_POSITION, Takeover};
 pub(crate) use self::given_up::{GivenUp, clear_useless_records, retire_record};
 use self::leader::Leader;
 use self::load::Load;
-pub(crate) use self::load::{Flaw, describe_checkpoint, may_hold_other_pushes};
+pub(crate) use self::load::{Flaw, describe_checkpoint, may_hold_other_pushes, proof_of_pushes};
 use self::peers::Peers;
 pub(crate) use self::rereads::{Read, Rereads, repeat_failed_reads};
 use self::room::Weight;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use embedps_protocol::codec::list_bytes;
 use embedps_protocol::{
     Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Lineage, MapDelta, Membership, Position,
-    PushTag, Refusal, SessionId, WriterOp, WriterTag,
+    PushTag, Refusal, SessionId, ShardId, WriterOp, WriterTag,
 };
 use embedps_table::{Cursor, TableChanges, TableSet, batch, mix};
 use serde::{Deserialize, Serialize};
@@ -52,22 +52,28 @@ pub(super) struct State {
     /// See [`super::former`]. It is not encoded, so any entry of a checkpoint or a copy may have been one.
     #[serde(skip)]
     pub(super) last_update: Option<Position>,
-    /// In the catalog's group alone. It is encoded last, if there are any.
+    /// In the catalog's group alone. It is encoded behind the rest, unless it is empty and nothing follows.
     #[serde(skip)]
     pub(super) former_nodes: FormerNodes,
+    /// In a shard, the first entry of the leader that logged the last update, and so had committed that entry. It is encoded last.
+    #[serde(skip)]
+    pub(super) updated_reign: Option<Position>,
 }
 
 impl State {
     pub(super) fn encode(&self) -> Bytes {
         let mut bytes = self.encode_agreed();
-        if !self.former_nodes.is_empty() {
+        if !self.former_nodes.is_empty() || self.updated_reign.is_some() {
             bytes.extend(postcard::to_stdvec(&self.former_nodes).expect("a Vec accepts every list"));
+        }
+        if let Some(reign) = &self.updated_reign {
+            bytes.extend(postcard::to_stdvec(reign).expect("a Vec accepts every position"));
         }
         // A checkpoint's head stays in memory, where it must take no more than its length says.
         bytes.into_boxed_slice().into()
     }
 
-    /// Without the former nodes, of which a checkpoint of release 0.2.0 lacks some that another replica replays.
+    /// Without the last two fields, of which a checkpoint of release 0.2.0 lacks what another replica replays.
     fn encode_agreed(&self) -> Vec<u8> {
         postcard::to_stdvec(&(self, self.tables_claim, self.kept_until_s)).expect("a Vec accepts every state")
     }
@@ -78,7 +84,10 @@ impl State {
             ((state.tables_claim, state.kept_until_s), rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            state.former_nodes = postcard::from_bytes(rest).ok()?;
+            (state.former_nodes, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            state.updated_reign = Some(postcard::from_bytes(rest).ok()?);
         }
         state.tables.tables.iter().all(|table| table.spec.validate().is_ok()).then_some(state)
     }
@@ -107,6 +116,9 @@ impl Replica {
             self.state.last_update =
                 Some(if self.is_update(&entry.command) { entry.position } else { before });
             self.state.lineage.extend(entry.position, cx.limits.reigns);
+            if self.shard != ShardId::CATALOG && entry.command.is_update() {
+                self.state.updated_reign = Some(self.state.lineage.start_of_last_reign());
+            }
             if super::showing::is_visible(&entry.command) {
                 self.last_visible = self.applied;
             }
@@ -378,6 +390,8 @@ mod tests {
             for kept_until_s in [0, 1, u32::MAX] {
                 let mut state = State { tables_claim, kept_until_s, ..plain.clone() };
                 assert_eq!(State::decode(&state.encode()), Some(state.clone()));
+                let of_shard = State { updated_reign: Some(Position::default()), ..state.clone() };
+                assert_eq!(State::decode(&of_shard.encode()), Some(of_shard));
                 state.former_nodes.follow(&Default::default(), &Change::Node("a".into(), None));
                 assert_eq!(State::decode(&state.encode()), Some(state));
             }

@@ -7,6 +7,7 @@ mod lobby;
 mod maps;
 mod orders;
 mod relay;
+mod relics;
 mod reports;
 mod requests;
 mod roll_call;
@@ -27,6 +28,7 @@ use embedps_table::TableSet;
 use self::discovery::Discovery;
 use self::hold_ups::{HoldUps, News};
 use self::maps::Maps;
+use self::relics::Inquiries;
 use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
@@ -66,6 +68,7 @@ pub struct Node {
     checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The newest of those checkpoints that had no log at the start. If all logs are lost, no map may have them.
     salvaged_tables: Option<(TableSet, Option<Claim>)>,
+    inquiries: Inquiries,
     discovery: Discovery,
     hold_ups: HoldUps,
     maps: Maps,
@@ -122,6 +125,7 @@ impl Node {
             replicas,
             checkpoints: found.checkpoints,
             salvaged_tables,
+            inquiries: Inquiries::new(),
             hold_ups: HoldUps::default(),
             maps: Maps::default(),
             reports: Reports::default(),
@@ -207,6 +211,7 @@ impl Node {
         if let Some((replica, cx)) = self.touch(shard).filter(|(replica, _)| replica.id() == to) {
             replica.handle_note(cx, sender, from, known, body);
         } else if self.cx.map.is_some() && !matches!(body, Body::Absent) {
+            self.hear_of_relic(shard, to, &body);
             let ((lives, history, committed, last_update), body) = (Default::default(), Body::Absent);
             self.cx.send(
                 sender.node,
@@ -222,7 +227,7 @@ impl Node {
         self.bury(shard);
         // A replica that could be read would retire now. The one that is given up must, if it comes back.
         retire_record(&mut self.cx, shard, &members.history.replaced);
-        let is_barred = self.cx.given_up.bars_copy(shard, &members);
+        let is_barred = self.cx.given_up.bars_copy(shard, &members) || self.relic_bars_copy(shard, &members);
         if self.cx.has_room_to_join(shard, &members) && !is_barred && !self.replicas.contains_key(&shard) {
             self.replicas.insert(shard, Replica::invited(&mut self.cx, shard, members.clone()));
         }
@@ -459,6 +464,7 @@ impl Node {
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.tell_of_hold_ups();
+        self.ask_about_relics();
         self.tend_cluster();
         let has_announced = self.announce();
         self.report_to_catalog(has_announced);
@@ -592,7 +598,7 @@ impl Node {
                 .unreadable(cx)
                 .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
                 .collect(),
-            keeps_unjudged: replicas.clone().any(Replica::is_unjudged),
+            keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.keeps_unjudged_relic(),
             counters: cx.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),

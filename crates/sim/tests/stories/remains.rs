@@ -73,9 +73,7 @@ fn former_members_that_cannot_read_their_pushes_halt_the_shard() {
     });
 }
 
-/// Open bug: A copy takes the place of a former member's checkpoint whose log is lost.
 #[test]
-#[should_panic(expected = "a push is given up in silence")]
 fn no_copy_takes_the_place_of_a_former_members_checkpoint() {
     tell(short_memory, |world| {
         end_a_second_cluster(world);
@@ -99,6 +97,75 @@ fn no_copy_takes_the_place_of_a_former_members_checkpoint() {
     });
 }
 
+#[test]
+fn former_members_whose_checkpoints_have_pushes_halt_the_shard() {
+    tell(short_memory, |world| {
+        end_a_second_cluster(world);
+        for node in 0..3 {
+            world.damage_log(node);
+            world.start(node);
+        }
+        assert!(
+            world.run_until(ms(10_000), |world| has_halted(world, SHARD)),
+            "the shard serves without a push"
+        );
+        world.see_rollback_through();
+    });
+}
+
+/// The shard has no other node to go to.
+#[test]
+fn a_copy_takes_the_place_of_a_checkpoint_whose_pushes_the_members_have() {
+    tell(short_memory, |world| {
+        world.run_for(ms(2000));
+        leave_the_first_behind(world);
+        world.damage_log(0);
+        world.start(0);
+        world.destroy(2);
+        assert!(
+            world.run_until(ms(20_000), |world| world.voters(SHARD).contains(&0)),
+            "the repair is barred"
+        );
+    });
+}
+
+#[test]
+fn status_tells_how_to_be_rid_of_a_checkpoint_that_nobody_can_judge() {
+    tell(short_memory, |world| {
+        world.run_for(ms(2000));
+        leave_the_first_behind(world);
+        outlive_the_lineage(world);
+        world.damage_log(0);
+        world.start(0);
+        world.destroy(2);
+        world.run_for(ms(15_000));
+        assert!(world.replica(0, SHARD).is_none(), "a push is given up in silence");
+        let problems = world.status().unwrap().problems;
+        assert!(
+            problems.iter().any(|it| it.starts_with("n0: ") && it.contains("empty its folder")),
+            "nobody is told: {problems:?}"
+        );
+        world.wipe(0);
+        world.start(0);
+    });
+}
+
+/// They have elected leaders and written checkpoints, with no job.
+#[test]
+fn checkpoints_of_former_members_without_a_push_halt_nothing() {
+    tell(short_memory, |world| {
+        let (worker, cut) = return_with_a_new_job(world, 3);
+        end_job(world, worker, 3);
+        world.run_for(ms(8000));
+        (0..3).for_each(|node| world.damage_log(node));
+        world.mend(cut);
+        (0..3).for_each(|node| world.start(node));
+        world.run_for(ms(10_000));
+        assert!(!has_halted(world, SHARD), "a sound group halts");
+        assert_eq!(world.see_rollback_through(), 0);
+    });
+}
+
 /// Open bug: Pushes that old disks have lost are not missed after 1,024 leaders.
 #[test]
 #[should_panic(expected = "a push is given up in silence")]
@@ -111,24 +178,21 @@ fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
     });
 }
 
-/// Open bug: Former members with a longer log halt a sound cluster.
-#[test]
-#[should_panic(expected = "a sound group halts")]
-fn former_members_that_have_elected_many_leaders_give_way() {
+fn elect_leaders_apart(count: u64) {
     tell(
-        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(90_000)),
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(3000 * count)),
         |world| {
             let (worker, cut) = return_with_a_new_job(world, 2);
             end_job(world, worker, 2);
             let hidden = hide_from_workers(world, &[2, 3, 4]);
-            for _ in 0..30 {
+            for _ in 0..count {
                 let apart = world.isolate(&[0]);
                 world.run_for(ms(1000));
                 world.mend(apart);
                 world.run_for(ms(2000));
             }
             // They give up their third voter late, so their map has the higher version.
-            world.run_for(ms(100_000));
+            world.run_for(ms(3000 * count + 10_000));
             world.mend(cut);
             world.run_for(ms(10_000));
             world.mend(hidden);
@@ -136,4 +200,16 @@ fn former_members_that_have_elected_many_leaders_give_way() {
             assert_eq!(world.see_rollback_through(), 0);
         },
     );
+}
+
+#[test]
+fn former_members_that_have_elected_many_leaders_give_way() {
+    elect_leaders_apart(30);
+}
+
+/// Open bug: Former members with a longer log can halt a sound shard.
+#[test]
+#[should_panic(expected = "a sound group halts")]
+fn former_members_that_have_outgrown_a_shards_log_give_way() {
+    elect_leaders_apart(130);
 }

@@ -10,4 +10,4 @@
 
 **Test.** `test_prefetch_notices_a_write_to_any_array_of_a_batch`, `test_windows_may_overlap_while_the_loader_writes_beyond_them`.
 
-**Attacked.** By reading only. Tensors in `__slots__`, or in a list or dict that is an attribute, are not followed either.
+**Attacked.** By reading only. Tensors in `__slots__`, or in a list or dict that is an attribute, were not followed either, which [958](958-slots-and-containers-of-a-batch.md) mends.

@@ -24,3 +24,6 @@ Since the last pull of each kind may go over its half, a shard's pulls can take 
 Such pulls used to be declined, and are now served in turn. Each go now waits for the version after the last table's. The limit and the load are the same.
 
 **Attacked.** Only the changed test, which is as strict. With the rows of held pulls left uncounted it failed 3 times of 3, having gathered 7,812 MiB, which is every pull of every go. As it is, it gathers 39 MiB of the 320 allowed.
+
+**Attacked.** By running an honest reader beside four floods, which found [959](959-large-readers-shut-out-small-ones.md). Beside a trainer's huge pulls it was served. By reading, no place outlives its jobs, and none is waited for with a turn or a room in hand.
+The changed test was read, and is as strict as before.

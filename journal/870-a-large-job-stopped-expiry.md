@@ -10,3 +10,5 @@ So a large job whose workers all offer a push at each step stopped the age for a
 **Cost.** While all of them wait, some 80 bytes for each session, which are not counted with the rows.
 
 **Test.** `rows_age_though_all_the_workers_of_a_large_job_wait_at_each_step`.
+
+**Attacked.** By reading only. A push that waits still has a note or holds up the age for 12 s, also if the sessions become fewer, so its rows are kept. Nothing was found.

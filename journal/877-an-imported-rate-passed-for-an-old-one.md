@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_rate_that_is_imported_into_another_table_is_not_taken_for_an_old_one`.
+
+**Attacked.** By reading only. An old rate stays old in any table that was not created with that very rate. Nothing was found.

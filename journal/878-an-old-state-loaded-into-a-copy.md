@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The cases "into a copy" of `test_a_state_without_the_full_rate_must_have_begun_at_ours_or_be_told_it`.
+
+**Attacked.** By reading only. Nothing was found.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The case "to nothing" of `test_other_hooks_that_clip_are_refused`.
+
+**Attacked.** By reading only. A hook that returns nothing, or what it was given, still passes. Nothing was found.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `a_rate_keeps_its_mark_and_a_plain_float_has_none`.
+
+**Attacked.** By running the real 0.2.0 on three nodes to rates of 0.01, 1, 0 and -0, and upgrading after a kill and after a stop. A chosen 0 then went through `status`, an export, an import, a snapshot, a restore, a restart and `verify`.
+`set_lr` refuses both infinities and 1e39, so none passes for a chosen 0. Nothing was found.

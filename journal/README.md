@@ -481,3 +481,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [940: A copy took the place of a former member's checkpoint](940-a-copy-replaced-a-former-members-checkpoint.md)
 - [941: Pushes in a former member's checkpoint halted nothing](941-a-checkpoints-pushes-halted-nothing.md)
 - [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
+- [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
+- [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)

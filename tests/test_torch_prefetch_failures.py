@@ -184,6 +184,43 @@ def test_prefetch_notices_a_write_to_any_array_of_a_batch(counter: Embedding, wa
         list(prefetch(map(make, range(5)), lambda batch: {counter: batch[0]}))
 
 
+class Slotted:
+    __slots__ = ("__labels", "unset")
+
+    def __init__(self, labels: Any) -> None:
+        self.__labels = labels
+
+
+class Heir(Slotted):
+    """Its slots are its base's."""
+
+
+@pytest.mark.parametrize("is_reused", [False, True], ids=["control", "reused"])
+@pytest.mark.parametrize("way", ["a slot", "a list", "a dict in a slot", "a ring", "beside the data set"])
+def test_prefetch_looks_into_slots_and_into_attributes_that_are_containers(
+    counter: Embedding, way: str, is_reused: bool
+) -> None:
+    buffer, visits = torch.zeros(3), torch.zeros(5000)
+    data_set = list(visits)
+
+    def make(step: int) -> Any:
+        labels = (buffer if is_reused else buffer.clone()).fill_(step)
+        # No part of a batch.
+        visits[step] += 1
+        ring: list[Any] = [labels]
+        ring.append(ring)
+        return {
+            "a slot": Slotted(labels),
+            "a list": SimpleNamespace(labels=[labels]),
+            "a dict in a slot": Heir({"tasks": (labels.numpy(),)}),
+            "a ring": SimpleNamespace(ring=ring),
+            "beside the data set": SimpleNamespace(source=data_set, labels=[labels]),
+        }[way]
+
+    with pytest.raises(ValueError, match="overwritten") if is_reused else nullcontext():
+        list(prefetch(map(make, range(5)), lambda _: {counter: IDS.clone()}))
+
+
 def test_windows_may_overlap_while_the_loader_writes_beyond_them(counter: Embedding) -> None:
     stream = torch.zeros(8, dtype=torch.int64)
 

@@ -308,7 +308,6 @@ def test_an_old_rate_is_noticed_though_the_nodes_map_lacks_it(start_cluster: Sta
     with cluster.connect() as client:
         client.table(name, 1)
         set_rate_as_0_2_0_did(cluster, name, 0.01)
-        wait_until_the_shard_has_the_rate(client, name)
         cluster.nodes[0].restart()
     with cluster.connect() as client:
         assert_no_step_is_taken(client, Embedding(client.table(name)), 1.0)

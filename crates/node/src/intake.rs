@@ -39,6 +39,8 @@ const MIDDLING_TURNS: usize = 16;
 const READERS_TURNS: usize = 32;
 /// For each thread: the keys of 8,192 rows, which take a millisecond or two. A larger pull counts as that, and so does a page.
 const PLACES_BYTES: usize = 64 << 10;
+/// Places up to this size, some 500 IDs, come from a second such supply. So a lookup does not wait for every reader's large pull.
+const SMALL_PLACE_BYTES: usize = VISIT_BYTES + (4 << 10);
 
 /// Its clones share the turns and the bytes, which are given in order of asking.
 #[derive(Clone)]
@@ -47,6 +49,7 @@ pub(crate) struct Intake {
     middling_turns: Arc<Semaphore>,
     readers_turns: Arc<Semaphore>,
     places: Arc<Semaphore>,
+    small_places: Arc<Semaphore>,
     pass: Arc<Pass>,
 }
 
@@ -77,14 +80,15 @@ pub(crate) fn place_for(op: &Op) -> Option<(ShardId, usize)> {
 impl Intake {
     pub(crate) fn new(threads: usize) -> Self {
         let pass = Pass { room: Semaphore::new(threads * PASS_BYTES), spent_bytes: AtomicUsize::new(0) };
-        let places = Arc::new(Semaphore::new(threads * PLACES_BYTES));
+        let [places, small_places] = [(); 2].map(|()| Arc::new(Semaphore::new(threads * PLACES_BYTES)));
         let [turns, middling_turns, readers_turns] =
             [threads, threads * MIDDLING_TURNS, READERS_TURNS].map(|count| Arc::new(Semaphore::new(count)));
-        Self { turns, middling_turns, readers_turns, places, pass: Arc::new(pass) }
+        Self { turns, middling_turns, readers_turns, places, small_places, pass: Arc::new(pass) }
     }
 
     pub(crate) async fn place(&self, (shard, bytes): (ShardId, usize)) -> Place {
-        let room = self.places.clone().acquire_many_owned(bytes as u32).await;
+        let places = if bytes <= SMALL_PLACE_BYTES { &self.small_places } else { &self.places };
+        let room = places.clone().acquire_many_owned(bytes as u32).await;
         Place { shard, _room: room.expect("it is never closed") }
     }
 
@@ -134,6 +138,17 @@ mod tests {
 
     fn poll<F: Future>(future: std::pin::Pin<&mut F>) -> Poll<F::Output> {
         future.poll(&mut Context::from_waker(Waker::noop()))
+    }
+
+    #[test]
+    fn a_readers_small_pull_waits_only_for_other_small_ones() {
+        let intake = Intake::new(1);
+        let take = |bytes| poll(pin!(intake.place((ShardId(0), bytes))));
+        let (large, mut next) = (take(PLACES_BYTES), pin!(intake.place((ShardId(0), PLACES_BYTES))));
+        assert!(large.is_ready() && poll(next.as_mut()).is_pending());
+        let small: Vec<_> = (0..PLACES_BYTES / SMALL_PLACE_BYTES).map(|_| take(SMALL_PLACE_BYTES)).collect();
+        assert!(small.iter().all(Poll::is_ready), "a small pull waits behind large ones");
+        assert!(take(SMALL_PLACE_BYTES).is_pending());
     }
 
     #[test]

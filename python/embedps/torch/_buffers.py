@@ -4,6 +4,8 @@ import dataclasses
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import lru_cache
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
@@ -13,6 +15,8 @@ from torch import Tensor
 # No version shows a write through NumPy or by another process, so contents are compared: this many leading
 # elements, or all of them until the loader has shown that its batches share no memory.
 _SAMPLE = 1024
+# Of all the containers among one object's attributes.
+_CONTAINED_ITEMS = 1024
 
 
 def _members(value: Any) -> Iterator[Any]:
@@ -34,9 +38,33 @@ def _members(value: Any) -> Iterator[Any]:
         # TorchRec's jagged tensors.
         yield from _members(value.values())
     else:
-        # Any other object may lead to the whole data set, or back to itself.
-        attributes = getattr(value, "__dict__", {}).values()
-        yield from _members([it for it in attributes if isinstance(it, Tensor | np.ndarray)])
+        yield from _members(_held_by(value))
+
+
+def _held_by(value: Any) -> list[Any]:
+    """The tensors among an object's attributes, and in those that are plain containers.
+
+    Other objects, and containers with very many items, may be the whole data set.
+    """
+    held = [*getattr(value, "__dict__", {}).values()]
+    kind: type = type(value)
+    for slot in _slots(kind):
+        with suppress(AttributeError):
+            held.append(slot.__get__(value))
+    room, seen = _CONTAINED_ITEMS, set()
+    # It grows meanwhile.
+    for it in held:
+        if isinstance(it, dict | list | tuple) and len(it) <= room and id(it) not in seen:
+            seen.add(id(it))
+            room -= len(it)
+            held += it.values() if isinstance(it, dict) else it
+    return [it for it in held if isinstance(it, Tensor | np.ndarray) or hasattr(type(it), "weights_or_none")]
+
+
+@lru_cache
+def _slots(kind: type) -> list[MemberDescriptorType]:
+    bases = [vars(base) for base in kind.__mro__ if "__slots__" in vars(base)]
+    return [it for base in bases for it in base.values() if isinstance(it, MemberDescriptorType)]
 
 
 def _span(member: Any) -> tuple[int, int]:

@@ -69,8 +69,8 @@ pub(crate) struct Pulls {
     waiting: Vec<(Pull, Room)>,
     gathering: VecDeque<(Ticket, Asker, Room)>,
     withheld: VecDeque<Withheld>,
-    /// The keys of those that wait, and the keys and rows of the others. Those of read tokens are second.
-    pending_bytes: [usize; 2],
+    /// The keys of those that wait, and the keys and rows of the others. Read tokens have the second and the third.
+    pending_bytes: [usize; 3],
     last_arrival: Time,
 }
 
@@ -104,6 +104,7 @@ impl Pulls {
     }
 
     /// Read tokens stop at half of the bound. The others have the other half, however far the last such pull has gone over.
+    /// A further eighth is for readers' pulls that fit in it, or huge ones would shut all other readers out.
     pub(crate) fn find_room(
         &self,
         route: Route,
@@ -111,12 +112,14 @@ impl Pulls {
         bound_bytes: usize,
         reserve: &Reserve,
     ) -> Option<Room> {
-        let ([others_bytes, readers_bytes], is_reader) = (self.pending_bytes, route == Route::Reader);
+        let [others_bytes, readers_bytes, further_bytes] = self.pending_bytes;
+        let is_reader = route == Route::Reader;
+        let is_further = is_reader && readers_bytes > bound_bytes / 2;
         let fits = others_bytes + readers_bytes.min(bound_bytes / 2) < bound_bytes
-            && (!is_reader || readers_bytes <= bound_bytes / 2);
+            && (!is_further || further_bytes + bytes <= bound_bytes / 8);
         let cover = if is_reader { Reserve::cover_with_half } else { Reserve::cover };
         let _loan = cover(reserve, bytes, bound_bytes).filter(|_| fits)?;
-        Some(Room { bytes, account: usize::from(is_reader), _loan })
+        Some(Room { bytes, account: usize::from(is_reader) + usize::from(is_further), _loan })
     }
 
     pub(crate) fn hold(&mut self, pull: Pull, room: Room) {
@@ -196,7 +199,8 @@ mod tests {
             let room = pulls.find_room(route, bytes, 1000, &reserve);
             room.map(|room| pulls.begin_gathering(Ticket(0), asker, room)).is_some()
         };
-        assert_eq!([400, 1000, 1].map(|bytes| take(Route::Reader, bytes)), [true, true, false]);
+        assert_eq!([400, 1000, 126].map(|bytes| take(Route::Reader, bytes)), [true, true, false]);
+        assert_eq!([125, 1].map(|bytes| take(Route::Reader, bytes)), [true, false], "of the further eighth");
         assert_eq!([400, 100, 1].map(|bytes| take(Route::Direct, bytes)), [true, true, false]);
     }
 

@@ -483,3 +483,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
+- [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)

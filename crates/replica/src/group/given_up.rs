@@ -135,7 +135,9 @@ pub(super) fn clear_record(cx: &mut Context, shard: ShardId) -> Ticket {
 fn go_on_without(cx: &Context, members: &Membership, meta: &Meta) -> bool {
     let has_halted = meta.halted.is_some() && members.history == meta.members.history;
     let has_majority = cx.is_held_by_majority(members);
-    members.is_newer_than(&meta.members) && !members.contains(meta.id) && has_majority && !has_halted
+    // It may have noted its own removal, and crashed before that erased its record.
+    let is_current = members.is_newer_than(&meta.members) || *members == meta.members;
+    is_current && !members.contains(meta.id) && has_majority && !has_halted
 }
 
 impl Replica {

@@ -305,6 +305,31 @@ mod tests {
     }
 
     #[test]
+    fn the_record_of_a_replica_that_knew_of_its_removal_goes() {
+        use crate::Output;
+        use crate::disk::{LogOp, Meta, Origin, Trust};
+
+        let voters = vec![Member { id: ReplicaId(2), node: "b".into() }];
+        let members = Membership { index: 5, voters, ..Membership::default() };
+        let meta = Meta {
+            id: ReplicaId(1),
+            term: 1,
+            vote: None,
+            commit: 5,
+            trust: Trust::Current,
+            members: members.clone(),
+            lives: Default::default(),
+            origin: Origin::Checkpoint(Position::default()),
+            halted: None,
+        };
+        let map = map_with(Placement { members, target: vec!["b".into()] });
+        let replicas = [(ShardId(0), (meta, Vec::new()))].into();
+        let mut node = node_with(Found { map: Some(map.clone().into()), replicas, ..Found::default() }, map);
+        let clears = |output| matches!(output, Output::Log(LogOp::Write { records, .. }) if records.contains(&Record::Clear(ShardId(0))));
+        assert!(node.poll(Time::default()).any(clears), "the record stays");
+    }
+
+    #[test]
     fn a_map_with_a_new_voter_does_not_give_way() {
         let at = |index| Position { term: index, index, ..Position::default() };
         let members = |index, id| {

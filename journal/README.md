@@ -484,3 +484,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
+- [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
+- [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)

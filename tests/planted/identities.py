@@ -80,6 +80,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "hold-ends-between-calls",
+        "A node that a large cluster counts on takes part in `init` between two calls.",
+        [Edit(LOBBY, "cx.down_after(map.nodes.len())", "@ / 100")],
+        story(
+            "calls",
+            "init_does_not_slip_between_the_calls_of_a_large_cluster",
+            "it has made a second cluster|a stale replica takes itself for fresh",
+        ),
+    ),
+    Bug(
         "drain-ends-early",
         "A drain ends though a node that answers still has a map with a replica there.",
         [Edit("crates/admin/src/catalog.rs", "if behind.is_empty()", "@ || true")],

@@ -14,7 +14,7 @@
 //! A seed with an empty disk may have a cluster all the same, which calls on it. So it first listens for that.
 //!
 //! Any node may be shown a map that counts on it. That may be from before it was drained, or from all that is left of its
-//! cluster. So it neither joins nor takes part in `init`, until the leader of that catalog has said which.
+//! cluster. So it neither joins nor takes part in `init`, until the leader of that catalog, or an order to recover, has said which.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -105,11 +105,11 @@ impl Lobby {
         }
     }
 
-    /// This map counts on the node. Returns whether it is known to be the present one.
+    /// This map counts on the node. Returns whether to join: it is the present one, or the node was never emptied.
     pub(super) fn hear_call(&mut self, cx: &Context, map: &ClusterMap) -> bool {
         let is_founder = map.nodes.get(&cx.address).is_some_and(|info| info.founder == Some(self.process));
         let present = self.present_map.filter(|(cluster, _)| *cluster == map.cluster);
-        if is_founder || present.is_some_and(|(_, version)| map.version >= version) {
+        if is_founder || self.has_checkpoints || present.is_some_and(|(_, version)| map.version >= version) {
             return true;
         }
         if cx.now >= self.called_until {
@@ -118,7 +118,8 @@ impl Lobby {
                 map.cluster
             );
         }
-        self.called_until = cx.now + cx.limits.arrival_time;
+        // A large cluster calls less often.
+        self.called_until = cx.now + cx.limits.arrival_time.max(cx.down_after(map.nodes.len()));
         false
     }
 

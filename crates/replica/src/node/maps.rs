@@ -264,7 +264,7 @@ fn may_be_given_up(map: &ClusterMap, change: &Change) -> bool {
 }
 
 /// A node that has been drained stays in the map for a while, but is free to go elsewhere.
-fn counts_on(map: &ClusterMap, node: &Address) -> bool {
+pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
     map.nodes.get(node).is_some_and(|info| info.state == NodeState::Active || !is_empty(map, node))
 }
 

@@ -10,6 +10,7 @@ use embedps_protocol::{
 };
 
 use super::Node;
+use super::maps::counts_on;
 use super::roll_call::{RollCall, Verdict};
 use crate::consensus::MAX_INDEX;
 use crate::group::{Flaw, Replica, Takeover, describe_checkpoint, retire_record};
@@ -23,6 +24,13 @@ const UNREAD: &str = "would erase what its disk gives errors for, before any oth
 const UNHEARD: &str = "Mend the network or stop those nodes, and run `embedps recover` again";
 
 impl Node {
+    /// An empty node waits for the word of the catalog's leader, and there may be none until this order is carried out.
+    pub(super) fn join_on_order(&mut self, order: &Order) {
+        if self.cx.map.is_none() && is_sound(order, &order.map) && counts_on(&order.map, &self.cx.address) {
+            self.adopt_map(order.map.clone());
+        }
+    }
+
     /// Declines with `Behind` until the group has been started anew. `ours` is this node's map.
     pub(super) fn recover(&mut self, ours: &ClusterMap, order: Order) -> Result<Answer, Decline> {
         let (shard, history, index) = (order.shard, &order.history, order.history.first_index);

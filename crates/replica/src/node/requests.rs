@@ -56,6 +56,9 @@ impl Node {
             let released = self.cx.bundles.add(now, from, request.id);
             self.cx.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
         }
+        if let Op::Recover(order) = &request.op {
+            self.join_on_order(order);
+        }
         let result = match (self.cx.map.clone(), request.op) {
             (Some(map), _) if request.cluster.is_some_and(|theirs| theirs != map.cluster) => {
                 Some(Err(Decline::WrongCluster(map.cluster)))

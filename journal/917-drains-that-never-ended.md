@@ -10,3 +10,5 @@ By reading: a drain that was called off before its first survey waited for ever.
 **Cost.** Sometimes one more request.
 
 **Test.** `a_drain_does_not_wait_for_a_node_that_has_no_map` and `a_drain_that_is_called_off_before_its_first_look_fails`.
+
+**Attacked,** by reading only, with nothing found. The changed helper of its tests is as strict as before.

@@ -6,9 +6,10 @@
 Their votes did not come. Each handover failed, another was elected, and that one handed over again a second later.
 
 **Fix.** Every voter counts the elections in which another has stood as an heir, until it sees that one lead (`group/handover.rs`). As a leader it then waits 4, 16, and from then on 32 s before the next try.
+A leader whose term ends after it has tried to hand over counts that too, since the heir's requests may reach nobody. A first version did not, and seed 9500329 found that with three replicas.
 A leader that stops, is to leave its node or lacks the map does not wait. Nothing in the protocol has changed.
 
 **Cost.** Once the links are mended, the lead can return up to 32 s later. While they are not, pushes still wait for an election once in 32 s.
 A voter that the heir's request does not reach counts nothing, and so tries once itself if it is elected.
 
-**Test.** `a_handover_that_cannot_succeed_is_not_repeated_every_second`, unchanged, that seed, and `an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended`.
+**Test.** `a_handover_that_cannot_succeed_is_not_repeated_every_second`, unchanged, those seeds, `a_handover_is_not_repeated_every_second_to_an_heir_whose_requests_for_votes_are_lost`, and `an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended`.

@@ -37,14 +37,29 @@ pub(super) struct Bids {
 
 impl Replica {
     pub(super) fn note_bids(&mut self, cx: &Context, from: ReplicaId, message: &RaftMessage) {
-        let Some(Peer { bids, .. }) = self.peers.get_mut(from) else { return };
         match message.kind {
-            RaftKind::Vote if message.handover && bids.is_none_or(|it| it.term < message.term) => {
-                let earlier = bids.map_or(0, |it| (it.earlier + 1).min(RETRY_DELAYS.len() - 1));
-                *bids = Some(Bids { earlier, term: message.term, at: cx.now });
+            RaftKind::Vote if message.handover => self.count_bid(cx, from, message.term),
+            RaftKind::Append | RaftKind::Heartbeat => {
+                if let Some(peer) = self.peers.get_mut(from) {
+                    peer.bids.take_if(|it| it.term <= message.term);
+                }
             }
-            RaftKind::Append | RaftKind::Heartbeat => *bids = bids.filter(|it| it.term > message.term),
             _ => {}
+        }
+    }
+
+    /// As its lead ends. Its heir's requests for votes may reach nobody.
+    pub(super) fn note_bid_of_heir(&mut self, cx: &Context) {
+        if let Some((heir, term)) = self.leader.as_ref().and_then(|it| Some((it.heir?, it.term))) {
+            self.count_bid(cx, heir, term.saturating_add(1));
+        }
+    }
+
+    fn count_bid(&mut self, cx: &Context, heir: ReplicaId, term: u64) {
+        let Some(Peer { bids, .. }) = self.peers.get_mut(heir) else { return };
+        if bids.is_none_or(|it| it.term < term) {
+            let earlier = bids.map_or(0, |it| (it.earlier + 1).min(RETRY_DELAYS.len() - 1));
+            *bids = Some(Bids { earlier, term, at: cx.now });
         }
     }
 
@@ -150,6 +165,7 @@ impl Replica {
     pub(super) fn hand_over(&mut self, cx: &mut Context, heir: ReplicaId) {
         cx.cover("leadership handed over");
         self.leader_mut().last_handover = cx.now;
+        self.leader_mut().heir = Some(heir);
         self.engine.hand_over(heir);
         self.absorb(cx, Vec::new());
     }

@@ -14,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use embedps_protocol::peer::Want;
 use embedps_protocol::{
-    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, SessionId,
-    ShardId, SignedClaim, Time, WriterOp,
+    Answer, Change, Claim, ClusterMap, Command, Decline, Entry, Position, Progress, PushTag, ReplicaId,
+    SessionId, ShardId, SignedClaim, Time, WriterOp,
 };
 
 use super::Replica;
@@ -71,6 +71,8 @@ pub(super) struct Leader {
     pub(super) stopwatch: Stopwatch,
     /// When it was elected, or last tried to hand over.
     pub(super) last_handover: Time,
+    /// To whom it last tried to hand over.
+    pub(super) heir: Option<ReplicaId>,
     pub(super) aging: Aging,
     pub(super) stalls: Stalls,
     /// The entry by which the voters show that they can do without one that is given up.
@@ -105,6 +107,7 @@ impl Leader {
             followers: Followers::default(),
             stopwatch: Stopwatch::default(),
             last_handover: now,
+            heir: None,
             aging: Aging::after_election(now),
             stalls: Stalls::default(),
             trial_index: None,
@@ -498,6 +501,7 @@ impl Replica {
 
     /// Sends every client that still waits to the next leader.
     pub(super) fn end_leadership(&mut self, cx: &mut Context) {
+        self.note_bid_of_heir(cx);
         let Some(leader) = self.leader.take() else { return };
         tracing::debug!(shard = %self.shard, term = leader.term, "no longer leads");
         let (offerers, requests) = leader.inbox.close();

@@ -161,7 +161,26 @@ fn an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended() {
             world.resume(heir);
             world.run_for(ms(25_000));
             world.mend_all();
-            assert!(world.run_until(ms(35_000), |world| world.leader(SHARD) == Some(heir)));
+            world.run_for(ms(35_000));
+            assert_eq!(world.leader(SHARD), Some(heir));
+        },
+    );
+}
+
+#[test]
+fn a_handover_is_not_repeated_every_second_to_an_heir_whose_requests_for_votes_are_lost() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let catalog = embedps_protocol::ShardId::CATALOG;
+            let heir = world.leader(catalog).unwrap();
+            (0..3).for_each(|node| world.cut_lane(heir, node, embedps_protocol::peer::Lane::Control));
+            world.run_for(ms(20_000));
+            let term = |world: &World| world.replica(heir, catalog).unwrap().term;
+            let before = term(world);
+            world.run_for(ms(30_000));
+            let terms = term(world) - before;
+            assert!(terms <= 8, "the leader hands over again and again: {terms} terms");
         },
     );
 }

@@ -12,3 +12,6 @@ It asks only if most of the checkpoint's voters are no members any more, so most
 **What is left.** Pushes after the checkpoint's beginning are not asked about. A copy still replaces a log that has some and cannot be replayed, and a checkpoint whose head has wrong bytes.
 
 **Test.** `no_copy_takes_the_place_of_a_former_members_checkpoint`, unchanged, `a_copy_takes_the_place_of_a_checkpoint_whose_pushes_the_members_have`, `status_tells_how_to_be_rid_of_a_checkpoint_that_nobody_can_judge`, and the planted bug `copy-replaces-unjudged-checkpoint`.
+
+**Attacked,** with stories, and nothing was found. A leader was cut off under load, and it and a second voter were replaced. It returned without its log, with a damaged checkpoint, or both, and was needed for a repair while leaders changed.
+That ended each time and halted nothing, also in memory mode, and with a `recover` before or during its absence. So did such a repair over the checkpoints of a real 0.2.0.

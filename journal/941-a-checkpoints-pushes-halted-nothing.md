@@ -12,3 +12,6 @@ The node [shows it to them](940-a-copy-replaced-a-former-members-checkpoint.md),
 **What is left.** If that entry's index and term are both beyond the members', they halt only once their log has grown that far. Until then the checkpoint stays.
 
 **Test.** `former_members_whose_checkpoints_have_pushes_halt_the_shard`, `checkpoints_of_former_members_without_a_push_halt_nothing`, and the planted bug `checkpoint-proves-nothing`.
+
+**Attacked,** with the same stories, and nothing was found. Folders that a real 0.2.0 had written loaded bit for bit, took pushes, and loaded again.
+By reading, only a leader in office logs an update, so the entry is committed, and `recover` clears the field.

@@ -12,3 +12,6 @@
 The simulator expects a group to refuse once `status` calls it halted, and `status` does so for any one replica. The same happens in what 888 leaves open.
 
 **Test.** `former_members_that_have_elected_many_leaders_give_way`. Its steps and numbers are unchanged, in a function that the story of the open bug shares.
+
+**Attacked,** with a story, and nothing was found. Former members took a new voter, and had the lower version. No present node went back to their map, and no present replica ended. The catalog halts then, since a new voter is an update.
+By reading, a map gives way only to one that descends from its last change of tables. The changed story has the same steps and numbers as before.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `the_record_of_a_replica_that_knew_of_its_removal_goes`.
+
+**Attacked,** by reading only, with nothing found. The map must still list those very members, as a majority and without the replica.

@@ -10,3 +10,5 @@ A node that had lost only its log stayed out too. By reading, `recover` then can
 **Cost.** A `recover` that sees only a map from before a drain can take the drained node back. Its plan names the node.
 
 **Test.** `wiped_voters_of_the_catalog_rejoin_through_recover` and `a_node_that_has_lost_only_its_log_rejoins_while_the_catalog_is_down`.
+
+**Attacked,** by reading and by running its stories, with nothing found. A node that joins on an order founds no replica of the first history, and checkpoints that name another cluster still keep it out.

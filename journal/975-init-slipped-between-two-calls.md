@@ -9,3 +9,5 @@
 **Cost.** After the last call of a large cluster, `init` waits for up to 20 s.
 
 **Test.** `init_does_not_slip_between_the_calls_of_a_large_cluster`. The planted bug is `hold-ends-between-calls`.
+
+**Attacked,** by reading and by running its story, with nothing found. The hold can only be longer than before.

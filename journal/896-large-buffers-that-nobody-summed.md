@@ -22,3 +22,6 @@ Slow senders of large messages bring that on sooner, by what they have announced
 
 **Test.** `test_the_buffers_of_a_nearly_full_node_together_stay_within_the_least_limit`, `a_large_message_waits_for_those_that_are_being_read_but_not_for_ever`,
 `entries_of_any_size_go_through_small_buffers_and_come_back_whole`. Planted: `large-messages-all-at-once`.
+
+**Attacked.** By running: slow senders took a node past its limit, one message a second ([967](967-slow-messages-added-up.md)). By reading: no wait depends on memory being freed, and none holds a turn of the intake, so there is no deadlock.
+Small requests do not wait, and small notes have their own lane. Peers waited behind all clients, which 967 mends too. `Window::take` returns only bytes that were read, and leaves no stale window.

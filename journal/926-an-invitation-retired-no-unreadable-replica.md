@@ -13,3 +13,6 @@ The mark is not awaited, so a node that crashes within that sync is one that has
 
 **Test.** `unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation` saved 334 pushes without the fix. The planted bug is `invitation-retires-no-record`.
 `unreadable_replicas_that_missed_the_roll_call_learn_from_the_map` no longer needs the map as it was told. So it is now also told with nodes that nobody invites, which `reopened-without-the-map` fails.
+
+**Attacked.** By running: both planted bugs are caught. In `replicas_that_an_invitation_has_retired_keep_their_pushes_for_another_recover` the new history lacks pushes of the marked replicas and then loses its disk, and no push is lost.
+A crash at once can come before the marks are synced, as the cost says. By reading: a late or repeated invitation marks only a history that its own replaces, and none of those ever follows it. A marked record is not written again.

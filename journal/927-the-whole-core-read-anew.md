@@ -22,5 +22,5 @@ Two drains got no answer; the one that was traced asked a catalog whose only dis
 **Seen, and left.**
 
 - A removed replica's record can outlast its checkpoint, if the disk is full and the node crashes. It is parked, and stays until the log has gone round. Two runs ended so.
-- A replica that retires takes its whole log for committed, and still answers a copy's request that it held at that moment. That could only matter if the order is then given up, and the copier missed the roll call. No story shows it.
+- A replica that retires takes its whole log for committed, and still answers a copy's request that it held at that moment. That could only matter if the order is then given up, and the copier missed the roll call. A story has since shown it, and it is mended: [966](966-a-retiring-replica-fed-a-copy.md).
 - `replica/group/tails.rs` adds 1 to an index from a peer. Only a peer that lies can make that overflow, and a release build wraps.

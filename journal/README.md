@@ -486,3 +486,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
 - [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
 - [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
+- [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
+- [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)

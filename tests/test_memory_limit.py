@@ -12,10 +12,12 @@ import pytest
 import embedps
 from cluster import PATIENCE_S, Node, StartCluster, eventually
 from embedps._definitions import Wire
+from intruder import AS_OWNER
 from network import shell
+from raw import Raw, push, section
 from scenario import assert_holds
 from test_changes import count
-from test_hostile_tokens import one_node, peaks_now_and_after_a_restart, try_push
+from test_hostile_tokens import SECRET, one_node, peaks_now_and_after_a_restart, try_push
 from test_machines import control_groups as control_groups
 from test_machines import fill as fill_disk
 from test_machines import limit_memory
@@ -344,3 +346,27 @@ def test_the_buffers_of_a_nearly_full_node_together_stay_within_the_least_limit(
                 assert max(map(peak_mib, cluster.nodes)) < 64
         finally:
             is_over.set()
+
+
+def test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Sixteen workers hold the secret, so no quota bounds them. The end of each push takes its time."""
+    cluster = one_node(start_cluster, monkeypatch, 64)
+    (node,), slow_until = cluster.nodes, time.monotonic() + 10
+    try_push(cluster, IDS, 256)
+
+    def send_slowly(_: int) -> None:
+        with Raw(node, SECRET, AS_OWNER) as worker:
+            table = worker.table_id("t")
+            request = push(0, worker.open_session(0), 0, section(table, np.arange(4800), 256), table)
+            worker.socket.settimeout(PATIENCE_S)
+            worker.socket.sendall(request[:-100])
+            for byte in request[-100:]:
+                time.sleep(0.5 if time.monotonic() < slow_until else 0)
+                worker.socket.sendall(bytes([byte]))
+            worker.receive()
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(send_slowly, range(16)))
+    assert peak_mib(node) < 64

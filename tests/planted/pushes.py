@@ -49,6 +49,12 @@ BUGS = [
         ),
     ),
     Bug(
+        "overdrafts-add-up",
+        "Slow messages are let in without room, one more each second.",
+        [Edit(GATE, "_overdraft: overdraft", "@.filter(|_| false)")],
+        RustTest(GATE, "without_room_clients_are_read_one_at_a_time_and_hold_up_no_peer", "add up"),
+    ),
+    Bug(
         "minority-acknowledges",
         "After `recover`, a majority of the voters acknowledge a push, however few they are.",
         [Edit(f"{GROUP}/leader.rs", "count >= cx.majority()", "@ || true")],

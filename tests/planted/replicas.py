@@ -93,6 +93,12 @@ BUGS = [
         ),
     ),
     Bug(
+        "retiring-replica-feeds-a-copy",
+        "A replica that retires passes on entries that were never committed.",
+        [Edit(f"{GROUP}/mod.rs", "if !self.is_retiring() && self.takeover.is_none() {", "if true {")],
+        story("orders", "a_replica_that_retires_passes_on_no_entry_that_was_never_committed", "uncommitted"),
+    ),
+    Bug(
         "unreadable-does-not-retire",
         "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
         [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use embedps_protocol::Time;
 use embedps_store::ReadGate;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use crate::limits::Budget;
@@ -91,15 +91,33 @@ pub(crate) struct Gate {
     large_bytes: u64,
     /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
-    line: Mutex<()>,
+    /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
+    lines: [Line; 2],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Sender {
+    Client,
+    Peer,
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    front: Mutex<()>,
+    /// Held by the one message that is being read without room. Slow ones would add up.
+    overdraft: Mutex<()>,
 }
 
 /// To be kept until the message has been read.
-pub(crate) struct Coming<'a>(&'a Gate, u64);
+pub(crate) struct Coming<'a> {
+    gate: &'a Gate,
+    bytes: u64,
+    _overdraft: Option<MutexGuard<'a, ()>>,
+}
 
 impl Drop for Coming<'_> {
     fn drop(&mut self) {
-        self.0.coming_bytes.fetch_sub(self.1, Relaxed);
+        self.gate.coming_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -121,22 +139,24 @@ impl Gate {
             disk_bytes: budget.row_bytes + 6 * eighth_bytes,
             large_bytes: eighth_bytes / 2,
             coming_bytes: AtomicU64::new(0),
-            line: Mutex::new(()),
+            lines: Default::default(),
         }
     }
 
-    pub(crate) async fn let_in(&self, length: usize) -> Option<Coming<'_>> {
+    pub(crate) async fn let_in(&self, sender: Sender, length: usize) -> Option<Coming<'_>> {
         let bytes = length as u64;
         if bytes < self.large_bytes {
             return None;
         }
-        let _front = self.line.lock().await;
-        let deadline = Instant::now() + PATIENCE;
-        while !self.fits(bytes, self.socket_bytes) && Instant::now() < deadline {
+        let line = &self.lines[sender as usize];
+        let _front = line.front.lock().await;
+        let (deadline, mut overdraft) = (Instant::now() + PATIENCE, None);
+        while overdraft.is_none() && !self.fits(bytes, self.socket_bytes) {
             sleep(RETRY_PERIOD).await;
+            overdraft = line.overdraft.try_lock().ok().filter(|_| Instant::now() >= deadline);
         }
         self.coming_bytes.fetch_add(bytes, Relaxed);
-        Some(Coming(self, bytes))
+        Some(Coming { gate: self, bytes, _overdraft: overdraft })
     }
 
     fn fits(&self, bytes: u64, most_bytes: u64) -> bool {
@@ -164,12 +184,24 @@ mod tests {
     async fn a_large_message_waits_for_those_that_are_being_read_but_not_for_ever() {
         const TIB: usize = 1 << 40;
         let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
-        let at_once = async |bytes| timeout(PATIENCE / 2, gate.let_in(bytes)).await;
+        let at_once = async |bytes| timeout(PATIENCE / 2, gate.let_in(Sender::Client, bytes)).await;
         let first = at_once(3 * TIB).await.unwrap();
         assert!(at_once(3 * TIB).await.is_err(), "both are let in");
         drop(first);
         let _second = at_once(3 * TIB).await.unwrap();
-        let _third = timeout(2 * PATIENCE, gate.let_in(3 * TIB)).await.unwrap();
+        let _third = timeout(2 * PATIENCE, gate.let_in(Sender::Client, 3 * TIB)).await.unwrap();
         assert!(at_once(TIB / 4).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn without_room_clients_are_read_one_at_a_time_and_hold_up_no_peer() {
+        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 0 });
+        let within = async |sender, seconds| timeout(seconds * PATIENCE, gate.let_in(sender, 1)).await;
+        let slow = within(Sender::Client, 2).await.unwrap();
+        let (next, peer) = tokio::join!(biased; within(Sender::Client, 10), within(Sender::Peer, 2));
+        assert!(next.is_err(), "slow messages add up");
+        assert!(peer.is_ok(), "a peer waits for clients");
+        drop(slow);
+        assert!(within(Sender::Client, 2).await.is_ok());
     }
 }

@@ -28,6 +28,7 @@ use tokio::time::timeout;
 use crate::express::Express;
 use crate::identity::OwnIdentity;
 use crate::inbox::Inbox;
+use crate::memory::Sender;
 
 /// A connection that has carried no frame for this long, or at most twice as long, is closed.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
@@ -100,7 +101,11 @@ impl Exchange {
         let reading = async {
             loop {
                 let size = arrivals.unless_silent(reader.announced_bytes()).await?;
-                let coming = if lane == Lane::Control { None } else { self.inbox.gate.let_in(size).await };
+                let coming = if lane == Lane::Control {
+                    None
+                } else {
+                    self.inbox.gate.let_in(Sender::Peer, size).await
+                };
                 let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
                 drop(coming);
                 if size > 0 {

@@ -19,7 +19,7 @@ use embedps_protocol::{Request, Role};
 use embedps_table::batch::Keeper;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::memory::Gate;
+use crate::memory::{Gate, Sender};
 use crate::strangers::complain;
 use crate::unfinished::{Pace, Room, Unfinished};
 
@@ -172,7 +172,7 @@ impl Guest {
         let (max_bytes, arrivals) = (self.quota.max_request_bytes, reader.arrivals());
         let is_too_large = length > max_bytes;
         if length <= SMALL_BYTES || (is_owner && !is_too_large) {
-            let _coming = gate.let_in(length).await;
+            let _coming = gate.let_in(Sender::Client, length).await;
             let bytes = arrivals.unless_silent(reader.read_bytes()).await?;
             return Ok(Read::Arrived(Arrival { bytes, is_too_large: false }, None));
         }
@@ -187,7 +187,7 @@ impl Guest {
             Some(requests.take(held_bytes, is_lasting).await)
         };
         // Only within its role's room, or announcements alone could hold everybody up.
-        let _coming = gate.let_in(held_bytes).await;
+        let _coming = gate.let_in(Sender::Client, held_bytes).await;
         let read = async {
             if !is_too_large {
                 return reader.read_bytes().await;

@@ -382,8 +382,11 @@ impl Replica {
         self.release_withheld(cx);
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
-        self.serve_fetches(cx);
-        self.serve_tails(cx);
+        // One that leaves its history takes its whole log for committed, and no other may learn that from it.
+        if !self.is_retiring() && self.takeover.is_none() {
+            self.serve_fetches(cx);
+            self.serve_tails(cx);
+        }
         self.outgrow_damage(cx);
         self.continue_checkpoint(cx);
         self.read_back_wanted(cx);

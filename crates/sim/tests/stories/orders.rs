@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embedps_admin::{Force, RecoveryPlan, Restart};
 use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{Host, Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
 
 use crate::rollbacks::hide_from_workers;
@@ -192,4 +192,45 @@ fn take_turns(disk_delay: Duration) {
         });
         assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
     });
+}
+
+/// A leader that is cut off with a copier retires for an order that is then given up. Its slow disk has made it hold a request.
+#[test]
+fn a_replica_that_retires_passes_on_no_entry_that_was_never_committed() {
+    let stage = |plan: &mut Plan| {
+        plan.settings.shards = 1;
+        (plan.limits.copy_bytes_per_s, plan.limits.log_cache_bytes) = (1000, 1);
+    };
+    for lead in [50, 100, 200, 400].map(ms) {
+        tell(stage, |world| {
+            let ([leader, b, c], copier) = (cast(world), world.add_node());
+            assert!(world.run_until(ms(5000), |world| world.map().unwrap().nodes.len() == 4));
+            let others = [b, c].map(Host::Node);
+            world.drain(c);
+            let of = |world: &World, node| world.replica(node, SHARD);
+            assert!(
+                world.run_until(ms(30_000), |world| of(world, copier).is_some_and(|it| it.row_bytes > 0))
+            );
+            world.cut(&[Host::Node(copier)], &others, true, None);
+            world.run_for(ms(2000));
+            assert_eq!(world.leader(SHARD), Some(leader));
+            world.slow_disk(leader, ms(500));
+            world.run_for(lead);
+            let restart = Restart { source: Source::Nothing, ..forced(world, SHARD).1 };
+            let order = restart.op(77, world.map().unwrap());
+            world.cut(&[Host::Node(leader)], &others, true, None);
+            let mut committed = 0;
+            for _ in 0..10 {
+                if of(world, leader).unwrap().phase != Phase::Recovering {
+                    committed = of(world, leader).unwrap().applied;
+                    world.ask(copier, order.clone());
+                    world.run_for(ms(50));
+                }
+            }
+            assert!(world.coverage().contains_key("replica retires"));
+            world.run_for(ms(3000));
+            assert!(of(world, copier).unwrap().last.index <= committed, "the copy has uncommitted entries");
+            world.slow_disk(leader, Duration::ZERO);
+        });
+    }
 }

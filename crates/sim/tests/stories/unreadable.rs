@@ -317,3 +317,47 @@ fn a_copy_erases_an_unreadable_log_only_after_its_own_checkpoint() {
         });
     }
 }
+
+/// The new history lacks pushes of the replicas that its invitations retire, and then loses its only disk.
+#[test]
+fn replicas_that_an_invitation_has_retired_keep_their_pushes_for_another_recover() {
+    for (invited_for, reboot) in [(0, false), (0, true), (100, false), (100, true)] {
+        tell(slow_copies, |world| {
+            let [b, a, c] = cast(world);
+            let behind = world.isolate(&[a]);
+            world.run_for(ms(500));
+            for node in [b, c] {
+                world.crash(node);
+                world.set_unreadable(node, Some(SHARD));
+            }
+            world.mend(behind);
+            [b, c].into_iter().for_each(|node| world.start(node));
+            world.run_for(ms(5000));
+            world.expect_recover_of(SHARD);
+            let order = order_in_spite_of_unreadable_replicas(world);
+            let hidden = hide_from_workers(world, &[0, 1, 2]);
+            let cut = world.cut(&[Host::Node(a)], &[b, c].map(Host::Node), true, None);
+            give_until(world, a, &order, |world| has_begun(world, a));
+            world.mend(cut);
+            let is_marked =
+                |world: &World| world.coverage().get("replica retires while it is given up") == Some(&2);
+            assert!(world.run_until(ms(5000), is_marked));
+            world.run_for(ms(invited_for));
+            world.wipe(a);
+            world.start(a);
+            for node in [b, c] {
+                if reboot {
+                    world.crash(node);
+                }
+                world.set_unreadable(node, None);
+                world.start(node);
+            }
+            world.run_for(ms(15_000));
+            let plan = draw_plan(world);
+            // A crash at once may come before the marks are synced. The old history then goes on.
+            assert!(plan.restarts.len() == 1 || (reboot && invited_for == 0));
+            carry_out(world, &plan);
+            world.mend(hidden);
+        });
+    }
+}

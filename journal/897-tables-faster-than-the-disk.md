@@ -4,7 +4,9 @@
 
 **Cause.** Even a hurried draft sees two tables take turns, and is given up ([446](446-a-checkpoint-of-tables-in-turn.md)).
 
-**Fix.** None was tried. To finish the draft anyway leaves a checkpoint that may not fit the node. To hold new rows back until it is finished lets one slow disk stop a cluster that was chosen for not waiting on disks.
+**Fix.** None was tried at first. To finish the draft anyway leaves a checkpoint that may not fit the node. To hold new rows back until it is finished lets one slow disk stop a cluster that was chosen for not waiting on disks.
 A draft that leaves out the tables which were made after it began would do, but its pieces would no longer be what their stamps say.
 
-**Test.** `tables_that_take_turns_faster_than_the_disk_do_not_put_off_checkpoints` is expected to fail.
+That is now done where no log goes with the checkpoint ([968](968-an-overdue-checkpoint-leaves-new-tables-out.md)). It stays open for tables that exist before their turns.
+
+**Test.** `tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints` is expected to fail.

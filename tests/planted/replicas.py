@@ -99,6 +99,12 @@ BUGS = [
         story("orders", "a_replica_that_retires_passes_on_no_entry_that_was_never_committed", "uncommitted"),
     ),
     Bug(
+        "table-left-out-beside-a-log",
+        "A checkpoint leaves a table out, though a start would skip that table's entries.",
+        [Edit(f"{GROUP}/checkpoint.rs", "is_overdue && !self.durable", "is_overdue")],
+        story("orders", "no_checkpoint_that_goes_with_a_log_leaves_a_table_out", "would lose rows"),
+    ),
+    Bug(
         "unreadable-does-not-retire",
         "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
         [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],

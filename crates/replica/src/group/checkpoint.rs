@@ -1,7 +1,7 @@
 //! When a replica writes a [checkpoint](crate::transfer::Checkpoints), and the way of its pieces to the disk.
 
 use embedps_protocol::NodeState;
-use embedps_table::Piece;
+use embedps_table::{Cursor, Piece};
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -59,6 +59,10 @@ impl Replica {
     pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
         let is_overdue = self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period);
         self.begin_checkpoint(cx, !is_overdue);
+        // Only `recover` reads it, without a log. A stop disowns every checkpoint that began before the last entry.
+        if is_overdue && !self.durable {
+            self.checkpoints.leave_out_tables_after(self.state.tables.version);
+        }
     }
 
     /// Whether the replica would survive a restart. If not, it works towards that.
@@ -132,7 +136,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, piece: Piece) {
+    pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, mut piece: Piece) {
+        if piece.table.is_some_and(|(id, _)| self.checkpoints.leaves_out(id)) {
+            cx.cover("checkpoint leaves out newer tables");
+            piece = Piece { to: Cursor::END, table: None, rows: Default::default(), ..piece };
+        }
         if self.checkpoints.draft_index().is_some_and(|index| piece.stamp > index) {
             cx.cover("checkpoint taken under writes");
         }

@@ -38,6 +38,8 @@ struct Draft {
     /// The most that each table has taken since it began, and the most that all have at one time.
     table_peaks: BTreeMap<TableId, u64>,
     peak_bytes: u64,
+    /// If it leaves out the tables that were made after this version.
+    tables_version: Option<u64>,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
     finishing: bool,
@@ -120,11 +122,21 @@ impl Checkpoints {
             cut_bytes: 0,
             table_peaks: BTreeMap::new(),
             peak_bytes: 0,
+            tables_version: None,
             cutting: None,
             writing: Vec::new(),
             finishing: false,
             paced,
         });
+    }
+
+    /// No log may ever be replayed on the draft then, since its stamps say that it has those tables' rows.
+    pub(crate) fn leave_out_tables_after(&mut self, version: u64) {
+        self.draft.iter_mut().for_each(|draft| draft.tables_version = Some(version));
+    }
+
+    pub(crate) fn leaves_out(&self, table: TableId) -> bool {
+        self.draft.as_ref().and_then(|draft| draft.tables_version).is_some_and(|version| table.0 > version)
     }
 
     /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
@@ -157,7 +169,7 @@ impl Checkpoints {
     ) -> bool {
         let Some(draft) = &mut self.draft else { return false };
         let mut now_bytes = 0;
-        for (table, bytes) in tables {
+        for (table, bytes) in tables.filter(|(id, _)| draft.tables_version.is_none_or(|it| id.0 <= it)) {
             draft.table_peaks.entry(table).and_modify(|peak| *peak = bytes.max(*peak)).or_insert(bytes);
             now_bytes += bytes;
         }

@@ -50,8 +50,12 @@ fn await_tables(world: &mut World) {
 }
 
 fn new_table(world: &mut World) -> Table {
+    named_table(world, "twice")
+}
+
+fn named_table(world: &mut World, name: &str) -> Table {
     let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-    let create = Op::CreateTable { name: "twice".into(), spec };
+    let create = Op::CreateTable { name: name.into(), spec };
     let Answer::Table { table, .. } = insist(world, ShardId::CATALOG, &create) else { panic!("no table") };
     *table
 }
@@ -167,30 +171,100 @@ fn tables_that_take_turns_do_not_put_off_checkpoints_for_good() {
     take_turns(Duration::ZERO);
 }
 
-/// Open bug: In memory mode, tables that replace each other faster than the disk writes them put checkpoints off.
 #[test]
-#[should_panic(expected = "no checkpoint in over two periods")]
 fn tables_that_take_turns_faster_than_the_disk_do_not_put_off_checkpoints() {
     take_turns(ms(20));
 }
 
+fn often_in_memory(plan: &mut Plan) {
+    plan.settings.durability = Durability::Memory;
+    one_slow_shard(plan);
+    plan.limits.checkpoint_period = ms(4000);
+}
+
+fn fill_and_drop(world: &mut World, table: &Table) {
+    add_rows(world, table, 1000);
+    world.run_for(ms(250));
+    insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+}
+
 fn take_turns(disk_delay: Duration) {
-    let in_memory = |plan: &mut Plan| {
-        plan.settings.durability = Durability::Memory;
-        one_slow_shard(plan);
-        plan.limits.checkpoint_period = ms(4000);
-    };
-    tell(in_memory, |world| {
+    tell(often_in_memory, |world| {
         let [_, node, _] = cast(world);
         world.slow_disk(node, disk_delay);
         let counts = [0; 64].map(|_| {
             let table = new_table(world);
-            add_rows(world, &table, 1000);
-            world.run_for(ms(250));
-            insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+            fill_and_drop(world, &table);
             world.replica(node, SHARD).unwrap().checkpoints
         });
         assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
+    });
+}
+
+/// Open bug: In memory mode, existing tables that are filled in turn faster than the disk writes them put checkpoints off.
+#[test]
+#[should_panic(expected = "no checkpoint in over two periods")]
+fn tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints() {
+    tell(often_in_memory, |world| {
+        let [_, node, _] = cast(world);
+        world.slow_disk(node, ms(20));
+        let tables: [_; 64] = std::array::from_fn(|nth| named_table(world, &format!("t{nth}")));
+        let counts = tables.map(|table| {
+            fill_and_drop(world, &table);
+            world.replica(node, SHARD).unwrap().checkpoints
+        });
+        assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
+    });
+}
+
+#[test]
+fn no_checkpoint_that_goes_with_a_log_leaves_a_table_out() {
+    let on_disk = |plan: &mut Plan| {
+        one_slow_shard(plan);
+        plan.limits.checkpoint_period = ms(4000);
+    };
+    tell(on_disk, |world| {
+        let [_, node, _] = cast(world);
+        world.slow_disk(node, ms(20));
+        for _ in 0..40 {
+            let table = new_table(world);
+            fill_and_drop(world, &table);
+        }
+        assert!(
+            !world.coverage().contains_key("checkpoint leaves out newer tables"),
+            "a start would lose rows"
+        );
+    });
+}
+
+/// A start replays the log on its checkpoint, so that must not be one which has left the table out.
+#[test]
+fn a_table_that_a_checkpoint_has_left_out_keeps_its_rows_over_a_stop() {
+    tell(often_in_memory, |world| {
+        let [_, node, _] = cast(world);
+        world.slow_disk(node, ms(20));
+        let is_left_out = |world: &World| world.coverage().contains_key("checkpoint leaves out newer tables");
+        let kept = (0..200).find_map(|_| {
+            let table = new_table(world);
+            add_rows(world, &table, 1000);
+            if world.run_until(ms(250), is_left_out) {
+                return Some(table);
+            }
+            insist(world, ShardId::CATALOG, &Op::DropTable { id: table.id });
+            None
+        });
+        let table = kept.expect("no table is left out");
+        hide_from_workers(world, &[0, 1, 2]);
+        world.run_for(ms(150));
+        world.stop(node);
+        world.slow_disk(node, Duration::ZERO);
+        assert!(world.run_until(ms(30_000), |world| !world.running().contains(&node)));
+        world.start(node);
+        world.mend_all();
+        world.settle();
+        let replica = world.replica(node, SHARD).unwrap();
+        assert!(replica.rows.contains(&(table.id, 1000)), "a saved row is lost");
+        assert_eq!(world.report(node).unwrap().counters.copies, 0);
     });
 }
 

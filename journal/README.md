@@ -489,3 +489,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
 - [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)
 - [968: In memory mode, new tables that took turns faster than the disk put checkpoints off](968-an-overdue-checkpoint-leaves-new-tables-out.md)
+- [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)

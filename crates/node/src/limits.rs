@@ -143,6 +143,15 @@ mod tests {
         }
     }
 
+    /// Nothing else tells the operator why such a copy stands still.
+    #[test]
+    fn a_node_without_room_for_a_piece_of_a_copy_is_over_its_limit() {
+        for memory_bytes in [64 << 20, GIB, 4 * GIB, 100 * GIB] {
+            let limits = Budget::new(memory_bytes).limits(GIB);
+            assert!(limits.piece_bytes as u64 <= limits.overdraft_bytes);
+        }
+    }
+
     #[test]
     fn the_log_takes_a_share_of_the_disk() {
         let log = |total: u64, available: u64, present: u64| {

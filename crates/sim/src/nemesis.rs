@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embedps_protocol::{NodeReport, ShardId};
+use embedps_protocol::{NodeReport, Phase, ShardId};
 
 use crate::dice::{ms, us};
 use crate::fault_model::{FaultModel, Harm};
@@ -478,8 +478,10 @@ fn lift_memory_limit(world: &mut World, model: &mut FaultModel, node: usize) -> 
 /// As [`lift_memory_limit`], by an orderly stop. Nothing else leads on if a group waits for a replica that has no room.
 fn lift_memory_limit_in_order(world: &mut World, node: usize) -> bool {
     let is_bounded = world.plan.limits.overdraft_bytes < u64::MAX;
-    let waits_for_room =
-        |report: NodeReport| report.out_of_memory && report.replicas.iter().any(|it| !it.fresh);
+    let waits_for_room = |report: NodeReport| {
+        (report.out_of_memory && report.replicas.iter().any(|it| !it.fresh))
+            || lacks_room_for_vote(world, &report)
+    };
     if !is_bounded || !world.report(node).is_some_and(waits_for_room) {
         return false;
     }
@@ -488,6 +490,19 @@ fn lift_memory_limit_in_order(world: &mut World, node: usize) -> bool {
     world.set_memory_limit(node, world.plan.memory_limit(node));
     world.start(node);
     true
+}
+
+/// Whether a shard has no leader, and its voter on this node cannot hold the next piece of its copy.
+///
+/// A real node is over its limit by then, and says so. Here a piece may be larger than the whole overdraft.
+fn lacks_room_for_vote(world: &World, report: &NodeReport) -> bool {
+    let limits = &world.plan.limits;
+    let most_bytes = report.memory_limit_bytes.saturating_add(limits.overdraft_bytes.saturating_mul(3) / 2);
+    let mut copies = report.replicas.iter().filter(|it| it.phase == Phase::Copying && !it.whole);
+    report.row_bytes + limits.piece_bytes as u64 > most_bytes
+        && copies.any(|it| {
+            it.shard != ShardId::CATALOG && it.members.is_voter(it.id) && world.leader(it.shard).is_none()
+        })
 }
 
 /// Whether a shard would lose its majority with this node, and has no node with room to rebuild a replica on.

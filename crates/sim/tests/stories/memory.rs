@@ -1,5 +1,6 @@
 //! The cluster is nearly full, or its nodes are unequal. No move may stop the pushes.
 
+use embedps_protocol::{Durability, Phase, ShardId};
 use embedps_sim::{Plan, World, ms};
 
 use crate::{assert_no_errors, tell};
@@ -170,6 +171,43 @@ fn a_voter_with_no_room_for_its_rows_stays_behind_and_returns_once_it_has() {
             world.crash(0);
             world.set_memory_limit(0, 4 * used);
             world.start(0);
+            world.settle();
+        },
+    );
+}
+
+#[test]
+fn a_shard_whose_majority_needs_a_copy_without_room_returns_when_the_limit_is_raised() {
+    tell(
+        |plan| {
+            (plan.nodes, plan.settings.shards, plan.stripes) = (3, 1, [1; 3]);
+            plan.settings.durability = Durability::Memory;
+        },
+        |world| {
+            fill(world);
+            let (shard, used) = (ShardId(0), world.report(0).unwrap().row_bytes);
+            let restart_with = |world: &mut World, row_bytes| {
+                world.stop(0);
+                assert!(world.run_until(ms(10_000), |world| world.report(0).is_none()));
+                world.set_memory_limit(0, row_bytes);
+                world.start(0);
+            };
+            let limits = world.limits_for_next_starts();
+            limits.overdraft_bytes = limits.piece_bytes as u64;
+            restart_with(world, used / 4);
+            let is_copying =
+                |world: &World| world.replica(0, shard).is_some_and(|it| it.phase == Phase::Copying);
+            assert!(world.run_until(ms(10_000), |world| is_copying(world)));
+            world.run_for(ms(500));
+
+            world.crash(1);
+            world.start(1);
+            world.run_for(ms(8000));
+            assert!(is_copying(world) && world.leader(shard).is_none());
+            assert!(world.report(0).unwrap().out_of_memory);
+
+            world.limits_for_next_starts().overdraft_bytes = u64::MAX;
+            restart_with(world, u64::MAX);
             world.settle();
         },
     );

@@ -412,10 +412,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
 - [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
 - [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
-- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [721: Former members deleted a push that none knew to be committed](721-a-push-that-no-former-member-knows-of.md)
 - [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
 - [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
+- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
 - [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
@@ -423,70 +423,71 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
 - [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
 - [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
-- [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
-- [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
-- [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
-- [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
-- [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)
-- [770: Slow pushes of workers with tokens kept the others waiting](770-slow-requests-give-way.md)
-- [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
-- [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
-- [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
-- [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
-- [869: Open: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
-- [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
+- [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
+- [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)
 - [755: A rate that a schedule of 0.2.0 had left in a table counted twice](755-a-rate-that-0-2-0-has-changed.md)
 - [756: An optimizer's state did not tell the rate that it was made with](756-the-full-rate-in-the-state.md)
 - [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)
 - [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
 - [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)
 - [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)
-- [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
-- [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)
+- [770: Slow pushes of workers with tokens kept the others waiting](770-slow-requests-give-way.md)
+- [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
+- [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
+- [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
+- [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
+- [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
+- [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)
 - [800: `--lasting` let any group need `recover` once one had two voters](800-an-excuse-for-each-group.md)
 - [801: `status` missed a link that loses only large packets](801-status-missed-lost-large-packets.md)
 - [802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](802-a-tail-in-fragments.md)
 - [803: A disk hung while its node loaded, another node rebooted, and their shards refused](803-a-tail-from-a-node-that-loads.md)
+- [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
 - [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
 - [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
 - [818: Open: what was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
-- [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
-- [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
-- [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
-- [917: Two drains that never ended](917-drains-that-never-ended.md)
+- [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
+- [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
 - [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)
 - [841: Slow syncs repeat the push that got no answer for 60 s](841-the-push-that-waited-a-minute.md)
+- [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
+- [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
 - [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
 - [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
 - [862: Open: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
-- [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
-- [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
-- [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
-- [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
-- [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
-- [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
+- [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
+- [869: Open: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
+- [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
 - [876: A worker that had not heard of a rate of 0.2.0 put its factor on top](876-a-shard-refuses-a-factor-on-an-old-rate.md)
 - [877: A rate that nobody had changed passed for one of 0.2.0 after an import](877-an-imported-rate-passed-for-an-old-one.md)
 - [878: A copy of an optimizer took an old state's lowered rate for the full one](878-an-old-state-loaded-into-a-copy.md)
 - [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
 - [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
 - [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
-- [909: A leader kept handing over to a node that got entries but no votes](909-a-handover-that-keeps-failing.md)
-- [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
+- [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
+- [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
+- [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
 - [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
 - [897: Open: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
+- [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
+- [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
+- [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
+- [909: A leader kept handing over to a node that got entries but no votes](909-a-handover-that-keeps-failing.md)
+- [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
+- [917: Two drains that never ended](917-drains-that-never-ended.md)
 - [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
-- [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
 - [940: A copy took the place of a former member's checkpoint](940-a-copy-replaced-a-former-members-checkpoint.md)
 - [941: Pushes in a former member's checkpoint halted nothing](941-a-checkpoints-pushes-halted-nothing.md)
 - [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
+- [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
+- [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
-- [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
-- [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
-- [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
 - [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
 - [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)
 - [968: In memory mode, new tables that took turns faster than the disk put checkpoints off](968-an-overdue-checkpoint-leaves-new-tables-out.md)
+- [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
+- [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
+- [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)

@@ -22,6 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use embedps_protocol::{HistoryId, Membership, ShardId};
 
+use super::stop::is_in_memory;
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
 use crate::disk::{LogOp, Meta, Origin, Record, Ticket};
@@ -113,7 +114,10 @@ pub(crate) fn retire_record(cx: &mut Context, shard: ShardId, ending: &[HistoryI
 pub(crate) fn clear_useless_records(cx: &mut Context) {
     let is_useless = |shard: &ShardId, (meta, offset): &(Meta, u64)| {
         let listed = cx.placement(*shard).map(|it| &it.members);
-        listed.is_some_and(|it| go_on_without(cx, it, meta) && !cx.given_up.is_in_doubt(*shard, it))
+        // In memory mode it has no entries, and matters only with a checkpoint that may read again.
+        let may_have_pushes = !is_in_memory(cx, *shard) || cx.given_up.unreadable.contains(shard);
+        let is_in_doubt = |members| may_have_pushes && cx.given_up.is_in_doubt(*shard, members);
+        listed.is_some_and(|it| go_on_without(cx, it, meta) && !is_in_doubt(it))
             || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
     };
     let records = cx.given_up.records.iter();

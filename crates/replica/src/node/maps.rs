@@ -304,29 +304,44 @@ mod tests {
         node
     }
 
-    #[test]
-    fn the_record_of_a_replica_that_knew_of_its_removal_goes() {
+    fn only(id: u64, index: u64) -> Membership {
+        let voters = vec![Member { id: ReplicaId(id), node: "b".into() }];
+        Membership { index, voters, ..Membership::default() }
+    }
+
+    /// Of replica 1, which has lost its checkpoint.
+    fn clears_record(own: Membership, members: Membership, durability: Durability) -> bool {
         use crate::Output;
         use crate::disk::{LogOp, Meta, Origin, Trust};
 
-        let voters = vec![Member { id: ReplicaId(2), node: "b".into() }];
-        let members = Membership { index: 5, voters, ..Membership::default() };
         let meta = Meta {
             id: ReplicaId(1),
             term: 1,
             vote: None,
             commit: 5,
             trust: Trust::Current,
-            members: members.clone(),
+            members: own,
             lives: Default::default(),
             origin: Origin::Checkpoint(Position::default()),
             halted: None,
         };
-        let map = map_with(Placement { members, target: vec!["b".into()] });
+        let mut map = map_with(Placement { members, target: vec!["b".into()] });
+        map.settings.durability = durability;
         let replicas = [(ShardId(0), (meta, Vec::new()))].into();
         let mut node = node_with(Found { map: Some(map.clone().into()), replicas, ..Found::default() }, map);
         let clears = |output| matches!(output, Output::Log(LogOp::Write { records, .. }) if records.contains(&Record::Clear(ShardId(0))));
-        assert!(node.poll(Time::default()).any(clears), "the record stays");
+        node.poll(Time::default()).any(clears)
+    }
+
+    #[test]
+    fn the_record_of_a_replica_that_knew_of_its_removal_goes() {
+        assert!(clears_record(only(2, 5), only(2, 5), Durability::Disk), "the record stays");
+    }
+
+    #[test]
+    fn the_record_of_a_former_member_stays_only_if_it_can_have_pushes() {
+        assert!(!clears_record(only(1, 4), only(2, 5), Durability::Disk), "the record goes");
+        assert!(clears_record(only(1, 4), only(2, 5), Durability::Memory), "the record stays");
     }
 
     #[test]

@@ -16,3 +16,5 @@
 **Attacked.** The old judge was wrong in both cases: with either put back, the seed fails, once for shard 0, which saved 265 pushes meanwhile, and once for shard 1, whose third voter the log shows to be given up.
 The first change is exact, since the map forgets only nodes that are given up or drained. The second excused too much: a push that the client left open with no shard to wait for, or that waited only
 for a shard where it had no rows of the ledger's, counted against nobody. Now an open push counts against every shard that it waits for, and against its own if there is none. So whatever the old judge counted still counts.
+
+**Attacked.** The new `owes_answer`, by reading only. It counts all that the version before it counted, and every open push counts against some shard. It spares only a shard that has answered while the push waits for another.

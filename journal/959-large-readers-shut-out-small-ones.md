@@ -11,3 +11,5 @@ With places of its own but no more, it made one pull beside 8 connections with a
 
 **Test.** `a_readers_small_pull_waits_only_for_other_small_ones`. `no_pulls_of_read_tokens_take_the_room_of_the_others` was changed: it had demanded that a pull of one byte be declined once the half is full.
 It now demands that of one over the eighth, and of one byte once that is full too. What it demands for the others is the same.
+
+**Attacked.** Only the changed test, by reading. The old demand is what this fix sets out to change. The new one pins the further eighth to the byte, and the others keep their half with that eighth full. It is as strict.

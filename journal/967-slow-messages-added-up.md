@@ -12,3 +12,6 @@ Clients and peers also stood in one line. So on a node without room an append, a
 **What it does not cover.** A process that is at rest within three messages of its limit could still pass it, by one from each line and one from the disk. No run has got there: pushes are refused a quarter of the slack before.
 
 **Test.** `test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit` and `without_room_clients_are_read_one_at_a_time_and_hold_up_no_peer`. The planted bug is `overdrafts-add-up`.
+
+**Attacked.** By reading only. A message takes its role's room first, then the front of its line, then the overdraft, whose holder waits only for its own socket. So there is no deadlock, and the gate changes no answer.
+One slow peer holds up the large messages of all other peers while there is no room, as the cost says.

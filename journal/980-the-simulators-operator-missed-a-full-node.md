@@ -12,3 +12,6 @@ a limit of 11 KiB, so the copy stood still while the node was below its limit, a
 
 **Test.** That seed. The story `a_shard_whose_majority_needs_a_copy_without_room_returns_when_the_limit_is_raised` has the same history with an overdraft that holds a piece: the node says that it is out of memory,
 and the shard returns with every push. `a_node_without_room_for_a_piece_of_a_copy_is_over_its_limit` keeps real nodes to those proportions. Both pass without the fix, since the system was right.
+
+**Attacked.** The test was wrong. Without the change the seed fails with one whole voter, one partial copy and no leader, and with it the seed passes. By reading, the bound is that of `Memory::has_room`,
+so a copy that stands still with room gets no help. The operator does step in a little more often, also if the leader is missing only for an election. No fault, deadline or check is eased.

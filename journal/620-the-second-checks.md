@@ -43,3 +43,5 @@ In memory each pair is 1 to 6% slower, which is within the spread of either. The
 | all replicas back after, s | 5.9, 5.4, 5.6 | 4.6, 4.1, 6.3 |
 | servers' CPU, ns a row | 1,764, 1,752, 1,957 | 1,931, 1,577, 2,007 |
 | the whole command with setup and checks, s | 68, 67, 72 | 70, 74, 75 |
+
+Three idle nodes with 512 shards took 0.73 cores with 564d07e, 0.97 with 1e819be, and 0.99 with the probes of large packets. That is one run each, on a busy machine.

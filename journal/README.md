@@ -416,7 +416,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
 - [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
 - [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
-- [730: Open: a node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
 - [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
 - [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
 - [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
@@ -445,7 +444,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
 - [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
 - [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
-- [818: Open: what was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
 - [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
 - [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
 - [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)

@@ -44,6 +44,36 @@ fn the_survivors_of_a_node_that_is_given_up_get_over_reboots_and_an_old_disk() {
     });
 }
 
+/// One node is paused until it is given up. As it resumes, another loses its disk.
+fn lose_one_of_two_voters(world: &mut World) {
+    let [paused, b, _] = cast(world);
+    world.pause(paused);
+    await_voters(world, 2);
+    world.wipe(b);
+    world.resume(paused);
+    world.start(b);
+}
+
+/// Open bug: A disk that is lost while a given-up node is rebuilt makes their shards refuse.
+#[test]
+#[should_panic(expected = "a shard gives the workers no service")]
+fn a_shard_serves_though_a_disk_is_lost_as_a_given_up_node_returns() {
+    tell(one_shard, |world| {
+        lose_one_of_two_voters(world);
+        world.await_service(&[SHARD]);
+    });
+}
+
+#[test]
+fn recover_loses_nothing_if_a_disk_is_lost_as_a_given_up_node_returns() {
+    tell(one_shard, |world| {
+        lose_one_of_two_voters(world);
+        world.run_for(GRACE * 3);
+        world.expect_refusal();
+        world.recover_without_loss();
+    });
+}
+
 #[test]
 fn the_voters_fall_only_one_short_however_many_nodes_are_given_up() {
     let stage = |plan: &mut Plan| {

@@ -480,6 +480,8 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
 - [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
 - [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
+- [951: Open: the catalog is handed to a very slow node again and again](951-open-the-catalog-is-handed-to-a-slow-node.md)
+- [952: Open: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)

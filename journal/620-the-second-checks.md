@@ -46,3 +46,7 @@ In memory each pair is 1 to 6% slower, which is within the spread of either. The
 | the whole command with setup and checks, s | 68, 67, 72 | 70, 74, 75 |
 
 Three idle nodes with 512 shards took 0.73 cores with 564d07e, 0.97 with 1e819be, and 0.99 with the probes of large packets. That is one run each, on a busy machine.
+
+## New seeds
+
+82c120a ran 5,000 seeds from 31,000,000 in each of the simulator's six modes. Three failed, all with `--lasting` and all for want of service: journal 951 to 953.

@@ -1,4 +1,4 @@
-# Open: the catalog is handed to a very slow node again and again
+# 951: Open: the catalog is handed to a very slow node again and again
 
 **How it showed.** `embedps-sim --lasting --seed 31000422 --trace` fails with "a minority keeps a group electing". Of the catalog's five voters, n0 has a slowed CPU and n1 is paused. The catalog goes from term 3 to 25 in 24 s. In ten rounds n4 loses the lead, n0 is elected, and n4 is elected again, all within 0.15 s. The shards keep their terms, and go on serving.
 

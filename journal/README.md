@@ -492,3 +492,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
 - [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)
 - [999: Open: one of two voters loses its disk](999-open-one-of-two-voters-loses-its-disk.md)
+- [953: Open: a leader with a very slow disk keeps its shard](953-open-a-slow-leader-keeps-its-shard.md)

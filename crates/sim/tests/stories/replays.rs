@@ -21,3 +21,10 @@ fn a_slow_node_beside_a_paused_one_leaves_the_catalog_its_leader() {
 fn pushes_are_answered_beside_a_cut_off_worker_when_room_is_short() {
     replay(31_002_840);
 }
+
+/// Open bug: A leader with a very slow disk can keep its shard while most pushes fail.
+#[test]
+#[should_panic(expected = "a sound majority does not serve")]
+fn a_shard_leaves_a_leader_whose_disk_takes_seconds() {
+    replay(31_003_091);
+}

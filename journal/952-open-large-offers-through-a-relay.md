@@ -8,4 +8,4 @@ Not proved: that the large offer merely waits its turn behind the other workers,
 
 **Fix.** None was tried. A lead: in the client's `core/window.rs`, keep joint offers small after one was given up, or let a repeated offer keep its place at the leader.
 
-**Test.** `pushes_are_answered_beside_a_cut_off_worker_when_room_is_short` in `stories/replays.rs`, expected to fail. It only replays the seed, so a change of timing may make it pass without a fix.
+**Test.** `a_worker_that_pushes_through_a_follower_gets_its_share_of_a_long_line` is expected to fail. That worker gets 4 pushes saved where the others get 240.

@@ -74,6 +74,34 @@ fn a_sudden_overload_starves_no_worker_and_costs_few_copies() {
     }
 }
 
+/// Open bug: With little room for pushes, a worker that cannot reach a leader can wait over 30 s.
+///
+/// The turn of its joint offer comes later than it waits for an answer, since no follower tells it of the leader's queue.
+#[test]
+#[should_panic(expected = "the worker that is cut off crawls")]
+fn a_worker_that_pushes_through_a_follower_gets_its_share_of_a_long_line() {
+    let stage = |plan: &mut Plan| {
+        crowd_with_inbox(INBOXES_BYTES[0])(plan);
+        (plan.client_limits.max_unacknowledged, plan.timeouts) = (64, true);
+    };
+    tell(stage, |world| {
+        let [leader, ..] = cast(world);
+        let cut = world.cut(&[Host::Worker(0)], &[Host::Node(leader)], true, None);
+        narrow_the_leaders_links(world, 10e3);
+        world.run_for(ms(20_000));
+        let since = world.now();
+        world.run_for(ms(90_000));
+        let mut saved = Vec::from_iter((0..WORKERS).map(|it| world.acknowledgements(it, since).len()));
+        println!("{saved:?}");
+        let cut_off = saved.remove(0);
+        saved.sort_unstable();
+        assert_eq!(world.leader(SHARD), Some(leader));
+        assert!(cut_off > 0 && 2 * cut_off >= saved[WORKERS / 2], "the worker that is cut off crawls");
+        world.mend(cut);
+        narrow_the_leaders_links(world, f64::INFINITY);
+    });
+}
+
 /// The rows take several times the log, so that pushes get in only as fast as checkpoints make room.
 #[test]
 fn a_log_that_is_full_most_of_the_time_starves_no_worker() {

@@ -15,13 +15,6 @@ fn a_slow_node_beside_a_paused_one_leaves_the_catalog_its_leader() {
     replay(31_000_422);
 }
 
-/// Open bug: With little room for pushes, a worker that cannot reach a leader can wait over 30 s.
-#[test]
-#[should_panic(expected = "a sound majority does not serve")]
-fn pushes_are_answered_beside_a_cut_off_worker_when_room_is_short() {
-    replay(31_002_840);
-}
-
 /// Open bug: A leader with a very slow disk can keep its shard while most pushes fail.
 #[test]
 #[should_panic(expected = "a sound majority does not serve")]

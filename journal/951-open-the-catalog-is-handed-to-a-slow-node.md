@@ -9,4 +9,4 @@
 
 **Fix.** None was tried. A lead: forget a bid only once the heir has led for a while, and count a node's CPU delay in `votes_in_time`. Whether this happens with the default timeouts is not known.
 
-**Test.** `a_slow_node_beside_a_paused_one_leaves_the_catalog_its_leader` in `stories/replays.rs`, expected to fail. It only replays the seed, so a change of timing may make it pass without a fix.
+**Test.** `the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once` is expected to fail.

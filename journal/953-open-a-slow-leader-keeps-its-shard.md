@@ -7,4 +7,4 @@ In 30 s the shard saves 4 pushes and fails 171, though both followers are sound.
 
 **Fix.** None has been tried.
 
-**Test.** `a_shard_leaves_a_leader_whose_disk_takes_seconds` is expected to fail. It only replays the seed, so a change of timing may make it pass without a fix.
+**Test.** `a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slower` is expected to fail.

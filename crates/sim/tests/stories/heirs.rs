@@ -1,0 +1,60 @@
+//! Who is taken for a better leader, and for how long the past counts.
+
+use embedps_protocol::ShardId;
+use embedps_sim::{DiskHealth, Plan, World, ms};
+
+use crate::{SHARD, cast, tell};
+
+fn one_shard(plan: &mut Plan) {
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+}
+
+/// The followers' disks hang as the leader's fault begins, so at first they are no better. Returns the leader.
+fn slow_the_leader_beside_hung_disks(world: &mut World, slow: impl Fn(&mut World, usize)) -> usize {
+    let [leader, followers @ ..] = cast(world);
+    followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Hung));
+    world.run_for(ms(1000));
+    slow(world, leader);
+    world.run_for(ms(2000));
+    followers.into_iter().for_each(|node| world.set_disk(node, DiskHealth::Sound));
+    leader
+}
+
+fn assert_replaced_for_good(world: &mut World, slow: usize) {
+    let is_replaced = |world: &World| world.leader(SHARD).is_some_and(|it| it != slow);
+    assert!(world.run_until(ms(20_000), is_replaced), "the slow leader keeps its shard");
+    assert!(!world.run_until(ms(40_000), |world| !is_replaced(world)), "the shard elects again");
+}
+
+/// Open bug: A leader with a very slow disk can keep its shard while most pushes fail.
+#[test]
+#[should_panic(expected = "the slow leader keeps its shard")]
+fn a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slower() {
+    tell(one_shard, |world| {
+        let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_disk(node, ms(500)));
+        assert_replaced_for_good(world, leader);
+    });
+}
+
+/// The preferred node wins each election, and is heard from as the leader. Then it is too slow to stay.
+///
+/// Open bug: A very slow node can make the catalog elect again and again.
+#[test]
+#[should_panic(expected = "the catalog keeps electing")]
+fn the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once() {
+    tell(one_shard, |world| {
+        let preferred = world.leader(ShardId::CATALOG).unwrap();
+        let leads = |world: &World| world.leader(ShardId::CATALOG) == Some(preferred);
+        let (end, mut reigns) = (world.now() + ms(50_000), 0);
+        while world.run_until(end.saturating_sub(world.now()), leads) {
+            world.run_for(ms(50));
+            world.pause(preferred);
+            world.run_for(ms(700));
+            world.resume(preferred);
+            assert!(world.run_until(ms(1000), |world| !leads(world)));
+            reigns += 1;
+        }
+        assert!(reigns <= 5, "the catalog keeps electing: {reigns} times in vain");
+        assert!(world.run_until(ms(40_000), leads), "the lead does not return to a node that is well again");
+    });
+}

@@ -74,6 +74,41 @@ fn recover_loses_nothing_if_a_disk_is_lost_as_a_given_up_node_returns() {
     });
 }
 
+/// B's node says that it has no replica, though its disk has lost nothing. If C and A went on for that, B would never know.
+/// It would then vouch for an old disk of C's, as it must after any reboot beside a dead node.
+#[test]
+fn one_of_two_voters_that_was_only_mislaid_makes_no_old_majority_with_one_old_disk() {
+    for is_unreadable in [false, true] {
+        tell(one_shard, |world| {
+            let [a, b, c] = cast(world);
+            world.pause(a);
+            await_voters(world, 2);
+            world.crash(b);
+            let (own_disk, old_disk) = (world.snapshot(b), world.snapshot(c));
+            match is_unreadable {
+                true => world.set_unreadable(b, Some(SHARD)),
+                false => world.wipe(b),
+            }
+            world.start(b);
+            world.run_until(ms(3000), |world| world.voters(SHARD) == [c]);
+            world.power_off(b);
+            world.resume(a);
+            world.run_for(ms(5000));
+
+            world.isolate(&[a]);
+            world.set_unreadable(b, None);
+            if !is_unreadable {
+                world.roll_back(b, own_disk);
+            }
+            world.roll_back(c, old_disk);
+            reboot(world, &[b, c]);
+            world.run_for(ms(5000));
+            world.read_from(b, SHARD);
+            world.await_service(&[SHARD]);
+        });
+    }
+}
+
 #[test]
 fn the_voters_fall_only_one_short_however_many_nodes_are_given_up() {
     let stage = |plan: &mut Plan| {

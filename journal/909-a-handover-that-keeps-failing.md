@@ -13,3 +13,6 @@ A leader that stops, is to leave its node or lacks the map does not wait. Nothin
 A voter that the heir's request does not reach counts nothing, and so tries once itself if it is elected.
 
 **Test.** `a_handover_that_cannot_succeed_is_not_repeated_every_second`, unchanged, those seeds, `a_handover_is_not_repeated_every_second_to_an_heir_whose_requests_for_votes_are_lost`, and `an_heir_that_got_no_votes_gets_the_lead_once_its_links_are_mended`.
+
+**Attacked.** By reading. The first story has only lost its marker. That of the mended links was changed from leading at some moment within 35 s to leading at their end, which is stricter.
+A lead that ends for another reason after a handover was tried counts too, which only delays the next try.

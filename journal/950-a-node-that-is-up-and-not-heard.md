@@ -11,3 +11,5 @@ Sending still smaller packets would only move the limit. `status` does not say w
 
 **Test.** `beside_a_node_that_is_up_and_not_heard_status_names_recover_and_that_loses_nothing`, and once by hand with real nodes.
 `two_replicas_serve_though_one_has_rebooted_beside_a_node_that_is_up_and_not_heard` is expected to fail.
+
+**Attacked.** By reading. Only words have changed, and they put mending the links first. No older test was changed.

@@ -9,3 +9,5 @@
 **Cost.** Those containers may have 1,024 items in all. One that would go beyond that is passed over, as other objects still are, since it may be the whole data set. A smaller set that every batch refers to is compared at each step.
 
 **Test.** `test_prefetch_looks_into_slots_and_into_attributes_that_are_containers`.
+
+**Attacked.** By reading. The walk ends, since each container counts once and their items are bounded. Its test is new. The same commit took a wait out of the test of [876](876-a-shard-refuses-a-factor-on-an-old-rate.md), which makes that stricter.

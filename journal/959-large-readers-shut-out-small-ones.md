@@ -13,3 +13,5 @@ With places of its own but no more, it made one pull beside 8 connections with a
 It now demands that of one over the eighth, and of one byte once that is full too. What it demands for the others is the same.
 
 **Attacked.** Only the changed test, by reading. The old demand is what this fix sets out to change. The new one pins the further eighth to the byte, and the others keep their half with that eighth full. It is as strict.
+
+**Attacked again.** By reading, with the same verdict on the test. Each supply of places holds its largest one, and a place is given back when the jobs before it have left, so no pull waits for ever.

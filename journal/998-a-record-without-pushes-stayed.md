@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `the_record_of_a_former_member_stays_only_if_it_can_have_pushes`, and that seed.
+
+**Attacked.** By reading. The older test has the same members, and now runs on disk, since in memory mode it would pass anyway. It is as strict. A record in memory mode does have entries after an orderly stop, but
+they are of use only with their checkpoint, and a failed read of that still keeps the record.

@@ -99,6 +99,20 @@ BUGS = [
         ),
     ),
     Bug(
+        "restored-table-staged-again",
+        "`recover` leaves a table staged, and so to be dropped, that the shards know to be restored.",
+        [
+            Edit(
+                f"{GROUP}/tables.rs",
+                "!map.tables.has_in_place(table.id)",
+                "map.tables.get(table.id).is_none()",
+            )
+        ],
+        story(
+            "tables", "recover_keeps_a_restored_table_that_the_catalog_takes_for_staged", "is staged again"
+        ),
+    ),
+    Bug(
         "stray-tables-dropped",
         "`recover` has sound shards drop a table, because no node has the map that it came from any more.",
         [Edit("crates/admin/src/rival_maps.rs", "!map.succeeds(claim)", "@ && false")],

@@ -44,7 +44,7 @@ pub(crate) fn tables_to_keep(map: &ClusterMap, others: &[Arc<ClusterMap>], repor
     let strays = reports.values().flat_map(|report| &report.stray_tables);
     let strays = strays.filter(|(claim, _)| !map.succeeds(claim)).map(|(_, table)| table);
     for table in others.iter().filter(is_rival).flat_map(|rival| rival.tables.visible()).chain(strays) {
-        if all.get(table.id).is_none_or(|known| known.staged.is_some()) {
+        if !all.has_in_place(table.id) {
             let gives_way = all.named(&table.name).is_some_and(|other| rows(other.id) >= rows(table.id));
             let table = if gives_way { table.set_aside() } else { table.clone() };
             all.keep(table.clone());

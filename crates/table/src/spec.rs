@@ -328,6 +328,11 @@ impl TableSet {
         });
     }
 
+    /// Whether it has this table, and not just staged. One that stays staged is dropped.
+    pub fn has_in_place(&self, id: TableId) -> bool {
+        self.get(id).is_some_and(|it| it.staged.is_none())
+    }
+
     /// The table with this ID.
     pub fn get(&self, id: TableId) -> Option<&Table> {
         self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])

@@ -56,7 +56,7 @@ impl Takeover {
         self.order.tables.iter().for_each(|table| map.tables.keep(table.clone()));
         let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
         for table in rivals.flat_map(|rival| rival.tables.visible()) {
-            if map.tables.get(table.id).is_none() {
+            if !map.tables.has_in_place(table.id) {
                 let is_taken = map.tables.named(&table.name).is_some();
                 map.tables.keep(if is_taken { table.set_aside() } else { table.clone() });
             }
@@ -185,5 +185,37 @@ impl Replica {
             self.stage = Stage::Whole;
             self.restart_journal(cx, Origin::Checkpoint(self.applied_position()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::{History, Placement, Reign};
+    use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
+
+    use super::*;
+    use crate::node::map_with;
+
+    #[test]
+    fn a_table_that_a_rival_map_has_in_place_does_not_stay_staged() {
+        let mut ours = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let (table, mut rival) = (Table::new(TableId(1), "t".into(), spec), ours.clone());
+        ours.tables.keep(Table { staged: Some(7), ..table.clone() });
+        rival.tables.keep(table);
+        ours.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        rival.advance_to(Position { index: 2, term: 1, reign: Reign(2) });
+        let order = Order {
+            shard: ShardId::CATALOG,
+            replica: ReplicaId(1),
+            history: History::default(),
+            source: Source::Nothing,
+            map: ours.into(),
+            tables: Vec::new(),
+            given_up: Vec::new(),
+            force: false,
+        };
+        let map = Takeover { order, committed_map: Some(rival.into()) }.map(None, None);
+        assert!(map.tables.named("t").is_some(), "it stays staged, and will be dropped");
     }
 }

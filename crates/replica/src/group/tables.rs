@@ -83,13 +83,13 @@ impl Replica {
         (!map.succeeds(&claim)).then_some(claim)
     }
 
-    /// Those that the node's map lacks, though it may never have dropped them. `recover` keeps them.
+    /// Those that the node's map lacks or has only staged, though it may never have dropped them. `recover` keeps them.
     pub(crate) fn stray_tables<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
         let claim = self.state.tables_claim.filter(|claim| !map.succeeds(claim));
-        let lacking = || self.state.tables.visible().filter(|table| map.tables.get(table.id).is_none());
+        let lacking = || self.state.tables.visible().filter(|table| !map.tables.has_in_place(table.id));
         claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 

@@ -269,14 +269,14 @@ pub(super) fn counts_on(map: &ClusterMap, node: &Address) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use embedps_protocol::{ClusterId, History, HistoryId, Lineage, Member, Membership, Position, Settings};
 
     use super::*;
     use crate::disk::Found;
     use crate::{Config, Limits};
 
-    fn map_with(placement: Placement) -> ClusterMap {
+    pub(crate) fn map_with(placement: Placement) -> ClusterMap {
         ClusterMap {
             cluster: ClusterId(1),
             version: 1,

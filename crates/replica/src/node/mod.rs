@@ -28,6 +28,8 @@ use embedps_table::TableSet;
 use self::discovery::Discovery;
 use self::hold_ups::{HoldUps, News};
 use self::maps::Maps;
+#[cfg(test)]
+pub(crate) use self::maps::tests::map_with;
 use self::relics::Inquiries;
 use self::reports::Reports;
 use self::roll_call::RollCall;

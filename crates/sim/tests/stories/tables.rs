@@ -1,6 +1,6 @@
 //! A shard takes its tables only from a map that descends from the one that gave it those that it has.
 
-use embedps_protocol::{Answer, Op, ShardId};
+use embedps_protocol::{Answer, Op, RestoreStep, ShardId};
 use embedps_sim::{Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec};
 
@@ -56,11 +56,25 @@ fn apart_from_the_catalog(world: &World) -> (Vec<usize>, Vec<ShardId>) {
     (others, shards)
 }
 
+/// Begins a restore of a table that is there. Returns the step that ends it.
+fn begin_restore(world: &mut World, name: &str) -> Op {
+    let old = create(world, name);
+    let (tables_version, tables) =
+        (world.map().unwrap().tables.version, vec![(old.name, old.spec, old.rate)]);
+    let begin = RestoreStep::Begin { key: 7, tables_version, tables };
+    insist(world, ShardId::CATALOG, &Op::Restore(Some(begin)));
+    Op::Restore(Some(RestoreStep::Finish { key: 7 }))
+}
+
 /// The catalog goes back to before a table, and goes its own way for so many reigns.
 fn go_another_way(world: &mut World, reigns: usize) {
+    forget_table(world, reigns, |world| create(world, "forgotten"));
+}
+
+fn forget_table(world: &mut World, reigns: usize, make: impl FnOnce(&mut World) -> Table) {
     let (catalog, (others, sound)) = (world.voters(ShardId::CATALOG), apart_from_the_catalog(world));
     let disks = save(world, &catalog);
-    let table = create(world, "forgotten");
+    let table = make(world);
     sound.iter().for_each(|shard| await_tables(world, *shard));
     let true_map = world.map().unwrap();
 
@@ -96,6 +110,11 @@ fn go_another_way(world: &mut World, reigns: usize) {
         assert!(has_table(world, shard, &later));
         assert!(has_table(world, shard, &table), "recover has dropped a table that a shard held");
     }
+    let map = world.map().unwrap();
+    assert!(
+        map.tables.visible().any(|it| it.id == table.id),
+        "a restored table is staged again, and will be dropped"
+    );
 }
 
 #[test]
@@ -106,6 +125,19 @@ fn a_shard_drops_no_table_for_a_catalog_that_has_gone_another_way() {
 #[test]
 fn a_shard_drops_no_table_for_a_map_that_has_forgotten_where_it_went_another_way() {
     tell(five_nodes, |world| go_another_way(world, MANY_REIGNS));
+}
+
+#[test]
+fn recover_keeps_a_restored_table_that_the_catalog_takes_for_staged() {
+    for reigns in [0, MANY_REIGNS] {
+        tell(five_nodes, |world| {
+            let finish = begin_restore(world, "restored");
+            forget_table(world, reigns, |world| {
+                insist(world, ShardId::CATALOG, &finish);
+                world.map().unwrap().tables.named("restored").unwrap().clone()
+            });
+        });
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ from planted.bug import Bug, Edit, PythonTest
 
 TORCH = "python/embedps/torch"
 GRADIENTS = "tests/test_torch_gradients.py"
+THREADS = "tests/test_torch_threads.py"
 
 BUGS = [
     Bug(
@@ -53,5 +54,25 @@ BUGS = [
         "A pass is pushed though a GradScaler has scaled it.",
         [Edit(f"{TORCH}/_scalers.py", "if undone_by not in _open and", "if False and")],
         PythonTest("tests/test_torch_scalers.py", "test_a_scaled_gradient_is_never_pushed", "-196608"),
+    ),
+    Bug(
+        "two-records-of-a-pass",
+        "The threads of two devices can both be the first in a pass.",
+        [
+            Edit(
+                f"{TORCH}/_link.py",
+                'dict[int, weakref.ref["_BackwardPass"]]] = {}',
+                "Any] = __import__('collections').UserDict()",
+            )
+        ],
+        PythonTest(THREADS, "test_the_threads_of_two_devices_are_in_one_pass", "a pass of its own"),
+    ),
+    Bug(
+        "unsent-push-is-renewed",
+        "A push in the background goes to whatever table has since been restored in the place of its own.",
+        [Edit(f"{TORCH}/_pushing.py", "copy(gradient.table)", "gradient.table")],
+        PythonTest(
+            THREADS, "test_a_push_that_is_unsent_at_a_restore_misses_the_restored_table", "DID NOT RAISE"
+        ),
     ),
 ]

@@ -177,7 +177,7 @@ class _Rows(torch.autograd.Function):
 class _BackwardPass:
     """Autograd holds the only lasting reference to one, and drops it when the pass ends or fails."""
 
-    _running: ClassVar[MutableMapping[int, "_BackwardPass"]] = weakref.WeakValueDictionary()
+    _running: ClassVar[dict[int, weakref.ref["_BackwardPass"]]] = {}
 
     # The nodes of checkpoints within checkpoints, each with the pass in which it was made.
     _made_in: ClassVar[MutableMapping[Any, weakref.ref["_BackwardPass"]]] = weakref.WeakKeyDictionary()
@@ -193,8 +193,10 @@ class _BackwardPass:
     @classmethod
     def current(cls) -> "_BackwardPass":
         # PyTorch has no public hook for the end of a pass. Its own distributed wrappers use these two.
-        new = cls()
-        current = cls._running.setdefault(torch._C._current_graph_task_id(), new)
+        new, task, running = cls(), torch._C._current_graph_task_id(), cls._running
+        # Each device has a thread in the pass. A `WeakValueDictionary` would let two of them both be first.
+        current = running.setdefault(task, weakref.ref(new, lambda _: running.pop(task, None)))()
+        assert current is not None
         if current is new:
             # Queued twice, it comes after DistributedDataParallel's, which writes the averaged gradients.
             queue = torch.autograd.Variable._execution_engine.queue_callback
@@ -251,7 +253,7 @@ class _BackwardPass:
             else:
                 link.accumulated.gradients += self._take(link)
             link.habits.on_pass(own_grad(stand_in))
-        if due and torch._C._current_autograd_node() is not None:
+        if due and _makers.is_within_another(self.node):
             raise RuntimeError(
                 "nothing was pushed, because a pass within another has reached rows that were looked "
                 "up before both; give them to the checkpoint as an argument, or set use_reentrant=False"

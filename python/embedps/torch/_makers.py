@@ -4,13 +4,23 @@ import gc
 import sys
 import threading
 import traceback
+from contextlib import AbstractContextManager, nullcontext
 from threading import Thread
 from types import FrameType
 from typing import Any
 
 import torch
 
+from embedps._callers import on_behalf_of
+
 _BACKWARD = torch.autograd.backward.__code__
+
+
+def of_a_step() -> AbstractContextManager[None]:
+    """A hook may step an optimizer in the middle of a pass, which is then for whoever has called that."""
+    if torch._C._current_graph_task_id() == -1:
+        return nullcontext()
+    return on_behalf_of(of_backward_pass(torch._C._current_autograd_node()))
 
 
 def of_backward_pass(node: object) -> set[Thread]:
@@ -25,6 +35,20 @@ def of_backward_pass(node: object) -> set[Thread]:
         waiting = {ident: calls for ident, calls in waiting.items() if _reaches(calls, node)} or waiting
     threads = {it.ident: it for it in threading.enumerate()}
     return {threads.get(ident, own) for ident in waiting} or {own}
+
+
+def is_within_another(node: object) -> bool:
+    """For the end of a pass whose graph has this node. That need not come on the thread that began it."""
+    if torch._C._current_autograd_node() is not None:
+        return True
+    if not isinstance(threading.current_thread(), threading._DummyThread):
+        return False
+    for top in _tops().values():
+        calls = [frame for frame, _ in traceback.walk_stack(top) if frame.f_code is _BACKWARD]
+        # All of a thread of autograd's are inner ones.
+        if calls and _reaches(calls[:-1] if _calls_of_backward(top) else calls, node):
+            return True
+    return False
 
 
 def _tops() -> dict[int, FrameType]:

@@ -17,7 +17,7 @@ from torch.optim.optimizer import (
 )
 
 from embedps._connection import Connection
-from embedps.torch import _scalers, _wrappers
+from embedps.torch import _makers, _scalers, _wrappers
 from embedps.torch._held import Held, members_of
 from embedps.torch._pushing import Gradient, push, skip
 from embedps.torch._schedules import (
@@ -216,7 +216,8 @@ def _note_parallel(outer: nn.Module, _: str, inner: nn.Module | None) -> None:
 
 def _note_skip(optimizer: Any) -> None:
     helds = (module._link.held for module, _ in _members(optimizer))
-    skip(gradient for held in helds if not held.is_pushed for gradient in held.gradients)
+    with _makers.of_a_step():
+        skip(gradient for held in helds if not held.is_pushed for gradient in held.gradients)
 
 
 @torch.compiler.disable
@@ -319,6 +320,8 @@ def _step(optimizer: Any, members: list[tuple[Any, dict[str, Any]]]) -> None:
     def on_accepted(connection: Connection) -> None:
         _mark_pushed(optimizer, (link.held for link in links if link.connection is connection))
 
-    push(gradients, on_accepted)
+    if gradients:
+        with _makers.of_a_step():
+            push(gradients, on_accepted)
     for link in links:
         link.held.stepping = weakref.ref(optimizer)

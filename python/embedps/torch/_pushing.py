@@ -5,6 +5,7 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, MutableMapping, Sequence
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
@@ -168,6 +169,8 @@ def _push(
     download = Download([gradient.values for gradient in gradients])
     timeout = max(gradient.timeout for gradient in gradients)
     resumes = None if batch is None else connection.batches.resumes
+    # These are not renewed, so a push that is still unsent at a restore never reaches the restored table.
+    tables = {gradient.table: copy(gradient.table) for gradient in gradients}
 
     def gather() -> _Batches:
         # By name, since a table that was opened twice is still one table.
@@ -178,7 +181,7 @@ def _push(
                     values = values * factor
             parts[gradient.table.name].append((gradient, values))
         return {
-            same[0][0].table: (_join([part.ids for part, _ in same]), _join([values for _, values in same]))
+            tables[same[0][0].table]: (_join([it.ids for it, _ in same]), _join([it for _, it in same]))
             for same in parts.values()
         }
 
@@ -196,7 +199,7 @@ def _push(
             # A filter has made it an error, and the push was sent.
             return Late(_bare(warning))
         except BaseException as error:
-            keys = [(gradient.table._native, as_ids(gradient.ids)) for gradient in gradients]
+            keys = [(tables[gradient.table]._native, as_ids(gradient.ids)) for gradient in gradients]
             call = connection.native.give_up(keys, batch, str(error))
             if isinstance(error, ShardUnavailable):
                 # That would say "try again". A flush tells what has happened.

@@ -9,3 +9,5 @@ Not proved: that the large offer merely waits its turn behind the other workers,
 **Fix.** None was tried. A lead: in the client's `core/window.rs`, keep joint offers small after one was given up, or let a repeated offer keep its place at the leader.
 
 **Test.** `a_worker_that_pushes_through_a_follower_gets_its_share_of_a_long_line` is expected to fail. That worker gets 4 pushes saved where the others get 240.
+
+**Since mended.** See [1040](1040-an-offer-shrank-while-it-waited.md).

@@ -500,3 +500,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
 - [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
+- [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)

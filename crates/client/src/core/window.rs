@@ -6,7 +6,8 @@
 //! and are never sent again, unless they were first sent after `embedps recover` had ended it.
 //!
 //! Parts travel on the leader's standing grant. One that exceeds it is offered first, and sent when it has been granted.
-//! Small parts that wait behind it join its offer, so the longer the backlog, the fewer messages each costs.
+//! Small parts that wait behind it join its offer, so the longer the backlog, the fewer messages each costs. They do so
+//! after a failure too: a repeated offer keeps its place in the leader's line, so a smaller one would wait out the turn of the larger.
 //!
 //! Time alone starts no attempt: the node must be known to have read the last one. Otherwise copies would fill a slow link.
 
@@ -120,7 +121,7 @@ pub(super) struct Window {
     /// How much the leader last allowed.
     credit_bytes: usize,
     offer: Offer,
-    /// Attempts that have failed since the last progress. After one, a single part tests the way.
+    /// Attempts that have failed since the last progress. After one, a single part or an offer tests the way.
     failures: u32,
     paused_until: Time,
 }
@@ -326,7 +327,9 @@ impl Window {
                 let answered_below = self.parts[0].sent.map_or(*next_sequence, |sent| sent.sequence);
                 let limit_bytes = if self.failures == 0 { cx.limits.in_flight_bytes } else { 0 };
                 while let Some(part) = self.parts.get_mut(self.in_flight)
-                    && (self.in_flight == 0 || self.in_flight_bytes < limit_bytes)
+                    && (self.in_flight == 0
+                        || self.in_flight_bytes < limit_bytes
+                        || matches!(self.offer, Offer::Granted(_)))
                     && (part.entry.is_some() || part.batch.len() < too_large_bytes)
                 {
                     let claims = cx.route(shard).claims.list();
@@ -337,7 +340,8 @@ impl Window {
                         _ if fits => self.offer = Offer::None,
                         Offer::None if self.in_flight == 0 => {
                             let tag = PushTag { session: *id, sequence: answered_below, answered_below };
-                            let (serial, room_bytes) = (part.serial, MAX_JOINT_OFFER_BYTES.min(limit_bytes));
+                            let serial = part.serial;
+                            let room_bytes = MAX_JOINT_OFFER_BYTES.min(cx.limits.in_flight_bytes);
                             let (parts, bytes) = joint_offer(&self.parts, size_of_val(&*claims), room_bytes);
                             self.offer = Offer::Made(parts);
                             cx.send_to_leader(

@@ -9,3 +9,5 @@ Without [786](786-waiting-for-a-follower-that-is-slow-too.md) it caught up in al
 **Fix.** None. The follower's pace is below the load, so either it stays behind or the workers are slowed to that pace, which was [730](730-a-smaller-and-slower-node.md). Another threshold would only move the line. None was tried.
 
 **Test.** `a_follower_with_less_room_catches_up_from_further_away` is expected to fail.
+
+**Since mended.** See [1041](1041-distance-passed-for-slowness.md).

@@ -48,6 +48,14 @@ impl Voters {
         without(leader).or_else(|| without(None)).unwrap_or_default()
     }
 
+    /// How much longer the way to the voter and back is than that to a majority, without the queues on either.
+    pub(crate) fn extra_distance(&self, id: ReplicaId) -> Duration {
+        let usual = self.of_majority(self.without(None).map(|health| health.least_round_trip));
+        self.get(id)
+            .zip(usual)
+            .map_or(Duration::ZERO, |(it, usual)| it.least_round_trip.saturating_sub(usual))
+    }
+
     /// How much of the age of a leader's entries is due to its followers, and the way there and back, twice.
     pub(crate) fn explained_wait(&self, leader: ReplicaId) -> Duration {
         let waits = self.without(Some(leader)).map(|it| it.local + it.silence + 2 * it.round_trip);

@@ -33,7 +33,9 @@ impl Stopwatch {
         }
     }
 
-    pub(crate) fn is_slow_beside(&self, majority: &Self) -> bool {
-        self.mean > majority.mean.mul_f64(SLOW_FACTOR)
+    /// Mere distance is what room makes up for. A follower with its leader's has room for two of the majority's rounds, so
+    /// up to one more of them is excused. Further away, it would stay behind whatever its size.
+    pub(crate) fn is_slow_beside(&self, majority: &Self, extra_distance: Duration) -> bool {
+        self.mean > majority.mean.mul_f64(SLOW_FACTOR) + extra_distance.min(majority.mean)
     }
 }

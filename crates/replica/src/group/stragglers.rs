@@ -28,7 +28,7 @@ impl Replica {
         let round_trip = voters.round_trip(None);
         let is_far = round_trip > cx.election_timeout() / 2;
         // Room for twice what is sent at once holds nobody back, however much more this node has.
-        let ample_bytes = (cx.backlog_bytes() / 4 * 3).min(2 * cx.replication_bytes() * self.windows(cx));
+        let ample_bytes = 2 * cx.replication_bytes() * self.windows(cx);
         for member in self.state.members.members() {
             let Some(peer) = self.peers.get_mut(member.id).filter(is_fed) else { continue };
             let trailing_ticks = peer.straggler.trail(peer.progress, best.unwrap_or(0));
@@ -43,13 +43,18 @@ impl Replica {
             let own = peer.straggler.tick(cx.now, &cx.congestion, (peer.progress, lag_entries), is_urgent);
             need.is_urgent |= own.is_urgent;
             need.is_hopeful |= own.is_hopeful;
-            if let Some(bytes) = peer.backlog_bytes.filter(|bytes| *bytes < ample_bytes)
+            // Nearby, a little less room than this node's is enough.
+            let distance = voters.extra_distance(member.id);
+            let is_near = distance <= cx.limits.turn / 2;
+            let enough_bytes =
+                ample_bytes.min(if is_near { cx.backlog_bytes() / 4 * 3 } else { cx.backlog_bytes() });
+            if let Some(bytes) = peer.backlog_bytes.filter(|bytes| *bytes < enough_bytes)
                 && is_behind
                 && !voters.is_slow_by_itself(member.id)
                 && !self
                     .leader
                     .as_ref()
-                    .is_some_and(|leader| peer.stopwatch.is_slow_beside(&leader.stopwatch))
+                    .is_some_and(|leader| peer.stopwatch.is_slow_beside(&leader.stopwatch, distance))
             {
                 let times = cx.backlog_bytes().div_ceil(bytes.max(1)).try_into().unwrap_or(u32::MAX);
                 need.times_less_room = need.times_less_room.max(times);

@@ -108,6 +108,12 @@ fn a_follower_with_an_eighth_of_the_room_and_a_slower_disk_leaves_the_workers_ha
     assert_is_not_waited_for(|world, [_, _, slow]| world.slow_disk(slow, ms(30)));
 }
 
+/// From there it would stay behind with its leader's room too.
+#[test]
+fn a_follower_with_an_eighth_of_the_room_that_is_far_away_leaves_the_workers_half_their_pace() {
+    assert_is_not_waited_for(|world, [leader, _, slow]| world.delay(leader, slow, ms(20)));
+}
+
 fn assert_is_not_waited_for(slow_down: impl Fn(&mut World, [usize; 3])) {
     tell(filling_the_leader, |world| {
         let nodes @ [_, _, slow] = cast(world);

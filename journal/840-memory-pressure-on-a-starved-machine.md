@@ -25,3 +25,5 @@ None comes near what is offered, and the last needs memory and disk just when th
 **Attacked.** By reading only. `finish()` does all that it did, and reads and verifies in more cases. Its last read also tells the oracle which unanswered pushes were never applied, as in any run that is served.
 A cluster that is only slow may now be charged with P16 too. The verdict holds for P12 as it is worded: the shards kept saving pushes, and no promise bounds a wait under overload.
 But the checker asks for more, a *new* push of each client within 40 s. So that run stays broken, and the scenario shows P12 only where it gets its CPU.
+
+**Since marked** as an open bug. See [1042](1042-open-a-push-waits-behind-its-workers-backlog.md).

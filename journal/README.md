@@ -502,3 +502,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
+- [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)

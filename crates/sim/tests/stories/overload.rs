@@ -117,6 +117,37 @@ fn a_log_that_is_full_most_of_the_time_starves_no_worker() {
     world.finish();
 }
 
+/// Beside a full log whose checkpoints are so slow that each worker gets a push saved every few seconds.
+fn assert_new_pushes_are_saved_within_40_s(max_unacknowledged: usize) {
+    let mut plan = Plan::calm(0);
+    crowd_with_inbox(INBOXES_BYTES[1])(&mut plan);
+    short_log(&mut plan);
+    (plan.workload.step, plan.workload.model_rows, plan.limits.piece_bytes) = (ms(500), 5000, 1 << 10);
+    (plan.client_limits.max_unacknowledged, plan.timeouts) = (max_unacknowledged, false);
+    plan.weather.rows_delay = ms(70);
+    let mut world = World::found(plan);
+    world.run_for(ms(60_000));
+    let since = world.now();
+    world.run_for(ms(90_000));
+    let times = Vec::from_iter((0..WORKERS).flat_map(|worker| world.acknowledgements(worker, since)));
+    assert!(times.len() >= 45, "the story needs a shard that goes on saving");
+    let slowest = *times.iter().max().unwrap();
+    println!("{} pushes, the slowest in {slowest:?}", times.len());
+    assert!(slowest < ms(40_000), "a push has waited for {slowest:?}");
+}
+
+/// Open bug: A shard that saves far less than it is offered can keep a push waiting for over 40 s.
+#[test]
+#[should_panic(expected = "a push has waited for")]
+fn a_new_push_is_saved_within_40_s_however_slowly_the_log_is_freed() {
+    assert_new_pushes_are_saved_within_40_s(16);
+}
+
+#[test]
+fn a_worker_that_keeps_few_pushes_under_way_waits_less_for_a_full_log() {
+    assert_new_pushes_are_saved_within_40_s(2);
+}
+
 /// Each opening ends another's session, and one that waits in line looks the least used.
 #[test]
 fn more_workers_than_sessions_are_all_served() {

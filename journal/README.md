@@ -503,3 +503,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
+- [1043: Open: large deletions take a full node of 64 MiB past its limit](1043-open-large-deletions-on-a-full-small-node.md)
+- [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)

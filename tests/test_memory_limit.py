@@ -370,3 +370,34 @@ def test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit(
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(send_slowly, range(16)))
     assert peak_mib(node) < 64
+
+
+@pytest.mark.open_bug("Large deletions can take a full node of 64 MiB past its memory limit", always=False)
+def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCluster) -> None:
+    """Each is one part of 4.5 MB. A node that has restarted takes them from its disk and from its peers."""
+    cluster = start_cluster(shards=32, serve_arguments=["--memory-limit", "64MiB"])
+    client, ids = cluster.connect(), np.arange(300) + (1 << 40)
+    table = client.table("t", dim=256)
+    while not table.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S).exception(PATIENCE_S):
+        ids += len(ids)
+    shards, ended = table.shard_of(np.arange(32 * 560_000)), threading.Event()
+    close_quietly(client)
+
+    def delete(shard: int) -> None:
+        worker, ids = cluster.connect(), np.flatnonzero(shards == shard)
+        while not ended.is_set():
+            with suppress(embedps.Error):
+                worker.table("t").delete(ids, timeout=PATIENCE_S).result(PATIENCE_S)
+        close_quietly(worker)
+
+    with ThreadPoolExecutor(6) as pool:
+        pool.map(delete, range(6))
+        try:
+            for tick in range(1, 101):
+                time.sleep(0.2)
+                peaks = [peak_mib(node) for node in cluster.nodes]
+                assert max(peaks) < 64, f"MiB at the peak: {peaks}"
+                if tick % 20 == 0:
+                    cluster.nodes[0].restart()
+        finally:
+            ended.set()

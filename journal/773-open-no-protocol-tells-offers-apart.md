@@ -22,3 +22,7 @@ Offers are also only one way. A push that is out of order, that names tables whi
 
 **Attacked.** By reading. The two histories hold for as long as a worker's rows are to be kept before its IDs have arrived. That is a choice: a push that takes over 12 s to arrive after its grant does not keep them today.
 But a deadline would cure nothing, since a declined offer must keep its rows, and a token can have its own declined. No fix was found.
+
+**Checked again,** by reading, against the code and the guarantee that time in which a push is kept waiting is not counted. The argument holds for any protocol: a token's holder can run the real client behind a link
+that it breaks itself, and tokens name a role and no worker. Three more options fail. IDs that trickle in short messages can be sent for ever, in new sessions. An offer that names its tables can name all.
+Rows that are hidden, and kept for the late push, are read as initial too early, and free no memory. Only a weaker guarantee would end it.

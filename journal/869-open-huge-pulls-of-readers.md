@@ -8,3 +8,5 @@
 the time that their rows take, but only while others wait: a cluster that only serves needs all of its time for them. Neither has been tried.
 
 **Test.** `test_a_read_token_does_not_stop_training_with_pulls_of_rows[huge]`, marked as open. It depends on the machine's speed, and may pass.
+
+**Later.** Mended by pacing: see [1058](1058-huge-pulls-are-spaced-out.md).

@@ -8,3 +8,5 @@ and with `torch.from_numpy(grad.numpy())`, of which PyTorch warns.
 **Not tried.** Refusing every way to the memory would refuse readers too, and `torch.Tensor(grad)` reports to nobody. Showing the hook the rows' largest gradient and comparing it afterwards would wait for the GPU, and miss a bound on the other side.
 
 **Test.** `test_a_hook_that_clips_through_raw_memory_is_refused`, expected to fail.
+
+**Later.** Mended in [1057](1057-a-hook-that-took-raw-memory.md), but for C code that writes to a read-only array.

@@ -10,3 +10,5 @@ A draft that leaves out the tables which were made after it began would do, but 
 That is now done where no log goes with the checkpoint ([968](968-an-overdue-checkpoint-leaves-new-tables-out.md)). It stays open for tables that exist before their turns.
 
 **Test.** `tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints` is expected to fail.
+
+**Later.** That test passes since [1055](1055-tables-that-were-empty-at-the-beginning.md). What is left is in [1056](1056-open-tables-with-rows-before-their-turns.md).

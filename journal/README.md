@@ -505,3 +505,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
 - [1043: Open: large deletions take a full node of 64 MiB past its limit](1043-open-large-deletions-on-a-full-small-node.md)
 - [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
+- [1055: In memory mode, tables that were made ahead of their turns put checkpoints off](1055-tables-that-were-empty-at-the-beginning.md)
+- [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
+- [1057: A hook that clipped through raw memory left the rows unclipped](1057-a-hook-that-took-raw-memory.md)
+- [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)

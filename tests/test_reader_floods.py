@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 import numpy as np
 import pytest
 
-from cluster import StartCluster
+from cluster import PATIENCE_S, StartCluster
 from intruder import AS_READER, token
 from raw import Raw, pull, section
 from test_hostile_tokens import MIB, one_node, steps
@@ -27,8 +27,7 @@ def flood(readers: list[Raw], burst: bytes, end: float) -> None:
         time.sleep(len(readers) / 1000)
 
 
-@pytest.mark.open_bug("A read token's huge pulls slow training", but=["large"], always=False)
-@pytest.mark.parametrize(("connections", "ids"), [(100, 7500), (8, 10**6)], ids=["large", "huge"])
+@pytest.mark.parametrize(("connections", "ids"), [(100, 7500)], ids=["large"])
 def test_a_read_token_does_not_stop_training_with_pulls_of_rows(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, connections: int, ids: int
 ) -> None:
@@ -46,3 +45,18 @@ def test_a_read_token_does_not_stop_training_with_pulls_of_rows(
         beside = steps(table, end)
         flooding.result()
     assert beside >= alone / 10, f"steps in 5 s: {alone} alone, and {beside} beside the reader"
+
+
+def test_a_read_tokens_huge_pulls_are_spaced_out_between_pushes(
+    start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each counts for 66 ms, and they get a quarter of the time. A slow machine only spaces them further."""
+    cluster = one_node(start_cluster, monkeypatch, 4096)
+    with cluster.connect() as client, Raw(cluster.nodes[0], token(cluster, "read"), AS_READER) as reader:
+        table = client.table("t", dim=4)
+        request = pull(0, section(reader.table_id("t"), np.arange(10**6)))
+        began = time.monotonic()
+        for _ in range(8):
+            table.push([0], np.ones((1, 4), np.float32), PATIENCE_S).result(PATIENCE_S)
+            reader.ask(request)
+        assert time.monotonic() - began > 7 * 0.26, "a huge pull follows the last at once"

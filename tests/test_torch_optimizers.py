@@ -4,7 +4,9 @@ The tables have SGD with a rate of 1, so a row is minus the sum of its gradients
 """
 
 import copy
+import ctypes
 import gc
+import io
 import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -207,12 +209,60 @@ def test_other_hooks_that_clip_are_refused(client: embedps.Client, counter: Embe
     assert saved(client, counter) == 0
 
 
-@pytest.mark.open_bug("A hook that clips a stand-in's gradient through its raw memory is not noticed")
 def test_a_hook_that_clips_through_raw_memory_is_refused(counter: Embedding) -> None:
     optimizer = attach(SGD(counter.parameters(), 1.0))
     counter.stand_in.register_hook(lambda grad: torch.from_dlpack(grad).clamp_(-1, 1).grad)
     with pytest.raises(RuntimeError, match="register_hook"):
         train(optimizer, counter)
+
+
+def clip_at(address: int) -> float:
+    """As a kernel of the user's would."""
+    value = ctypes.c_float.from_address(address)
+    value.value = min(value.value, 1)
+    return value.value
+
+
+RAW_HOOKS: dict[str, Callable[[Any], Any]] = {
+    "a shallow copy": lambda grad: copy.copy(grad).clamp_(-1, 1),
+    "a plain tensor's data": lambda grad: torch.Tensor(grad).data.clamp_(-1, 1),
+    "a tensor of its array": lambda grad: torch.from_numpy(grad.numpy()).clamp_(-1, 1),
+    "a capsule": lambda grad: torch.from_dlpack(torch.to_dlpack(grad)).clamp_(-1, 1),
+    "its address, and then a read": lambda grad: (clip_at(grad.data_ptr()), grad.numpy()),
+    "its storage's address": lambda grad: clip_at(grad.untyped_storage().data_ptr()),
+    "the address of its array": lambda grad: clip_at(grad.numpy().ctypes.data),
+}
+
+
+@pytest.mark.open_bug(
+    "C code in a hook that writes to a read-only array of a stand-in's gradient is not noticed",
+    but=list(RAW_HOOKS)[:-1],
+)
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+@pytest.mark.parametrize("hook", RAW_HOOKS)
+def test_other_ways_to_raw_memory_are_refused(client: embedps.Client, counter: Embedding, hook: str) -> None:
+    def write(grad: Any) -> None:
+        RAW_HOOKS[hook](grad)
+
+    counter.stand_in.register_hook(write)
+    with pytest.raises(RuntimeError, match="register_hook"):
+        train(attach(SGD(counter.parameters(), 1.0)), counter)
+    assert saved(client, counter) == 0
+
+
+def test_a_hook_that_logs_is_called_once_with_the_gradient(
+    client: embedps.Client, counter: Embedding
+) -> None:
+    logged = []
+
+    def log(grad: Any) -> None:
+        torch.save(grad, io.BytesIO())
+        _ = repr(grad), np.histogram(grad), torch.histc(grad), copy.copy(grad).sum(), torch.Tensor(grad).sum()
+        logged.append(grad.tolist())
+
+    counter.stand_in.register_hook(log)
+    train(attach(SGD(counter.parameters(), 1.0)), counter)
+    assert (logged, saved(client, counter)) == ([[0]] * 3, -15)
 
 
 @pytest.mark.parametrize("way", ["its largest, and a norm for the log", "the norm of each row"])

@@ -26,6 +26,14 @@ BUGS = [
         ),
     ),
     Bug(
+        "raw-memory-is-unmarked",
+        "A hook's own kernel clips a stand-in's gradient, and the rows are pushed unclipped.",
+        [Edit(f"{TORCH}/_hooks.py", "torch._lazy_clone(tensor)", "pass")],
+        PythonTest(
+            "tests/test_torch_optimizers.py", "test_other_ways_to_raw_memory_are_refused", "DID NOT RAISE"
+        ),
+    ),
+    Bug(
         "push-before-other-hooks",
         "A step pushes before the hooks that clip have run.",
         [Edit(f"{TORCH}/_optimizer.py", "if is_last or", "@ True or")],

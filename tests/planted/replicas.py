@@ -105,6 +105,18 @@ BUGS = [
         story("orders", "no_checkpoint_that_goes_with_a_log_leaves_a_table_out", "would lose rows"),
     ),
     Bug(
+        "checkpoint-ends-at-an-empty-table",
+        "A checkpoint that leaves a table out lacks the older rows of the tables after it.",
+        [
+            Edit(
+                f"{GROUP}/checkpoint.rs",
+                "Piece { to, table",
+                "Piece { to: to.max(embedps_table::Cursor::END), table",
+            )
+        ],
+        story("orders", "a_checkpoint_that_leaves_tables_out_has_the_rows_of_those_around_them", "are lost"),
+    ),
+    Bug(
         "unreadable-does-not-retire",
         "Replicas that were unreadable during a `recover` save pushes while its node is silent.",
         [Edit(f"{GROUP}/given_up.rs", "has_rows && meta.halted.is_none()", "@ && false")],

@@ -9,6 +9,7 @@ use embedps_replica::ConnectionId;
 
 use crate::allowance::{Allowance, least_time};
 use crate::audit;
+use crate::huge_pulls::huge_time;
 use crate::inbox::Inbox;
 use crate::intake::{LARGE_BYTES, Place, place_for};
 use crate::outlets::Outlet;
@@ -126,7 +127,12 @@ async fn read_request(
 /// The request waits as it has come. Decoded, it would hold room that trainers need.
 async fn find_place(inbox: &Inbox, arrival: &Arrival) -> Result<Option<Place>, Error> {
     let room = inbox.room_for_request(&arrival.bytes).await;
-    let Some(needed) = place_for(&arrival.clone().decode()?.op) else { return Ok(None) };
-    drop(room);
+    let op = arrival.clone().decode()?.op;
+    let Some(needed) = place_for(&op) else { return Ok(None) };
+    let time = inbox.map().and_then(|map| huge_time(&op, &map.tables));
+    drop((op, room));
+    if let Some(time) = time {
+        inbox.huge_pulls.let_in(time).await;
+    }
     Ok(Some(inbox.intake.place(needed).await))
 }

@@ -15,6 +15,7 @@ use embedps_store::StoreEvent;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
+use crate::huge_pulls::HugePulls;
 use crate::intake::{Intake, Place, Turn};
 use crate::memory::Gate;
 use crate::outlets::Outlet;
@@ -60,6 +61,7 @@ pub(crate) struct Inbox {
     client_room: Arc<Semaphore>,
     bound_bytes: u32,
     pub(crate) intake: Intake,
+    pub(crate) huge_pulls: Arc<HugePulls>,
     pub(crate) gate: Arc<Gate>,
     map: watch::Receiver<Option<Arc<ClusterMap>>>,
 }
@@ -95,6 +97,7 @@ pub(crate) fn new(bound_bytes: u32, threads: usize, gate: Arc<Gate>) -> (Inbox, 
         client_room: room(),
         bound_bytes,
         intake: Intake::new(threads),
+        huge_pulls: Arc::default(),
         gate,
         map: map.1,
     };
@@ -126,9 +129,12 @@ impl Inbox {
 
     /// The caller's task reads a push's payload, so that the driver need not.
     pub(crate) fn request(&self, id: ConnectionId, request: Request, held: Held) {
-        let map = self.map.borrow().clone();
-        let screened = map.and_then(|map| Screened::new(&request.op, map));
+        let screened = self.map().and_then(|map| Screened::new(&request.op, map));
         let _ = self.clients.send(FromClient::Request(id, request, screened, embedps_net::now(), held));
+    }
+
+    pub(crate) fn map(&self) -> Option<Arc<ClusterMap>> {
+        self.map.borrow().clone()
     }
 
     pub(crate) fn closed(&self, id: ConnectionId) {

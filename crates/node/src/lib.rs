@@ -15,6 +15,7 @@ mod clients;
 mod driver;
 mod express;
 mod http;
+mod huge_pulls;
 mod identity;
 mod inbox;
 mod intake;

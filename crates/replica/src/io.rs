@@ -116,6 +116,10 @@ pub enum RowJob {
         batch: Bytes,
         node_bytes: u64,
     },
+    /// See [`embedps_table::Rows::filled_tables`].
+    ListFilled {
+        ticket: Ticket,
+    },
 }
 
 /// The result of a [`RowJob`] that had a ticket.
@@ -142,4 +146,5 @@ pub enum RowResult {
     Weighed(embedps_table::Growth),
     /// The answer to a scan of a cut that is among [`embedps_table::Rows::lost_cuts`].
     CutLost,
+    Filled(Vec<TableId>),
 }

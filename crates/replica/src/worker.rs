@@ -136,6 +136,7 @@ impl RowWorker {
                 Some((ticket, RowResult::Installed { sound: rows.install(&piece).is_ok() }))
             }
             RowJob::Digest { ticket, from } => Some((ticket, RowResult::Digest(rows.digest(from)))),
+            RowJob::ListFilled { ticket } => Some((ticket, RowResult::Filled(rows.filled_tables()))),
             RowJob::Weigh { ticket, batch, node_bytes } => {
                 Some((ticket, RowResult::Weighed(rows.weigh(&batch, node_bytes))))
             }

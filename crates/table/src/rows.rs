@@ -375,6 +375,11 @@ impl Rows {
         self.tables.iter().map(|(id, store)| (*id, store.len() as u64)).collect()
     }
 
+    /// The tables of which a piece would have anything, in order.
+    pub fn filled_tables(&self) -> Vec<TableId> {
+        self.tables.iter().filter(|(_, store)| !store.is_empty()).map(|(id, _)| *id).collect()
+    }
+
     /// Lets the entry at `index` into the ranges whose pieces are older.
     fn reach(&mut self, index: u64) {
         self.newest_index = self.newest_index.max(index);

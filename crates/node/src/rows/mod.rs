@@ -124,6 +124,9 @@ impl Rows {
         {
             self.read_shards.push(id);
         }
+        if matches!(job, RowJob::Apply { .. }) {
+            self.inbox.huge_pulls.note_push(embedps_net::now());
+        }
         let shard = self.shards.entry(id).or_insert_with(|| {
             let line = Line::new(RowWorker::new(Striping::for_threads(self.threads)));
             Arc::new(Shard { id, state: Mutex::new(State { line, tasks: 0 }), inbox: self.inbox.clone() })

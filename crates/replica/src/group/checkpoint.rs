@@ -1,7 +1,7 @@
 //! When a replica writes a [checkpoint](crate::transfer::Checkpoints), and the way of its pieces to the disk.
 
 use embedps_protocol::NodeState;
-use embedps_table::{Cursor, Piece};
+use embedps_table::Piece;
 
 use super::{Replica, Stage};
 use crate::RowJob;
@@ -58,11 +58,14 @@ impl Replica {
     /// It hurries if it is overdue. At the usual pace, tables that take turns could have every draft given up.
     pub(crate) fn begin_paced_checkpoint(&mut self, cx: &mut Context) {
         let is_overdue = self.checkpoints.is_overdue(cx.now, cx.limits.checkpoint_period);
-        self.begin_checkpoint(cx, !is_overdue);
+        self.begin_draft(cx, !is_overdue);
         // Only `recover` reads it, without a log. A stop disowns every checkpoint that began before the last entry.
         if is_overdue && !self.durable {
-            self.checkpoints.leave_out_tables_after(self.state.tables.version);
+            let ticket = cx.ticket();
+            self.checkpoints.leave_out_empty_tables(ticket);
+            cx.rows(self.shard, RowJob::ListFilled { ticket });
         }
+        self.continue_checkpoint(cx);
     }
 
     /// Whether the replica would survive a restart. If not, it works towards that.
@@ -108,6 +111,11 @@ impl Replica {
     }
 
     fn begin_checkpoint(&mut self, cx: &mut Context, paced: bool) {
+        self.begin_draft(cx, paced);
+        self.continue_checkpoint(cx);
+    }
+
+    fn begin_draft(&mut self, cx: &mut Context, paced: bool) {
         let head = CheckpointHead {
             replica: self.meta.id,
             position: self.applied_position(),
@@ -117,7 +125,6 @@ impl Replica {
         cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
         self.checkpoints.begin(cx.now, head, paced);
         self.abandon_bloated_checkpoint(cx);
-        self.continue_checkpoint(cx);
     }
 
     pub(super) fn continue_checkpoint(&mut self, cx: &mut Context) {
@@ -137,9 +144,9 @@ impl Replica {
     }
 
     pub(super) fn add_to_checkpoint(&mut self, cx: &mut Context, mut piece: Piece) {
-        if piece.table.is_some_and(|(id, _)| self.checkpoints.leaves_out(id)) {
+        if let Some(to) = piece.table.and_then(|(id, _)| self.checkpoints.skips_to(id)) {
             cx.cover("checkpoint leaves out newer tables");
-            piece = Piece { to: Cursor::END, table: None, rows: Default::default(), ..piece };
+            piece = Piece { to, table: None, rows: Default::default(), ..piece };
         }
         if self.checkpoints.draft_index().is_some_and(|index| piece.stamp > index) {
             cx.cover("checkpoint taken under writes");

@@ -269,6 +269,7 @@ impl Replica {
             }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => self.add_to_checkpoint(cx, piece),
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
+            RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
             RowResult::Digest(digest) => self.row_work.handle_digest(ticket, digest),
             RowResult::Weighed(growth) => self.handle_weighed(ticket, growth),

@@ -38,8 +38,9 @@ struct Draft {
     /// The most that each table has taken since it began, and the most that all have at one time.
     table_peaks: BTreeMap<TableId, u64>,
     peak_bytes: u64,
-    /// If it leaves out the tables that were made after this version.
-    tables_version: Option<u64>,
+    /// If it has only the tables that were not empty when it began: those in order, or the job that lists them.
+    filled: Option<Vec<TableId>>,
+    listing: Option<Ticket>,
     cutting: Option<Ticket>,
     writing: Vec<Ticket>,
     finishing: bool,
@@ -122,7 +123,8 @@ impl Checkpoints {
             cut_bytes: 0,
             table_peaks: BTreeMap::new(),
             peak_bytes: 0,
-            tables_version: None,
+            filled: None,
+            listing: None,
             cutting: None,
             writing: Vec::new(),
             finishing: false,
@@ -130,13 +132,23 @@ impl Checkpoints {
         });
     }
 
-    /// No log may ever be replayed on the draft then, since its stamps say that it has those tables' rows.
-    pub(crate) fn leave_out_tables_after(&mut self, version: u64) {
-        self.draft.iter_mut().for_each(|draft| draft.tables_version = Some(version));
+    /// Of the tables that the job finds empty, or does not find, all rows are newer than the draft. It must come before the
+    /// next entry. No log may ever be replayed on the draft then, since its stamps say that it has those rows.
+    pub(crate) fn leave_out_empty_tables(&mut self, listing: Ticket) {
+        self.draft.iter_mut().for_each(|draft| draft.listing = Some(listing));
     }
 
-    pub(crate) fn leaves_out(&self, table: TableId) -> bool {
-        self.draft.as_ref().and_then(|draft| draft.tables_version).is_some_and(|version| table.0 > version)
+    pub(crate) fn handle_filled(&mut self, ticket: Ticket, tables: Vec<TableId>) {
+        if let Some(draft) = self.draft.as_mut().filter(|draft| draft.listing == Some(ticket)) {
+            draft.filled = Some(tables);
+        }
+    }
+
+    /// Where the draft goes on, if it leaves this table out.
+    pub(crate) fn skips_to(&self, table: TableId) -> Option<Cursor> {
+        let filled = self.draft.as_ref()?.filled.as_ref()?;
+        let next = filled.get(filled.binary_search(&table).err()?);
+        Some(next.map_or(Cursor::END, |&table| Cursor { table, hash: 0 }))
     }
 
     /// `synced` is how far the log is synced, or `None` while the term, the vote or the members are not.
@@ -169,7 +181,8 @@ impl Checkpoints {
     ) -> bool {
         let Some(draft) = &mut self.draft else { return false };
         let mut now_bytes = 0;
-        for (table, bytes) in tables.filter(|(id, _)| draft.tables_version.is_none_or(|it| id.0 <= it)) {
+        let is_held = |id: &TableId| draft.filled.as_ref().is_none_or(|it| it.binary_search(id).is_ok());
+        for (table, bytes) in tables.filter(|(id, _)| is_held(id)) {
             draft.table_peaks.entry(table).and_modify(|peak| *peak = bytes.max(*peak)).or_insert(bytes);
             now_bytes += bytes;
         }

@@ -75,8 +75,12 @@ fn bring_back(world: &mut World, table: &Table) {
 }
 
 fn add_rows(world: &mut World, table: &Table, count: u32) {
+    add_rows_in_session(world, table, count, table.id.0);
+}
+
+fn add_rows_in_session(world: &mut World, table: &Table, count: u32, key: u64) {
     await_tables(world);
-    let open = Op::OpenSession { shard: SHARD, key: table.id.0 };
+    let open = Op::OpenSession { shard: SHARD, key };
     let Answer::Session(session) = insist(world, SHARD, &open) else { panic!("no session") };
     let mut rows = batch::header(table.id, 1, count).to_vec();
     rows.extend((5_u64..).take(count as usize).flat_map(u64::to_le_bytes));
@@ -201,9 +205,7 @@ fn take_turns(disk_delay: Duration) {
     });
 }
 
-/// Open bug: In memory mode, existing tables that are filled in turn faster than the disk writes them put checkpoints off.
 #[test]
-#[should_panic(expected = "no checkpoint in over two periods")]
 fn tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints() {
     tell(often_in_memory, |world| {
         let [_, node, _] = cast(world);
@@ -214,6 +216,58 @@ fn tables_that_were_made_ahead_of_their_turns_do_not_put_off_checkpoints() {
             world.replica(node, SHARD).unwrap().checkpoints
         });
         assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
+    });
+}
+
+/// Open bug: In memory mode, tables with a few rows that are then filled in turn faster than the disk writes them put checkpoints off.
+#[test]
+#[should_panic(expected = "no checkpoint in over two periods")]
+fn tables_that_have_a_row_ahead_of_their_turns_do_not_put_off_checkpoints() {
+    tell(often_in_memory, |world| {
+        let [_, node, _] = cast(world);
+        world.slow_disk(node, ms(20));
+        let tables: [_; 64] = std::array::from_fn(|nth| named_table(world, &format!("t{nth}")));
+        tables.iter().for_each(|table| add_rows_in_session(world, table, 1, !table.id.0));
+        let counts = tables.map(|table| {
+            fill_and_drop(world, &table);
+            world.replica(node, SHARD).unwrap().checkpoints
+        });
+        assert!(counts[63] > counts[16], "no checkpoint in over two periods: {counts:?}");
+    });
+}
+
+#[test]
+fn a_checkpoint_that_leaves_tables_out_has_the_rows_of_those_around_them() {
+    tell(often_in_memory, |world| {
+        let [leader, node, other] = cast(world);
+        world.slow_disk(node, ms(20));
+        let mut turns: Vec<_> = (0..66).map(|nth| named_table(world, &format!("t{nth}"))).collect();
+        let kept = [65, 64, 0].map(|nth| turns.remove(nth));
+        kept.iter().for_each(|table| add_rows(world, table, 20));
+        let count = |world: &World| world.replica(node, SHARD).unwrap().checkpoints;
+        let mut before = None;
+        let has_left_out = turns.iter().any(|table| {
+            if !world.coverage().contains_key("checkpoint leaves out newer tables") {
+                before = Some(count(world));
+            }
+            fill_and_drop(world, table);
+            world.coverage().contains_key("checkpoint leaves out newer tables") && Some(count(world)) > before
+        });
+        assert!(has_left_out);
+        hide_from_workers(world, &[0, 1, 2]);
+        world.crash(node);
+        world.slow_disk(node, Duration::ZERO);
+        for lost in [leader, other] {
+            world.wipe(lost);
+        }
+        world.expect_refusal();
+        (0..3).for_each(|node| world.start(node));
+        world.run_for(ms(10_000));
+        world.recover();
+        world.mend_all();
+        world.settle();
+        let rows = world.replica(node, SHARD).unwrap().rows;
+        assert!(kept.iter().all(|table| rows.contains(&(table.id, 20))), "older rows are lost: {rows:?}");
     });
 }
 

@@ -1,0 +1,119 @@
+//! Spaces out read tokens' huge pulls while the node takes pushes.
+//!
+//! A pull is one job, and a shard's jobs keep their order. So if such pulls followed each other closely, every step of a
+//! worker would wait for some. Each is counted by its size before the node sees it, so one that is first held for entries
+//! counts too. A node that only serves has all of its time for them.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use embedps_protocol::{Op, Time};
+use embedps_table::{TableSet, batch};
+
+/// About what the rows take for an ID. A byte of the answer takes 1.
+const ID_NS: u64 = 50;
+/// A shorter pull holds up a step no more than the wait for a turn does.
+const HUGE: Duration = Duration::from_millis(5);
+/// No pull counts for more, since it may be one that is refused as too large.
+const LONGEST: Duration = Duration::from_millis(250);
+/// Huge pulls get one part in so many of the time.
+const PARTS: u32 = 4;
+/// For so long after a push, a further one is expected.
+const TRAINING: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct HugePulls {
+    /// Gives the turns in order of asking.
+    line: tokio::sync::Mutex<()>,
+    spacing: Mutex<Spacing>,
+}
+
+#[derive(Default)]
+struct Spacing {
+    trained_until: Time,
+    next_at: Time,
+}
+
+/// What it counts for, if it is a huge pull.
+pub(crate) fn huge_time(op: &Op, tables: &TableSet) -> Option<Duration> {
+    let Op::Pull { keys, .. } = op else { return None };
+    let section_ns = |section: batch::Section| {
+        let words = tables.get(section.table).map_or(0, |table| table.spec.wire_words());
+        section.ids.len() as u64 * (ID_NS + u64::from(words) * size_of::<f32>() as u64)
+    };
+    let time = Duration::from_nanos(batch::sections(keys).map_while(Result::ok).map(section_ns).sum());
+    (time > HUGE).then_some(time.min(LONGEST))
+}
+
+impl HugePulls {
+    pub(crate) fn note_push(&self, now: Time) {
+        self.spacing().trained_until = now + TRAINING;
+    }
+
+    pub(crate) async fn let_in(&self, time: Duration) {
+        let _first = self.line.lock().await;
+        loop {
+            let Err(wait) = self.spacing().let_in(embedps_net::now(), time) else { return };
+            tokio::time::sleep(wait).await;
+        }
+    }
+
+    fn spacing(&self) -> std::sync::MutexGuard<'_, Spacing> {
+        self.spacing.lock().expect("a panic aborts the process")
+    }
+}
+
+impl Spacing {
+    /// Fails with how long the pull must wait.
+    fn let_in(&mut self, now: Time, time: Duration) -> Result<(), Duration> {
+        let due = self.next_at.min(self.trained_until);
+        if now < due {
+            return Err(due - now);
+        }
+        self.next_at = now + time * PARTS;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embedps_protocol::ShardId;
+    use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
+
+    use super::*;
+
+    fn time_of(ids: u32, dim: u32) -> Option<Duration> {
+        let spec = TableSpec::new(dim, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let tables = TableSet { version: 1, tables: vec![Table::new(TableId(1), "t".into(), spec)] };
+        let keys = [&batch::header(TableId(1), 0, ids)[..], &vec![0; 8 * ids as usize]].concat().into();
+        huge_time(
+            &Op::Pull { shard: ShardId(0), claims: [].into(), tables_version: 1, hedge: false, keys },
+            &tables,
+        )
+    }
+
+    #[test]
+    fn a_pull_is_huge_by_its_ids_or_by_its_rows() {
+        let sizes = [(7500, 4), (10_000, 64), (1_000_000, 4), (4000, 1024), (1_000_000, 1024)];
+        let counted_ms = sizes.map(|(ids, dim)| time_of(ids, dim).map(|time| time.as_millis()));
+        assert_eq!(counted_ms, [None, None, Some(66), Some(16), Some(250)]);
+    }
+
+    /// Eight readers ask at every millisecond. A worker takes a step every 15 ms, in the first 10 s.
+    #[test]
+    fn a_flood_of_huge_pulls_leaves_most_steps_alone_and_is_free_without_them() {
+        let (pulls, time) = (HugePulls::default(), time_of(1_000_000, 4).unwrap());
+        let (mut busy_until, mut steps, mut held_up, mut served) = (Time::default(), 0, 0, 0);
+        for ms in 0..12_100 {
+            let now = Time::default() + Duration::from_millis(ms);
+            if ms < 10_000 && ms % 15 == 0 {
+                pulls.note_push(now);
+                (steps, held_up) = (steps + 1, held_up + u32::from(now < busy_until));
+            }
+            served = (0..8).filter(|_| pulls.spacing().let_in(now, time).is_ok()).count() as u32;
+            busy_until = busy_until.max(now) + time * served;
+        }
+        assert!((1..steps / 3).contains(&held_up), "{held_up} of {steps} steps wait for a reader");
+        assert_eq!(served, 8, "readers wait though nobody pushes");
+    }
+}

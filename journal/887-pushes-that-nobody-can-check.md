@@ -4,13 +4,13 @@ Three gaps were left by [722](722-an-unreadable-former-replica.md), [740](740-a-
 
 **The present members serve without pushes that former members cannot read.** Take two histories:
 
-1. A was down while it and B were replaced. It returns with a disk that gives errors.
+1. A was down while it and B were replaced. It returns with a disk that has lost its checkpoint's head, and every batch of its log since it went down.
 2. The same, but before that A and B ran apart from the others, and saved pushes.
 
-What differs is in the bytes that cannot be read, or in reigns that the members have forgotten. To halt would stop a sound shard for one broken disk that is not even a member's. The rows are kept, and both sides halt once they can be read.
-A checkpoint that can be read now does halt the shard ([941](941-a-checkpoints-pushes-halted-nothing.md)). Pushes that are only in a log which cannot be replayed do not. The sound part of such a log could show some, which was not tried.
+What differs is in the bytes that cannot be read, or in reigns that the members have forgotten. To halt would stop a sound shard for one broken disk that is not even a member's. To bar every copy would stop ordinary repairs.
+Whatever can be read does halt the shard: a checkpoint ([941](941-a-checkpoints-pushes-halted-nothing.md)), a log without its checkpoint, or a sound part of a log ([1010](1010-pushes-in-a-damaged-log-halted-nothing.md)).
 
-**A copy took the place of such a checkpoint.** That is mended ([940](940-a-copy-replaced-a-former-members-checkpoint.md)).
+**A copy took the place of such remains.** That is mended where they show a push ([940](940-a-copy-replaced-a-former-members-checkpoint.md), 1010).
 
 **A claim that is 1,024 leaders old passes.** Take two histories:
 
@@ -19,4 +19,4 @@ A checkpoint that can be read now does halt the shard ([941](941-a-checkpoints-p
 
 Only the reign of C's last entry differs, and A and B have forgotten theirs. If C kept its log, it would never catch up in the first. A longer list only moves the bound. It is the same for a replica with room.
 
-**Test.** `former_members_that_cannot_read_their_pushes_halt_the_shard` and `a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, expected to fail.
+**Test.** `former_members_that_can_read_nothing_of_their_pushes_halt_the_shard` and `a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember`, expected to fail.

@@ -9,7 +9,7 @@ It asks only if most of the checkpoint's voters are no members any more, so most
 
 **Cost.** Such a repair waits for one more invitation. If the members have forgotten so old a leader, it waits until the folder is emptied, and `status` says so. The same holds for a checkpoint of 0.2.0 whose last entry they lack.
 
-**What is left.** Pushes after the checkpoint's beginning are not asked about. A copy still replaces a log that has some and cannot be replayed, and a checkpoint whose head has wrong bytes.
+**What is left.** Pushes after the checkpoint's beginning were not asked about, until [1010](1010-pushes-in-a-damaged-log-halted-nothing.md).
 
 **Test.** `no_copy_takes_the_place_of_a_former_members_checkpoint`, unchanged, `a_copy_takes_the_place_of_a_checkpoint_whose_pushes_the_members_have`, `status_tells_how_to_be_rid_of_a_checkpoint_that_nobody_can_judge`, and the planted bug `copy-replaces-unjudged-checkpoint`.
 

@@ -12,4 +12,4 @@ It retires for a forced order that is then given up, and the other two voters go
 **Test.** `a_replica_that_retires_passes_on_no_entry_that_was_never_committed`. The planted bug is `retiring-replica-feeds-a-copy`. Tails and the takeover were only read.
 
 **Attacked.** By reading, and a run of the story. A request that is held over a takeover is answered in the new history's name, which the asker turns away. A parcel whose piece was already being cut is still sent, but its entries
-were chosen before, and the copier learns no commit from its note. That note does name the end of the log, so a copier that had committed another entry there would halt. No run has shown that.
+were chosen before, and the copier learns no commit from its note. That note does name the end of the log, so a copier that had committed another entry there would halt. That is proved and mended in [1011](1011-a-late-piece-named-an-uncommitted-entry.md).

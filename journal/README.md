@@ -509,3 +509,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
 - [1057: A hook that clipped through raw memory left the rows unclipped](1057-a-hook-that-took-raw-memory.md)
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
+- [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
+- [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
+- [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)

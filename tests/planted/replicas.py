@@ -95,8 +95,18 @@ BUGS = [
     Bug(
         "retiring-replica-feeds-a-copy",
         "A replica that retires passes on entries that were never committed.",
-        [Edit(f"{GROUP}/mod.rs", "if !self.is_retiring() && self.takeover.is_none() {", "if true {")],
+        [Edit(f"{GROUP}/mod.rs", "if !self.leaves_history() {", "if true {")],
         story("orders", "a_replica_that_retires_passes_on_no_entry_that_was_never_committed", "uncommitted"),
+    ),
+    Bug(
+        "retiring-replica-sends-a-piece",
+        "A replica that retires names an entry as committed that never was.",
+        [Edit(f"{GROUP}/mod.rs", "RowResult::Cut(_) if self.leaves_history()", "@ && false")],
+        story(
+            "orders",
+            "a_piece_that_is_cut_while_its_replica_retires_halts_nobody",
+            "two entries are committed",
+        ),
     ),
     Bug(
         "table-left-out-beside-a-log",

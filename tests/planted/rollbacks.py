@@ -169,6 +169,20 @@ BUGS = [
         ),
     ),
     Bug(
+        "damaged-log-proves-nothing",
+        "A shard goes on though a former member's damaged log shows pushes that it lacks.",
+        [Edit(f"{REPLICA}/node/relics.rs", "trace.cluster == map.cluster", "@ && false")],
+        story(
+            "traces", "former_members_whose_damaged_logs_show_pushes_halt_the_shard", "serves without a push"
+        ),
+    ),
+    Bug(
+        "copy-replaces-unjudged-log",
+        "A copy takes the place of a former member's log that the members cannot check.",
+        [Edit(f"{REPLICA}/node/relics.rs", "given_up.may_have_remains_of(shard, from)", "@ && false")],
+        story("traces", "no_copy_takes_the_place_of_remains_whose_log_is_not_judged", "given up in silence"),
+    ),
+    Bug(
         "new-voter-is-only-placement",
         "A node takes a new voter of the catalog for a change that its map may give up.",
         [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],

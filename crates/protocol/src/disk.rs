@@ -73,7 +73,37 @@ impl Meta {
             }
         }
     }
+
+    /// Of these entries of its log, which have no gap: a committed one in the reign of the last update, if they show any.
+    ///
+    /// A leader logs no update before its first entry is committed. The update itself may never have been.
+    pub fn proof_of_pushes(&self, entries: &[Entry]) -> Option<Position> {
+        let update = entries.iter().rfind(|it| it.command.is_update())?.position;
+        let start = entries.iter().position(|it| it.position.term == update.term)?;
+        let Entry { position, command, .. } = &entries[start];
+        // If the reign's first entry is cut off, an update still shows that the entry before it is of the same reign.
+        let index = position.index.checked_sub(command.is_update().into())?;
+        let is_committed = match self.origin {
+            Origin::Copy(_) | Origin::Retiring(_) => false,
+            Origin::Draft(_) | Origin::Checkpoint(_) => start > 0 || index <= self.commit,
+        };
+        (is_committed && index >= self.members.history.first_index).then_some(Position { index, ..*position })
+    }
 }
+
+/// What a log that cannot be replayed still shows of a replica's pushes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trace {
+    /// Of the node, at that time.
+    pub cluster: ClusterId,
+    /// The last that the replica knew of.
+    pub members: Membership,
+    /// A committed entry that members hold if they have those pushes.
+    pub proof: Position,
+}
+
+/// By the shard and the replica that left them.
+pub type Traces = BTreeMap<(ShardId, ReplicaId), Trace>;
 
 /// What a replica's rows can be brought back from. Any checkpoint older than that is only a relic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,6 +271,8 @@ pub struct Found {
     pub checkpoints: BTreeMap<ShardId, CheckpointHead>,
     /// The shards whose checkpoints are not among those because the disk gave an error.
     pub unreadable: BTreeSet<ShardId>,
+    /// From the sound parts of the logs that this start or an earlier one has set aside.
+    pub traces: Traces,
     /// The size of the log.
     pub log_bytes: u64,
 }

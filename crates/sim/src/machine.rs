@@ -316,6 +316,12 @@ impl World {
         });
     }
 
+    /// The shard's rows on this node begin no job for so long.
+    pub fn stall_rows(&mut self, node: usize, shard: ShardId, span: Duration) {
+        let until = self.now() + span;
+        self.process(node).rows.entry(shard).and_modify(|rows| rows.busy_until = rows.busy_until.max(until));
+    }
+
     /// Nothing else sees a shard's rows, so doing the job at once and answering later is the same as doing it later.
     fn run_rows(&mut self, pid: Pid, shard: ShardId, job: RowJob) {
         let (now, slowdown) = (self.now, self.machines[pid.node].cpu.slowdown);

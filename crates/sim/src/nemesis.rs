@@ -247,7 +247,7 @@ impl<'a> Nemesis<'a> {
                 _ = self.strike(&some, &[Harm::Reboot], World::power_off) || self.stop_in_memory(&some)
             }
             Fault::Wipe => _ = self.strike(&[node], &[Harm::Loss], World::wipe),
-            Fault::DamageLog => _ = self.strike(&[node], &[Harm::Loss], World::damage_log),
+            Fault::DamageLog => _ = self.strike(&[node], &[Harm::Loss], World::damage_start_of_log),
             Fault::DamageCheckpoint
                 if self.world.machines[node].disk.image.checkpoints.contains_key(&group) =>
             {

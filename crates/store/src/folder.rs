@@ -114,3 +114,9 @@ pub(crate) fn set_aside(disk: &Disk, folder: &Path, name: &str) -> Result<PathBu
     disk.sync(folder)?;
     Ok(shelf.join(name))
 }
+
+/// All of that name that has been [set aside](set_aside), and is still there.
+pub(crate) fn find_aside(disk: &Disk, folder: &Path, name: &str) -> Vec<PathBuf> {
+    let shelves = disk.list(folder).into_iter().flatten().filter(|it| it.starts_with("damaged-"));
+    shelves.map(|shelf| folder.join(shelf).join(name)).filter(|path| path.exists()).collect()
+}

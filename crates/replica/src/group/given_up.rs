@@ -11,7 +11,7 @@
 //!   entries cannot be replayed then.
 //!
 //! If a majority of its voters are no members any more, they may have [gone another way](super::former). Then the map ends no record,
-//! and no newcomer takes the place of one that may read again.
+//! and no newcomer takes the place of one that may read again, or whose [trace](Trace) the members have yet to dismiss.
 //!
 //! Meanwhile its entries are parked, so that they do not keep all that the node's other shards write after them.
 //!
@@ -20,12 +20,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use embedps_protocol::{HistoryId, Membership, ShardId};
+use embedps_protocol::{HistoryId, Membership, Position, ReplicaId, ShardId};
 
 use super::stop::is_in_memory;
 use super::{Fate, Replica, Stage};
 use crate::context::Context;
-use crate::disk::{LogOp, Meta, Origin, Record, Ticket};
+use crate::disk::{LogOp, Meta, Origin, Record, Ticket, Trace, Traces};
 
 #[derive(Default)]
 pub(crate) struct GivenUp {
@@ -35,6 +35,8 @@ pub(crate) struct GivenUp {
     unreadable: BTreeSet<ShardId>,
     /// The write that has marked a record as retiring. It counts even if the replica has come back since.
     retirements: BTreeMap<ShardId, Ticket>,
+    /// Of these records, and of logs that were set aside. The node asks the members about them.
+    pub(crate) traces: Traces,
 }
 
 impl GivenUp {
@@ -64,6 +66,11 @@ impl GivenUp {
     /// Whether the shard's record in the log is one of these, so that no other replica may write to it.
     pub(crate) fn has_record(&self, shard: ShardId) -> bool {
         self.records.contains_key(&shard)
+    }
+
+    /// Whether this replica has left a record, or may have left a checkpoint that cannot be read.
+    pub(crate) fn may_have_remains_of(&self, shard: ShardId, id: ReplicaId) -> bool {
+        self.records.get(&shard).map_or(self.unreadable.contains(&shard), |(meta, _)| meta.id == id)
     }
 
     /// Whether the shard's record may have pushes that these members lack.
@@ -157,6 +164,10 @@ impl Replica {
             // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
             cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
             cx.log(LogOp::Park { shard: self.shard });
+            if let Some((map, proof)) = cx.map.as_ref().zip(self.proof_of_pushes(cx)) {
+                let trace = Trace { cluster: map.cluster, members: self.meta.members.clone(), proof };
+                cx.given_up.traces.insert((self.shard, self.meta.id), trace);
+            }
             if self.is_retiring() && !self.is_meta_synced(cx) {
                 cx.given_up.retirements.insert(self.shard, self.journal.last_meta_write());
             }
@@ -165,5 +176,14 @@ impl Replica {
             cx.rereads.schedule(cx.now, self.shard, self.last_read, self.journal.last_write());
         }
         self.shut_down(cx, Fate::Abandoned);
+    }
+
+    /// See [`Trace::proof`].
+    fn proof_of_pushes(&self, cx: &Context) -> Option<Position> {
+        if self.leaves_history() {
+            return None;
+        }
+        let found = cx.rereads.outlines(self.shard).and_then(|it| self.meta.proof_of_pushes(it));
+        found.max(self.log().reign_of_update_after(self.applied).or(self.state.updated_reign))
     }
 }

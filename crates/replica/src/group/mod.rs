@@ -268,6 +268,7 @@ impl Replica {
                 self.handle_gathered(cx, ticket, Answer::Changes { claim, page })
             }
             RowResult::Cut(piece) if self.checkpoints.is_cutting(ticket) => self.add_to_checkpoint(cx, piece),
+            RowResult::Cut(_) if self.leaves_history() => {}
             RowResult::Cut(piece) => self.send_piece(cx, ticket, piece),
             RowResult::Filled(tables) => self.checkpoints.handle_filled(ticket, tables),
             RowResult::Installed { sound } => self.handle_installed(cx, ticket, sound),
@@ -383,8 +384,7 @@ impl Replica {
         self.release_withheld(cx);
         self.serve_waiting_pulls(cx);
         self.serve_barriers(cx);
-        // One that leaves its history takes its whole log for committed, and no other may learn that from it.
-        if !self.is_retiring() && self.takeover.is_none() {
+        if !self.leaves_history() {
             self.serve_fetches(cx);
             self.serve_tails(cx);
         }

@@ -59,6 +59,10 @@ impl Rereads {
         self.outlines.insert(shard, outlines);
     }
 
+    pub(super) fn outlines(&self, shard: ShardId) -> Option<&[Entry]> {
+        self.outlines.get(&shard).map(Vec::as_slice)
+    }
+
     pub(super) fn forget(&mut self, shard: ShardId) {
         self.failed.remove(&shard);
         self.forget_outlines(shard);

@@ -24,6 +24,11 @@ impl Replica {
         matches!(self.meta.origin, Origin::Retiring(_)) && self.takeover.is_none()
     }
 
+    /// Such a one takes its whole log for committed, and no other may learn that from it.
+    pub(super) fn leaves_history(&self) -> bool {
+        self.is_retiring() || self.takeover.is_some()
+    }
+
     /// The group goes on with these members, of which this replica is none.
     pub(super) fn give_way_to(&mut self, cx: &mut Context, members: &Membership) {
         if cx.is_held_by_majority(members) {

@@ -91,7 +91,7 @@ impl Node {
         found.map = found.map.take().or_else(|| map_in(found.checkpoints.get(&ShardId::CATALOG)?));
         let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
-        cx.map = found.map;
+        (cx.map, cx.given_up.traces) = (found.map, found.traces);
         if is_salvaged && let Some(map) = cx.map.clone() {
             tracing::warn!(cluster = %map.cluster, "the log is lost; taking the map from the catalog's checkpoint");
             cx.cover("map taken from a checkpoint");

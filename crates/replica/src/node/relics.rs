@@ -1,4 +1,5 @@
-//! A checkpoint without a replica may be all that is left of [former members'](crate::group) pushes.
+//! A checkpoint without a replica may be all that is left of [former members'](crate::group) pushes. So may
+//! the [trace](crate::disk::Trace) of a log that cannot be replayed.
 //!
 //! If most of its voters are no members any more, the node asks the members about it, as a replica that parts would. They
 //! dismiss it if they have its pushes, and halt if they surely lack one. Until it is dismissed, no copy takes its place.
@@ -14,14 +15,22 @@ use crate::group::{may_hold_other_pushes, proof_of_pushes};
 /// The members answer long before they have invited a node so often.
 const PATIENT_REFUSALS: u32 = 20;
 
-/// By the shard and the replica that wrote the checkpoint. After a restart the node asks again.
-pub(super) type Inquiries = BTreeMap<(ShardId, ReplicaId), Inquiry>;
+/// By the shard, the replica that has left the remains, and the entry that is asked about. After a restart the node asks again.
+pub(super) type Inquiries = BTreeMap<(ShardId, ReplicaId, Position), Inquiry>;
 
 #[derive(Default)]
 pub(super) struct Inquiry {
-    asked: Position,
     is_dismissed: bool,
     refusals: u32,
+}
+
+/// What the members are asked about the remains of one replica.
+struct Question {
+    from: ReplicaId,
+    proof: Position,
+    is_sure: bool,
+    /// Whether a copy would destroy anything of them. A log that was set aside is safe.
+    is_in_the_way: bool,
 }
 
 impl Node {
@@ -29,46 +38,89 @@ impl Node {
     pub(super) fn ask_about_relics(&mut self) {
         let is_due = self.cx.ticks.is_multiple_of(self.cx.limits.election_ticks as u64);
         let Some(map) = self.cx.map.clone().filter(|_| is_due) else { return };
-        self.inquiries.retain(|(shard, id), _| {
-            !self.replicas.contains_key(shard)
-                && self.checkpoints.get(shard).is_some_and(|it| it.replica == *id)
+        let traces = &mut self.cx.given_up.traces;
+        traces.retain(|(shard, id), trace| {
+            let has_witness = |it: &Membership| {
+                it.is_newer_than(&trace.members)
+                    && !it.contains(*id)
+                    && !it.may_lack_pushes_of(&trace.members)
+            };
+            self.replicas.get(shard).is_none_or(|it| it.id() != *id)
+                && map.placement(*shard).is_some_and(|it| !has_witness(&it.members))
+        });
+        self.inquiries.retain(|(shard, id, _), _| {
+            let has_checkpoint = self.checkpoints.get(shard).is_some_and(|it| it.replica == *id);
+            (has_checkpoint && !self.replicas.contains_key(shard)) || traces.contains_key(&(*shard, *id))
         });
         for (shard, placement) in map.placements() {
-            self.ask_about_relic(shard, &placement.members);
+            for question in self.questions(shard, &placement.members) {
+                self.ask_members(shard, &placement.members, &question);
+            }
         }
     }
 
     /// Whether the node must turn down an invitation of these members.
     pub(super) fn relic_bars_copy(&mut self, shard: ShardId, members: &Membership) -> bool {
-        let Some(inquiry) = self.ask_about_relic(shard, members) else { return false };
-        inquiry.refusals = inquiry.refusals.saturating_add(1);
-        true
+        let mut is_barred = false;
+        for question in self.questions(shard, members).iter().filter(|it| it.is_in_the_way) {
+            if let Some(inquiry) = self.ask_members(shard, members, question) {
+                (inquiry.refusals, is_barred) = (inquiry.refusals.saturating_add(1), true);
+            }
+        }
+        is_barred
     }
 
-    /// Returns the inquiry, if one is open. In memory mode no push is promised to last.
-    fn ask_about_relic(&mut self, shard: ShardId, members: &Membership) -> Option<&mut Inquiry> {
-        let head = self.checkpoints.get(&shard).filter(|head| {
-            !self.replicas.contains_key(&shard)
-                && self.cx.map.as_ref().is_some_and(|map| map.settings.durability == Durability::Disk)
-                && !members.contains(head.replica)
-                && may_hold_other_pushes(shard, head, members)
-        })?;
-        let inquiry = self.inquiries.entry((shard, head.replica)).or_default();
+    /// In memory mode no push is promised to last, and the catalog has its map.
+    fn questions(&self, shard: ShardId, members: &Membership) -> Vec<Question> {
+        let map = self.cx.map.as_ref().filter(|map| map.settings.durability == Durability::Disk);
+        let Some(map) = map.filter(|_| shard != ShardId::CATALOG) else { return Vec::new() };
+        let (given_up, is_vacant) = (&self.cx.given_up, !self.replicas.contains_key(&shard));
+        let head = self.checkpoints.get(&shard).filter(|_| is_vacant);
+        let of_checkpoint = head
+            .filter(|head| !members.contains(head.replica) && may_hold_other_pushes(shard, head, members))
+            .and_then(|head| {
+                let (proof, is_sure) = proof_of_pushes(head)?;
+                Some(Question { from: head.replica, proof, is_sure, is_in_the_way: true })
+            });
+        let traces = given_up.traces.range((shard, ReplicaId(0))..=(shard, ReplicaId(u64::MAX)));
+        let traces = traces.filter(|((_, id), trace)| {
+            trace.cluster == map.cluster
+                && !members.contains(*id)
+                && !members.position().covers(trace.proof)
+                && members.may_lack_pushes_of(&trace.members)
+        });
+        let of_logs = traces.map(|(&(_, from), trace)| Question {
+            from,
+            proof: trace.proof,
+            is_sure: true,
+            is_in_the_way: head.is_some_and(|it| it.replica == from)
+                || (is_vacant && given_up.may_have_remains_of(shard, from)),
+        });
+        of_checkpoint.into_iter().chain(of_logs).collect()
+    }
+
+    /// Returns the inquiry, unless they have answered.
+    fn ask_members(
+        &mut self,
+        shard: ShardId,
+        members: &Membership,
+        question: &Question,
+    ) -> Option<&mut Inquiry> {
+        let Question { from, proof, is_sure, .. } = *question;
+        let inquiry = self.inquiries.entry((shard, from, proof)).or_default();
         if inquiry.is_dismissed {
             return None;
         }
-        let (asked, is_sure) = proof_of_pushes(head)?;
-        inquiry.asked = asked;
         for voter in &members.voters {
             let note = Note::Replica {
                 shard,
-                from: head.replica,
+                from,
                 to: voter.id,
                 lives: Default::default(),
                 history: members.history.id,
-                committed: Some(asked),
+                committed: Some(proof),
                 last_update: None,
-                body: Body::Parting { last_update: asked, is_sure },
+                body: Body::Parting { last_update: proof, is_sure },
             };
             self.cx.send(&voter.node, note);
         }
@@ -78,14 +130,14 @@ impl Node {
     /// A note has come for a replica that is not here.
     pub(super) fn hear_of_relic(&mut self, shard: ShardId, id: ReplicaId, body: &Body) {
         if let Body::Dismissed { last_update, is_sure: true, .. } = body
-            && let Some(inquiry) = self.inquiries.get_mut(&(shard, id)).filter(|it| it.asked == *last_update)
+            && let Some(inquiry) = self.inquiries.get_mut(&(shard, id, *last_update))
         {
             self.cx.cover("checkpoint of a former member is dismissed");
             inquiry.is_dismissed = true;
         }
     }
 
-    /// Whether a checkpoint keeps a copy out, and the members do not dismiss it.
+    /// Whether remains keep a copy out, and the members do not dismiss them.
     pub(super) fn keeps_unjudged_relic(&self) -> bool {
         self.inquiries.values().any(|it| !it.is_dismissed && it.refusals >= PATIENT_REFUSALS)
     }

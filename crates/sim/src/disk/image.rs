@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use embedps_protocol::{ClusterMap, Entry, ReplicaId, ShardId};
+use embedps_protocol::{ClusterMap, Entry, Membership, ReplicaId, ShardId};
 use embedps_replica::disk::{
-    CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trust,
+    CheckpointHead, Damaged, Found, MarkedLife, Meta, Origin, Pledge, Record, Trace, Traces, Trust,
 };
 use embedps_table::Piece;
 
@@ -29,6 +29,8 @@ pub struct Image {
     pledge: Option<Pledge>,
     pub(crate) logs: BTreeMap<ShardId, ShardLog>,
     pub(crate) checkpoints: BTreeMap<ShardId, Checkpoint>,
+    /// Of the logs that were set aside.
+    pub(crate) traces: Traces,
 }
 
 #[derive(Clone, Default)]
@@ -70,6 +72,11 @@ impl Image {
         self.meta(shard).is_some()
     }
 
+    /// Whether there is a checkpoint of the shard whose head is sound.
+    pub fn has_checkpoint_of(&self, shard: ShardId) -> bool {
+        self.checkpoints.contains_key(&shard)
+    }
+
     /// Whether a start would bring this replica back, damage aside.
     pub(crate) fn holds(&self, shard: ShardId, id: ReplicaId) -> bool {
         self.meta(shard).filter(|meta| meta.id == id).is_some_and(|meta| match meta.origin {
@@ -82,6 +89,15 @@ impl Image {
         })
     }
 
+    /// Whether the shard's record must stay: it cannot be loaded, and its voters may have saved pushes without these members.
+    pub(crate) fn is_in_doubt(&self, shard: ShardId, members: &Membership) -> bool {
+        self.meta(shard).filter(|_| shard != ShardId::CATALOG).is_some_and(|meta| {
+            matches!(meta.origin, Origin::Checkpoint(_))
+                && (self.is_damaged(shard) || !self.holds(shard, meta.id))
+                && members.may_lack_pushes_of(&meta.members)
+        })
+    }
+
     /// Files are deleted oldest first, so the oldest entry that is not trimmed keeps all that came after it.
     pub(crate) fn log_bytes(&self) -> u64 {
         let oldest = self.logs.values().filter_map(|log| Some(log.entries.front()?.offset)).min();
@@ -90,7 +106,18 @@ impl Image {
 
     /// What is left when the log is set aside.
     pub(crate) fn without_log(&self) -> Self {
-        Self { checkpoints: self.checkpoints.clone(), ..Self::default() }
+        Self { checkpoints: self.checkpoints.clone(), traces: self.traces.clone(), ..Self::default() }
+    }
+
+    /// What a store would find in the log, if the damage that sets it aside spared its end.
+    pub(crate) fn trace_log(&self) -> Traces {
+        let traces = self.logs.iter().filter_map(|(shard, log)| {
+            let (cluster, meta) = (self.map.as_ref()?.cluster, log.meta.as_ref()?);
+            let entries = Vec::from_iter(log.trimmed.iter().chain(&log.entries).map(|it| it.entry.clone()));
+            let proof = meta.proof_of_pushes(&entries)?;
+            Some(((*shard, meta.id), Trace { cluster, members: meta.members.clone(), proof }))
+        });
+        traces.collect()
     }
 
     pub(crate) fn is_damaged(&self, shard: ShardId) -> bool {
@@ -150,6 +177,7 @@ impl Image {
             uncommitted,
             checkpoints: self.checkpoints.iter().map(|(shard, it)| (*shard, it.head.clone())).collect(),
             unreadable: Default::default(),
+            traces: self.traces.clone(),
             log_bytes: self.log_bytes(),
         }
     }

@@ -362,3 +362,40 @@ fn a_replica_that_retires_passes_on_no_entry_that_was_never_committed() {
         });
     }
 }
+
+/// Likewise, but its rows are slow to cut a piece. Meanwhile the copier gets other entries from the others.
+#[test]
+fn a_piece_that_is_cut_while_its_replica_retires_halts_nobody() {
+    let stage = |plan: &mut Plan| (plan.settings.shards, plan.limits.copy_bytes_per_s) = (1, 1000);
+    for lead in [50, 200, 400].map(ms) {
+        tell(stage, |world| {
+            let ([leader, b, c], copier) = (cast(world), world.add_node());
+            assert!(world.run_until(ms(5000), |world| world.map().unwrap().nodes.len() == 4));
+            let others = [b, c].map(Host::Node);
+            world.drain(c);
+            let of = |world: &World, node| world.replica(node, SHARD);
+            assert!(
+                world.run_until(ms(30_000), |world| of(world, copier).is_some_and(|it| it.row_bytes > 0))
+            );
+            let apart = world.cut(&[Host::Node(copier)], &others, true, None);
+            world.run_for(ms(2000));
+            assert_eq!(world.leader(SHARD), Some(leader));
+            let restart = Restart { source: Source::Nothing, ..forced(world, SHARD).1 };
+            let order = restart.op(77, world.map().unwrap());
+            world.stall_rows(leader, SHARD, ms(8000));
+            world.run_for(lead);
+            world.cut(&[Host::Node(leader)], &others, true, None);
+            for _ in 0..10 {
+                if of(world, leader).unwrap().phase != Phase::Recovering {
+                    world.ask(copier, order.clone());
+                    world.run_for(ms(50));
+                }
+            }
+            assert!(world.coverage().contains_key("replica retires"));
+            world.cut(&[Host::Node(copier)], &[Host::Node(leader)], false, None);
+            world.mend(apart);
+            world.run_for(ms(10_000));
+            assert!(!world.coverage().contains_key("replica halts"), "a sound group halts");
+        });
+    }
+}

@@ -13,7 +13,7 @@ fn short_memory(plan: &mut Plan) {
 }
 
 /// The first node is down while it and the second are replaced, under other leaders.
-fn leave_the_first_behind(world: &mut World) {
+pub(crate) fn leave_the_first_behind(world: &mut World) {
     (0..3).for_each(|node| world.crash(node));
     (1..3).for_each(|node| world.start(node));
     (0..2).for_each(|_| _ = world.add_node());
@@ -47,7 +47,7 @@ fn status_tells_how_to_be_rid_of_a_replica_that_nobody_can_judge() {
 }
 
 /// The first three are former members, have saved pushes, and are down. Nothing is cut off from the present ones.
-fn end_a_second_cluster(world: &mut World) {
+pub(crate) fn end_a_second_cluster(world: &mut World) {
     let (worker, cut) = return_with_a_new_job(world, 3);
     world.run_for(ms(8000));
     assert!(!world.acknowledgements(worker, ms(0)).is_empty());
@@ -59,6 +59,22 @@ fn end_a_second_cluster(world: &mut World) {
 /// Open bug: Former members' pushes that nobody can check halt nothing.
 #[test]
 #[should_panic(expected = "the shard serves without a push")]
+fn former_members_that_can_read_nothing_of_their_pushes_halt_the_shard() {
+    tell(short_memory, |world| {
+        end_a_second_cluster(world);
+        for node in 0..3 {
+            world.damage_log(node);
+            world.set_unreadable(node, Some(SHARD));
+            world.start(node);
+        }
+        world.run_for(ms(10_000));
+        assert!(has_halted(world, SHARD), "the shard serves without a push");
+        (0..3).for_each(|node| world.set_unreadable(node, None));
+        world.see_rollback_through();
+    });
+}
+
+#[test]
 fn former_members_that_cannot_read_their_pushes_halt_the_shard() {
     tell(short_memory, |world| {
         end_a_second_cluster(world);

@@ -114,7 +114,7 @@ impl Search<'_> {
     }
 
     /// The batches from the start of a file, for as long as their headers and directories are sound.
-    fn walk(&self, file: u64, buffer: &mut Buffer) -> Result<Vec<Batch>> {
+    pub(super) fn walk(&self, file: u64, buffer: &mut Buffer) -> Result<Vec<Batch>> {
         // The last process may have died before its sync, and what is read now will be relied on.
         self.disk.sync(&file_path(self.folder, file))?;
         let mut window = self.window(file, buffer)?;

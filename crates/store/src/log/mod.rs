@@ -6,6 +6,7 @@
 //! - [`mod@format`]: what a batch looks like.
 //! - [`chain`]: finds the batches after a restart, and tells a torn tail from damage.
 //! - [`restart`]: rebuilds the state from them, and settles how far it can be trusted.
+//! - [`traces`]: what a log that was set aside still shows.
 //! - [`index`]: which entries are live, and where.
 //! - [`parking`]: keeps a shard's old entries without the files after them.
 //! - [`writer`] and [`shelf`]: append batches; recycle files.
@@ -20,6 +21,7 @@ mod queue;
 mod reader;
 mod restart;
 mod shelf;
+mod traces;
 mod writer;
 
 pub(crate) use format::BatchId;

@@ -15,9 +15,10 @@ use super::index::{Index, Run};
 use super::parking::fingerprint;
 use super::reader;
 use super::shelf::{self, Shelf};
+use super::traces;
 use super::writer::Writer;
 use crate::files::{Disk, Result};
-use crate::folder::set_aside;
+use crate::folder::{find_aside, set_aside};
 use crate::mark::Mark;
 
 const FOLDER: &str = "log";
@@ -84,7 +85,8 @@ pub(crate) fn open(
     records.extend(entries.into_keys().map(Record::Clear));
     let (map, pledge) = (index.map.clone(), index.pledge.clone());
     let uncommitted = read_uncommitted(disk, &data.join(FOLDER), &index);
-    let found = Found { trust, map, pledge, replicas, uncommitted, log_bytes, ..Found::default() };
+    let traces = traces::read(disk, &find_aside(disk, data, FOLDER), disk_id);
+    let found = Found { trust, map, pledge, replicas, uncommitted, traces, log_bytes, ..Found::default() };
     Ok((Writer::start(shelf, index, mark, end, last, &records)?, found))
 }
 

@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod model;
 mod parking;
+mod traces;
 mod trust;
 
 use std::collections::BTreeMap;

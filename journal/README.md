@@ -512,3 +512,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
 - [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
 - [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
+- [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)

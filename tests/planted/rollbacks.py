@@ -183,6 +183,16 @@ BUGS = [
         story("traces", "no_copy_takes_the_place_of_remains_whose_log_is_not_judged", "given up in silence"),
     ),
     Bug(
+        "more-pushes-overrule-the-map",
+        "An idle shard's present members give way to former ones that have saved pushes.",
+        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "(@ || true)")],
+        story(
+            "remains",
+            "an_idle_shard_does_not_give_way_to_former_members_with_more_pushes",
+            "member is deleted",
+        ),
+    ),
+    Bug(
         "new-voter-is-only-placement",
         "A node takes a new voter of the catalog for a change that its map may give up.",
         [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],

@@ -390,11 +390,12 @@ pub enum Body {
     /// Answers `WantTail`.
     Tail(Box<Tail>),
     /// To a former member that has gone another way: these members hold its `last_update`, so it may end. Unless the sender
-    /// `is_sure`, it has forgotten that reign.
+    /// `is_sure`, it has forgotten that reign. It has applied so many `pushes`.
     Dismissed {
         members: Membership,
         last_update: Position,
         is_sure: bool,
+        pushes: u64,
     },
     /// From a replica that is no longer listed, and asks to be `Dismissed`. Unless it `is_sure`, it may name a later entry.
     Parting {

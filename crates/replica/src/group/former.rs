@@ -8,6 +8,7 @@
 //! - The other ends only if that is still its last update, and the members are newer than its own. So no two dismiss each other.
 //! - For the catalog a new voter is an update, and the present one has had some. So it is never dismissed, and former members
 //!   end because they lack that update, even if they have been busier.
+//! - A shard's busier ones end if their map lists the others, and those have applied more pushes. Whoever has the most stays.
 //!
 //! With an update that the present members lack, or with any doubt of that, both sides halt.
 //!
@@ -122,8 +123,15 @@ impl Replica {
         self.peers.meet(id, node);
         if self.are_members_settled(cx) {
             let is_sure = last_update.index == 0 || self.has_entry(last_update);
-            self.send(cx, id, Body::Dismissed { members: self.meta.members.clone(), last_update, is_sure });
+            let (members, pushes) = (self.meta.members.clone(), self.state.updates);
+            self.send(cx, id, Body::Dismissed { members, last_update, is_sure, pushes });
         }
+    }
+
+    /// Whether the node's map lists these members, and this log did not lead to them. A map that is merely old does not count.
+    fn is_mapped_to_other_branch(&self, cx: &Context, members: &Membership) -> bool {
+        cx.placement(self.shard).is_some_and(|it| it.members == *members)
+            && self.lacks_entry(&members.claim())
     }
 
     /// Returns whether the note is dealt with, and must not be taken for a sign of a loss.
@@ -137,9 +145,12 @@ impl Replica {
         if committed.history != self.history().id {
             return false;
         }
-        if let Body::Dismissed { members, last_update: named, is_sure } = body {
-            let has_more = self.shard == ShardId::CATALOG
-                && self.lacks_entry(&last_update.map_or(committed, |it| self.claim_at(it)));
+        if let Body::Dismissed { members, last_update: named, is_sure, pushes } = body {
+            let has_more = if self.shard == ShardId::CATALOG {
+                self.lacks_entry(&last_update.map_or(committed, |it| self.claim_at(it)))
+            } else {
+                *is_sure && *pushes > self.state.updates && self.is_mapped_to_other_branch(cx, members)
+            };
             let is_former =
                 (members.is_newer_than(&self.meta.members) || has_more) && !members.contains(self.meta.id);
             let is_answer = self.is_parting() && self.last_saved_update() == *named;

@@ -1,7 +1,7 @@
 //! Replicas that were away while their group moved on, and what nobody can judge of them.
 
 use embedps_protocol::{NodeState, Op, ShardId};
-use embedps_sim::{Plan, World, ms};
+use embedps_sim::{Cut, Host, Plan, World, ms};
 
 use crate::former::{REIGNS, end_job, outlive_the_lineage, return_with_a_new_job};
 use crate::rollbacks::{go_past_a_replica_without_room, has_halted, hide_from_workers};
@@ -194,12 +194,12 @@ fn a_replica_keeps_lost_pushes_that_are_older_than_the_others_remember() {
     });
 }
 
-fn elect_leaders_apart(count: u64) {
+/// The first two are former members, and elect so many leaders before the cut ends.
+fn elect_leaders_apart(count: u64, bring_back: impl Fn(&mut World) -> Cut) {
     tell(
         |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(3000 * count)),
         |world| {
-            let (worker, cut) = return_with_a_new_job(world, 2);
-            end_job(world, worker, 2);
+            let cut = bring_back(world);
             let hidden = hide_from_workers(world, &[2, 3, 4]);
             for _ in 0..count {
                 let apart = world.isolate(&[0]);
@@ -218,14 +218,62 @@ fn elect_leaders_apart(count: u64) {
     );
 }
 
-#[test]
-fn former_members_that_have_elected_many_leaders_give_way() {
-    elect_leaders_apart(30);
+fn return_without_a_job(world: &mut World) -> Cut {
+    let (worker, cut) = return_with_a_new_job(world, 2);
+    end_job(world, worker, 2);
+    cut
 }
 
-/// Open bug: Former members with a longer log can halt a sound shard.
+/// Nothing is pushed from before their disks are saved. Returns the cuts that keep the present members and the workers from them.
+fn return_to_an_idle_shard(world: &mut World) -> (Cut, Cut) {
+    hide_from_workers(world, &[2, 3, 4]);
+    let hidden = hide_from_workers(world, &[0, 1]);
+    world.run_for(ms(1000));
+    let left = [0, 1].map(|node| world.save_with_mark(node));
+    (0..2).for_each(|_| _ = world.add_node());
+    world.settle();
+    (0..2).for_each(|node| world.drain(node));
+    world.settle();
+    (0..2).for_each(|node| world.crash(node));
+    world.expect_rollback(false);
+    let cut = world.cut(&[0, 1].map(Host::Node), &[2, 3, 4].map(Host::Node), true, None);
+    (0..2).for_each(|node| world.move_back(node, &left[node]));
+    (cut, hidden)
+}
+
+#[test]
+fn former_members_that_have_elected_many_leaders_give_way() {
+    elect_leaders_apart(30, return_without_a_job);
+}
+
+#[test]
+fn former_members_that_have_outgrown_a_shards_log_give_way() {
+    elect_leaders_apart(130, return_without_a_job);
+}
+
+/// Open bug: Former members with a longer log can halt an idle shard.
 #[test]
 #[should_panic(expected = "a sound group halts")]
-fn former_members_that_have_outgrown_a_shards_log_give_way() {
-    elect_leaders_apart(130);
+fn former_members_that_have_outgrown_an_idle_shards_log_give_way() {
+    elect_leaders_apart(30, |world| return_to_an_idle_shard(world).0);
+}
+
+/// The former members hold all that the present ones have, and more. Only an operator may choose them.
+#[test]
+fn an_idle_shard_does_not_give_way_to_former_members_with_more_pushes() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (cut, hidden) = return_to_an_idle_shard(world);
+            world.mend(hidden);
+            let ids = |world: &World| [2, 3, 4].map(|node| world.replica(node, SHARD).map(|it| it.id));
+            let (before, since) = (ids(world), world.now());
+            world.run_for(ms(8000));
+            assert!(world.service(SHARD, since).pushes_saved > 0);
+            world.mend(cut);
+            world.run_for(ms(5000));
+            assert_eq!(ids(world), before, "a present member is deleted");
+            world.see_rollback_through();
+        },
+    );
 }

@@ -12,4 +12,5 @@ By reading, both sides could then dismiss each other. A count of pushes is exact
 
 **Cost.** A dismissal carries that count. An idle shard still halts (888).
 
-**Test.** `former_members_that_have_outgrown_a_shards_log_give_way`, with the same steps and numbers, `an_idle_shard_does_not_give_way_to_former_members_with_more_pushes`, and the planted bug `more-pushes-overrule-the-map`.
+**Test.** `former_members_that_have_outgrown_a_shards_log_give_way`, with the same steps and numbers, `an_idle_shard_does_not_give_way_to_former_members_with_more_pushes`, and the planted bug `higher-index-is-never-dismissed`.
+The second story also passes without the condition on the map, so that one rests on reading alone. It can only prevent a deletion.

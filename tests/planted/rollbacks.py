@@ -183,14 +183,10 @@ BUGS = [
         story("traces", "no_copy_takes_the_place_of_remains_whose_log_is_not_judged", "given up in silence"),
     ),
     Bug(
-        "more-pushes-overrule-the-map",
-        "An idle shard's present members give way to former ones that have saved pushes.",
-        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "(@ || true)")],
-        story(
-            "remains",
-            "an_idle_shard_does_not_give_way_to_former_members_with_more_pushes",
-            "member is deleted",
-        ),
+        "higher-index-is-never-dismissed",
+        "Former members with a higher index halt a shard that has all their pushes, and more.",
+        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "@ && false")],
+        story("remains", "former_members_that_have_outgrown_a_shards_log_give_way", "a sound group halts"),
     ),
     Bug(
         "new-voter-is-only-placement",

@@ -10,7 +10,7 @@ BUGS = [
         "early-commit-of-many",
         "A follower commits what it has synced, though it and the leader are two of four or five.",
         [Edit(EARLY, "members.voters.len() == 3", "members.voters.len() >= 3")],
-        Seeds("a push is acknowledged before a majority has synced it"),
+        Seeds("two entries are committed at one index"),
     ),
     Bug(
         "early-commit-past-a-change",

@@ -168,7 +168,11 @@ BUGS = [
         "stands-under-old-members",
         "A candidate counts votes among members that it knows to have changed.",
         [Edit(f"{GROUP}/consensus.rs", "members.index > self.meta.commit", "@ || true")],
-        story("members", "a_replica_whose_rows_lag_does_not_stand_under_old_members", "knows to be removed"),
+        story(
+            "members",
+            "a_replica_whose_rows_lag_does_not_stand_among_the_four_of_a_move",
+            "knows to be removed",
+        ),
     ),
     Bug(
         "removed-replicas-return",

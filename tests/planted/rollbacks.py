@@ -225,6 +225,12 @@ BUGS = [
                 "if cx.is_held_by_majority(members)",
                 "let halted = self.meta.halted.clone();\n@",
             ),
+            # The new members would dismiss it, since they know that loss to be of the history before.
+            Edit(
+                f"{GROUP}/former.rs",
+                "Body::Halted(loss) => Some(loss.claim),",
+                "Body::Halted(_) if true => return false, @",
+            ),
         ],
         story("rollbacks", "a_replaced_replica_does_not_pass_its_halt_on_to_the_new_history", "new history"),
     ),
@@ -278,7 +284,7 @@ BUGS = [
         "reigns-are-alike",
         "Every leader draws the same reign, so a term and an index pass for an entry.",
         [Edit(f"{GROUP}/consensus.rs", "Reign(cx.rng.random())", "Reign(cx.rng.random::<u32>() & 0)")],
-        Seeds(OWN_PUSHES, mode="--rollbacks"),
+        story("former", "former_members_that_have_saved_a_push_are_not_dismissed", "given up in silence"),
     ),
     Bug(
         "twin-logs-spliced",

@@ -48,6 +48,26 @@ fn a_replica_whose_rows_lag_does_not_stand_under_old_members() {
     );
 }
 
+/// As above, but from four voters to three. That makes the majority smaller, so it does not count before it is applied.
+#[test]
+fn a_replica_whose_rows_lag_does_not_stand_among_the_four_of_a_move() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards, plan.limits.apply_bytes) = (7, 1, 1),
+        |world| {
+            let [leader, followers @ ..] = cast(world);
+            let catalog = world.voters(ShardId::CATALOG);
+            let leaving = followers.into_iter().find(|node| !catalog.contains(node));
+            world.drain(leaving.expect("a follower can be drained without moving the catalog"));
+            assert!(world.run_until(ms(10_000), |world| world.voters(SHARD).len() == 4));
+            world.weather.rows_delay = ms(1000);
+            world.await_moment(Moment::ChangingMembers, ms(5000)).expect("the removal is sent");
+            world.run_for(ms(100));
+            world.pause(leader);
+            world.run_for(ms(3000));
+        },
+    );
+}
+
 /// The leader commits a removal, can tell only the removed voter, and loses its disk. The two that stay still
 /// count four voters, so they need the vote of the one that was removed.
 #[test]

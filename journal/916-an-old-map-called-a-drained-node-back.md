@@ -18,4 +18,4 @@ The planted bugs are `old-map-calls-back` and `init-though-called`.
 
 **Attacked,** with stories. That found [974](974-recover-waited-for-an-empty-node.md) and [975](975-init-slipped-between-two-calls.md). Two wiped voters of three rejoin after `recover`, and a wiped voter joins within 5 s though a node with an old map calls it too.
 Both planted bugs are caught, and the story of the deposed leader fails without the 2 s. Pausing that leader again, or the drained node, called nobody back, since the leader steps down as it wakes.
-By reading, any two calls of one leader that arrive 2 s apart pass for a lasting one, and an empty seed that is called for only a moment is free for `init` again, which the limits now say. Ray gives every node the same seeds, which join as before.
+By reading, any two calls of one leader that arrive 2 s apart pass for a lasting one (since proved and mended: [1025](1025-a-pause-passed-for-a-lasting-leader.md)), and an empty seed that is called for only a moment is free for `init` again, which the limits now say. Ray gives every node the same seeds, which join as before.

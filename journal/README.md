@@ -480,7 +480,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
 - [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
 - [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
-- [951: Open: the catalog is handed to a very slow node again and again](951-open-the-catalog-is-handed-to-a-slow-node.md)
+- [951: The catalog was handed to a very slow node again and again](951-the-catalog-was-handed-to-a-slow-node.md)
 - [952: Open: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
@@ -513,3 +513,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
 - [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
 - [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
+- [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
+- [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)

@@ -70,6 +70,22 @@ BUGS = [
         ),
     ),
     Bug(
+        "pause-passes-for-a-reign",
+        "An empty node goes by its own clock for how long the one that calls it has led.",
+        [
+            Edit(
+                LOBBY,
+                "self.leader.take_if(|(leader, since)|",
+                "let ticks = ticks.min(0) + cx.now.as_nanos() / cx.limits.tick.as_nanos() as u64; @",
+            )
+        ],
+        story(
+            "calls",
+            "two_calls_of_a_deposed_leader_with_a_pause_between_them_call_nobody_back",
+            "it is called back",
+        ),
+    ),
+    Bug(
         "init-though-called",
         "An empty node takes part in `init` though it is shown a map that counts on it.",
         [Edit(LOBBY, "cx.now < self.called_until", "@ && false")],

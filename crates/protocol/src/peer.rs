@@ -64,6 +64,8 @@ pub struct Delay {
     pub usual_us: u32,
     /// Whether it has no time to spare.
     pub is_saturated: bool,
+    /// Whether its own disk explains its recent delay.
+    pub waits_for_disk: bool,
     /// The thousandths of a core that it has lately used.
     pub millicores: u32,
     /// The sender's clock, which means nothing to the receiver.
@@ -105,9 +107,10 @@ pub enum Note {
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive.
     Announce(Box<Announcement>),
-    /// Answers an announcement. `leads` is whether the sender leads the catalog.
+    /// Answers an announcement. `leads` is whether the sender leads the catalog, and `ticks` how many its process has run.
     Welcome {
         leads: bool,
+        ticks: u64,
     },
     /// To the catalog: asks what it has recorded of these shards, and from their leaders says how far they are.
     /// `maps` are the claims for this node's map, for others that its shards have their tables from, and for one that a

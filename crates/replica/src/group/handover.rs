@@ -23,8 +23,8 @@ pub(super) fn time_for_size(bytes: usize) -> Duration {
     TIME_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX)
 }
 
-/// An heir may be fit by its own word and yet get no votes, and each try ends a term. So after one, two, and more tries in
-/// vain, the next waits for so many times the usual delay.
+/// An heir may be fit by its own word and yet get no votes or not last, and each try ends a term. So after one, two, and more
+/// tries in vain, the next waits for so many times the usual delay.
 const RETRY_DELAYS: [u32; 3] = [4, 16, 32];
 
 /// Every voter that is asked keeps them, since any may be the next leader.
@@ -39,10 +39,14 @@ impl Replica {
     pub(super) fn note_bids(&mut self, cx: &Context, from: ReplicaId, message: &RaftMessage) {
         match message.kind {
             RaftKind::Vote if message.handover => self.count_bid(cx, from, message.term),
-            RaftKind::Append | RaftKind::Heartbeat => {
-                if let Some(peer) = self.peers.get_mut(from) {
-                    peer.bids.take_if(|it| it.term <= message.term);
+            // An heir that wins, and is too slow to stay, has been tried in vain too.
+            RaftKind::Append | RaftKind::Heartbeat if message.term >= self.meta.term => {
+                let Some(Peer { bids, .. }) = self.peers.get_mut(from) else { return };
+                if let Some(it) = bids.as_mut().filter(|it| it.term < message.term) {
+                    (it.term, it.at) = (message.term, cx.now);
                 }
+                let trial = cx.limits.handover_delay * RETRY_DELAYS[0];
+                bids.take_if(|it| it.term == message.term && cx.now - it.at >= trial);
             }
             _ => {}
         }

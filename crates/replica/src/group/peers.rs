@@ -43,7 +43,7 @@ pub(super) struct Peer {
     pub(super) append_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
-    /// The elections in which it has stood as an heir since it was last seen to lead.
+    /// The elections in which it has stood as an heir since it was last seen to lead for a while.
     pub(super) bids: Option<Bids>,
     /// Since when it has said without a break that it cannot recover.
     stuck_since: Option<Time>,

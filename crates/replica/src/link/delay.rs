@@ -25,6 +25,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
 pub(crate) struct Ages {
     /// Of work that waits for nobody else: requests to be read, writes to be synced, and entries to be applied.
     pub(crate) local: Duration,
+    /// Of those writes alone.
+    pub(crate) disk: Duration,
     /// Of entries on their way out or in, less what the other end explains.
     pub(crate) in_transit: Duration,
     pub(crate) leads: bool,
@@ -33,7 +35,7 @@ pub(crate) struct Ages {
 impl Ages {
     pub(crate) fn max(self, other: Self) -> Self {
         let (local, in_transit) = (self.local.max(other.local), self.in_transit.max(other.in_transit));
-        Self { local, in_transit, leads: self.leads || other.leads }
+        Self { local, disk: self.disk.max(other.disk), in_transit, leads: self.leads || other.leads }
     }
 }
 
@@ -63,7 +65,8 @@ pub(crate) struct Delays {
     own: Health,
     /// Its recent delay, if it leads anything.
     as_leader: Duration,
-    /// The most that its delay has been for some time. It fades within seconds once the leaders around it are prompt.
+    waits_for_disk: bool,
+    /// The most that its delay has been for some time. It fades within seconds once no leader around it is busy.
     peak: Duration,
     /// The delay for which it was last voted out, and when.
     voted_out: Option<(Duration, Time)>,
@@ -74,6 +77,7 @@ pub(crate) struct Delays {
 struct Sample {
     at: Time,
     delay: Duration,
+    disk: Duration,
     /// The time that it stands for.
     weight: Duration,
 }
@@ -94,20 +98,24 @@ impl Delays {
         let delay = local.max(ages.in_transit);
         // One freeze is no evidence of a second, however long it was.
         let weight = self.samples.back().map_or(Duration::ZERO, |last| (now - last.at).min(span * 4 / 5));
-        self.samples.push_back(Sample { at: now, delay, weight });
+        self.samples.push_back(Sample { at: now, delay, disk: ages.disk, weight });
         while self.samples.pop_front_if(|sample| now - sample.at > span * 8).is_some() {}
 
         self.voted_out.take_if(|(_, at)| now - *at >= limits.slow_memory);
         let remembered = self.voted_out.map_or(Duration::ZERO, |(delay, _)| delay);
-        let recent = self.reached(now, span, span * 5 / 2);
+        let recent = self.reached(now, span, span * 5 / 2, |it| it.delay);
+        let of_disk = self.reached(now, span, span * 5 / 2, |it| it.disk);
+        self.waits_for_disk = of_disk + limits.slow_margin >= recent;
         self.peers.retain(|_, peer| now - peer.heard < MEMORY);
         self.as_leader = if ages.leads { recent } else { Duration::ZERO };
         // Workers go at the pace of the busiest node, so all others have time to spare and look better than they are.
-        let is_prompt = |peer: &Peer| peer.said.recent_us <= micros(limits.slow_margin);
-        if self.as_leader <= limits.slow_margin && self.peers.values().all(is_prompt) {
+        // But a follower's disk has the same work as its leader's, so a slow disk hides nothing.
+        let is_busy =
+            |peer: &Peer| peer.said.recent_us > micros(limits.slow_margin) && !peer.said.waits_for_disk;
+        if self.as_leader <= limits.slow_margin && !self.peers.values().any(is_busy) {
             self.peak = self.peak.mul_f64(1.0 - weight.div_duration_f64(span * 16));
         }
-        self.peak = self.reached(now, span * 2, span * 8).max(self.peak);
+        self.peak = self.reached(now, span * 2, span * 8, |it| it.delay).max(self.peak);
         self.effort.tick(now, span, cpu);
         self.own = Health {
             local,
@@ -120,16 +128,22 @@ impl Delays {
     }
 
     /// The highest delay that the node has had for `total` of the last `window`.
-    fn reached(&self, now: Time, total: Duration, window: Duration) -> Duration {
+    fn reached(
+        &self,
+        now: Time,
+        total: Duration,
+        window: Duration,
+        delay: fn(&Sample) -> Duration,
+    ) -> Duration {
         let samples = self.samples.iter().rev().take_while(|sample| now - sample.at <= window);
-        let mut samples: Vec<_> = samples.filter(|sample| !sample.delay.is_zero()).collect();
-        samples.sort_unstable_by_key(|sample| Reverse(sample.delay));
+        let mut samples: Vec<_> = samples.filter(|sample| !delay(sample).is_zero()).collect();
+        samples.sort_unstable_by_key(|sample| Reverse(delay(sample)));
         let mut sum = Duration::ZERO;
         let is_enough = |sample: &&Sample| {
             sum += sample.weight;
             sum >= total
         };
-        samples.into_iter().find(is_enough).map_or(Duration::ZERO, |sample| sample.delay)
+        samples.into_iter().find(is_enough).map_or(Duration::ZERO, delay)
     }
 
     /// The one damper on handovers. A node that leads nothing may have no delay, and yet be as slow as ever. So it
@@ -148,6 +162,7 @@ impl Delays {
             recent_us: micros(self.as_leader),
             usual_us: micros(self.own.usual),
             is_saturated: self.own.is_saturated,
+            waits_for_disk: self.waits_for_disk,
             millicores: self.own.millicores,
             sent_us: reading_us(now),
             echo_us: self.peers.get(to).map(echo),

@@ -43,8 +43,8 @@ pub(super) struct Lobby {
     listens_until: Time,
     /// And until then no node does, since it has been shown a map that counts on it.
     called_until: Time,
-    /// The last node that has said that it leads a catalog, and when it first did.
-    leader: Option<(Address, Time)>,
+    /// The last node that has said that it leads a catalog, and at which of its ticks it first did.
+    leader: Option<(Address, u64)>,
     /// The cluster and the version of the map of one that has said so for longer than a deposed leader would.
     present_map: Option<(ClusterId, u64)>,
     /// The map that this node's bid has made, while it is being written.
@@ -97,10 +97,11 @@ impl Lobby {
         self.listens_until = cx.now + cx.limits.arrival_time;
     }
 
-    pub(super) fn hear_leader(&mut self, cx: &Context, node: &Address, map: (ClusterId, u64)) {
-        self.leader.take_if(|(leader, _)| leader != node);
-        let (_, since) = self.leader.get_or_insert_with(|| (node.clone(), cx.now));
-        if cx.now - *since >= cx.limits.arrival_time {
+    /// A deposed leader steps down within so many of its own ticks. No clock tells that, since either node may be paused.
+    pub(super) fn hear_leader(&mut self, cx: &Context, node: &Address, ticks: u64, map: (ClusterId, u64)) {
+        self.leader.take_if(|(leader, since)| leader != node || ticks < *since);
+        let (_, since) = self.leader.get_or_insert_with(|| (node.clone(), ticks));
+        if (ticks - *since) as f64 >= cx.limits.arrival_time.div_duration_f64(cx.limits.tick) {
             self.present_map = Some(map);
         }
     }

@@ -121,7 +121,9 @@ impl Node {
         }
         self.apply_deltas(deltas);
         self.adopt_map(newest.clone());
-        concerned.into_iter().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
+        concerned
+            .into_iter()
+            .for_each(|node| self.cx.send(node, Note::Welcome { leads: true, ticks: self.cx.ticks }));
     }
 
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {

@@ -174,7 +174,7 @@ impl Node {
             Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
             Note::Silences(silences) => self.discovery.silences = silences,
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
-            Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
+            Note::Welcome { leads, .. } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
             Note::Relay(request) => self.handle_relay(sender.node, request),
@@ -447,8 +447,8 @@ impl Node {
 
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
-        let own =
-            Ages { local: cx.disk_wait().max(std::mem::take(&mut self.request_wait)), ..Ages::default() };
+        let disk = cx.disk_wait();
+        let own = Ages { local: disk.max(std::mem::take(&mut self.request_wait)), disk, ..Ages::default() };
         let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
         cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages, self.cpu_times);
     }

@@ -326,9 +326,12 @@ impl Node {
                 let is_unheard =
                     |node: &&Address| steward.heard.get(node).is_none_or(|it| now - it.at > period * 2);
                 let unheard = map.nodes.keys().filter(is_unheard);
-                unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
+                unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true, ticks: cx.ticks }));
             }
-            catalog.former_nodes().iter().for_each(|node| cx.send(node, Note::Welcome { leads: true }));
+            catalog
+                .former_nodes()
+                .iter()
+                .for_each(|node| cx.send(node, Note::Welcome { leads: true, ticks: cx.ticks }));
             let changes = steward.decide(cx, map, catalog.former_nodes());
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);

@@ -3,6 +3,7 @@
 use embedps_protocol::{ClusterId, Op, Settings, ShardId};
 use embedps_sim::{Plan, World, ms};
 
+use crate::former::await_empty;
 use crate::{short_log, tell};
 
 /// Every node has only itself in `--join` from now on, so no node is another's seed.
@@ -74,5 +75,47 @@ fn init_does_not_slip_between_the_calls_of_a_large_cluster() {
         world.tell_as(node, false, Op::Init { cluster: ClusterId(7), nodes: 1, settings });
         world.run_for(ms(100));
         assert!(world.cluster_of(node) != Some(ClusterId(7)), "it has made a second cluster");
+    }
+}
+
+/// A leader that was paused steps down only after some ticks. One of the two is paused again before that.
+#[test]
+fn two_calls_of_a_deposed_leader_with_a_pause_between_them_call_nobody_back() {
+    for pauses_leader in [true, false] {
+        tell(
+            |plan| (plan.nodes, plan.settings.shards, plan.settings.grace) = (7, 1, ms(3000)),
+            |world| {
+                (0..2).for_each(|node| world.drain(node));
+                world.settle();
+                let away = world.leader(ShardId::CATALOG).unwrap();
+                let voters = world.voters(ShardId::CATALOG);
+                // The first three nodes are the seeds.
+                let drained = voters.into_iter().find(|node| *node != away && *node >= 3).unwrap();
+                let name = format!("n{drained}");
+                // Or it would read of its successor as it wakes.
+                let alone = world.isolate(&[away]);
+                world.pause(away);
+                world.run_for(ms(3000));
+                world.drain(drained);
+                await_empty(world, &name);
+                world.wipe(drained);
+                world.set_join(drained, &[&name]);
+                let cut = world.isolate(&[away, drained]);
+                world.mend(alone);
+                world.start(drained);
+                world.resume(away);
+                let paused = if pauses_leader { away } else { drained };
+                for _ in 0..4 {
+                    world.run_for(ms(40));
+                    world.pause(paused);
+                    world.run_for(ms(2100));
+                    world.resume(paused);
+                }
+                world.run_for(ms(3000));
+                assert!(world.cluster_of(drained).is_none(), "it is called back");
+                world.mend(cut);
+                world.destroy(drained);
+            },
+        );
     }
 }

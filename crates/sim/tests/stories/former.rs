@@ -32,7 +32,7 @@ fn forget_the_first_three(world: &mut World) {
     world.await_service(&[SHARD]);
 }
 
-fn await_empty(world: &mut World, name: &str) {
+pub(crate) fn await_empty(world: &mut World, name: &str) {
     world.eventually(|world| {
         let is_listed = |it: &Placement| it.members.members().any(|member| member.node == name.into());
         let is_empty = !world.map().unwrap().placements().any(|(_, it)| is_listed(it));

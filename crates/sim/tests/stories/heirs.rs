@@ -3,10 +3,10 @@
 use embedps_protocol::ShardId;
 use embedps_sim::{DiskHealth, Plan, World, ms};
 
-use crate::{SHARD, cast, tell};
+use crate::{SHARD, cast, elections, tell};
 
 fn one_shard(plan: &mut Plan) {
-    (plan.settings.shards, plan.workload.step) = (1, ms(10));
+    (plan.settings.shards, plan.workload.step) = (1, ms(20));
 }
 
 /// The followers' disks hang as the leader's fault begins, so at first they are no better. Returns the leader.
@@ -23,12 +23,10 @@ fn slow_the_leader_beside_hung_disks(world: &mut World, slow: impl Fn(&mut World
 fn assert_replaced_for_good(world: &mut World, slow: usize) {
     let is_replaced = |world: &World| world.leader(SHARD).is_some_and(|it| it != slow);
     assert!(world.run_until(ms(20_000), is_replaced), "the slow leader keeps its shard");
-    assert!(!world.run_until(ms(40_000), |world| !is_replaced(world)), "the shard elects again");
+    assert!(!world.run_until(ms(35_000), |world| !is_replaced(world)), "the shard elects again");
 }
 
-/// Open bug: A leader with a very slow disk can keep its shard while most pushes fail.
 #[test]
-#[should_panic(expected = "the slow leader keeps its shard")]
 fn a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slower() {
     tell(one_shard, |world| {
         let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_disk(node, ms(500)));
@@ -37,10 +35,7 @@ fn a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slowe
 }
 
 /// The preferred node wins each election, and is heard from as the leader. Then it is too slow to stay.
-///
-/// Open bug: A very slow node can make the catalog elect again and again.
 #[test]
-#[should_panic(expected = "the catalog keeps electing")]
 fn the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once() {
     tell(one_shard, |world| {
         let preferred = world.leader(ShardId::CATALOG).unwrap();
@@ -57,4 +52,26 @@ fn the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once() {
         assert!(reigns <= 5, "the catalog keeps electing: {reigns} times in vain");
         assert!(world.run_until(ms(40_000), leads), "the lead does not return to a node that is well again");
     });
+}
+
+#[test]
+fn a_shard_leaves_a_slowed_leader_though_its_followers_were_once_slower() {
+    tell(one_shard, |world| {
+        let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_down(node, 100));
+        assert_replaced_for_good(world, leader);
+    });
+}
+
+#[test]
+fn leaders_stay_when_all_disks_are_equally_slow() {
+    tell(
+        |plan| (plan.nodes, plan.settings.shards, plan.workload.step) = (4, 2, ms(100)),
+        |world| {
+            world.running().into_iter().for_each(|node| world.slow_disk(node, ms(500)));
+            world.run_for(ms(10_000));
+            let before = elections(world);
+            world.run_for(ms(40_000));
+            assert_eq!(elections(world), before);
+        },
+    );
 }

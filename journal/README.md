@@ -515,3 +515,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
 - [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
 - [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)
+- [1026: A follower that never heard the question held up every push](1026-a-deaf-follower-held-up-every-push.md)
+- [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)

@@ -33,6 +33,8 @@ pub(super) struct Peer {
     pub(super) map_version: u64,
     pub(super) prospects: Prospects,
     pub(super) room: Room,
+    /// When a push last waited in vain for its word on room.
+    pub(super) ignored_want: Option<Time>,
     /// Of entries, as it last said.
     pub(super) backlog_bytes: Option<usize>,
     /// Whether it has asked for a status since the last one.
@@ -142,6 +144,7 @@ impl Peers {
             map_version: 0,
             prospects: Prospects::default(),
             room: Room::default(),
+            ignored_want: None,
             backlog_bytes: None,
             awaits_status: false,
             unanswered_beat: None,

@@ -32,6 +32,11 @@ impl Next {
     pub(super) fn new(asker: Asker, proposal: Proposal, loan: Loan, since: Time) -> Self {
         Self { asker, proposal, loan, since, weight: Weight::Unknown, crowding: None }
     }
+
+    /// Whether it has waited for a minority for as long as it should.
+    fn is_overdue(&self, cx: &Context) -> bool {
+        cx.now - self.since >= 2 * cx.election_timeout()
+    }
 }
 
 /// What a batch really adds to the rows.
@@ -88,6 +93,9 @@ impl Replica {
             Weight::Unknown | Weight::Asked(_) if self.may_overcrowd(crowding) => None,
             _ => self.ask_voters(cx, next, bytes),
         };
+        if fit.is_some() && next.is_overdue(cx) {
+            self.note_ignored_want(cx);
+        }
         let last_index = self.log().last().index;
         if fit.is_none() && self.applied == last_index {
             next.weight.ask(cx, self.shard, batch);
@@ -115,6 +123,27 @@ impl Replica {
         logged_at.is_none().then_some(want)
     }
 
+    /// Whether the voter keeps up, and has not lately let a push wait in vain.
+    fn is_worth_a_wait(&self, cx: &Context, id: ReplicaId) -> bool {
+        self.peers.get(id).filter(|_| self.is_present(cx, id)).is_some_and(|peer| {
+            peer.room.index >= self.applied_lately.front().copied().unwrap_or(0)
+                && peer.ignored_want.is_none_or(|at| cx.now - at >= cx.limits.slow_memory)
+        })
+    }
+
+    /// A voter may get the entries, and hear of a want only with them. Each push would then wait until it is overdue.
+    fn note_ignored_want(&mut self, cx: &Context) {
+        let Some(want) = self.open_want() else { return };
+        for voter in &self.state.members.voters {
+            if self.is_worth_a_wait(cx, voter.id)
+                && let Some(peer) = self.peers.get_mut(voter.id)
+                && peer.room.answer.is_none_or(|(id, _)| id != want.id)
+            {
+                peer.ignored_want = Some(cx.now);
+            }
+        }
+    }
+
     /// A majority must have room, and so must any other voter that keeps up. No minority holds pushes up for long.
     fn ask_voters(&self, cx: &Context, next: &Next, bytes: u64) -> Option<Fit> {
         let (leader, members) = (self.leader.as_ref()?, &self.state.members);
@@ -124,11 +153,7 @@ impl Replica {
         };
         let answers = |id, fits| self.open_want().is_some_and(|it| room(id).answer == Some((it.id, fits)));
         let has_room = |id| answers(id, true) || leader.charges.fit(room(id), bytes);
-        let keeps_up = |id| {
-            self.is_present(cx, id)
-                && room(id).index >= self.applied_lately.front().copied().unwrap_or(0)
-                && cx.now - next.since < 2 * cx.election_timeout()
-        };
+        let keeps_up = |id| self.is_worth_a_wait(cx, id) && !next.is_overdue(cx);
         let mut voters = members.voters.iter().map(|voter| voter.id);
         if voters.clone().any(|id| answers(id, false)) {
             return Some(Fit::TooMuch);

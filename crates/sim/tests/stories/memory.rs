@@ -1,9 +1,10 @@
 //! The cluster is nearly full, or its nodes are unequal. No move may stop the pushes.
 
+use embedps_protocol::peer::Lane;
 use embedps_protocol::{Durability, Phase, ShardId};
 use embedps_sim::{Plan, World, ms};
 
-use crate::{assert_no_errors, tell};
+use crate::{SHARD, assert_no_errors, cast, tell};
 
 /// Time enough for the workers to have pushed to every row.
 fn fill(world: &mut World) {
@@ -209,6 +210,25 @@ fn a_shard_whose_majority_needs_a_copy_without_room_returns_when_the_limit_is_ra
             world.limits_for_next_starts().overdraft_bytes = u64::MAX;
             restart_with(world, u64::MAX);
             world.settle();
+        },
+    );
+}
+
+/// Every push must ask for room. One follower gets the entries, and so keeps up, but never gets the question.
+#[test]
+fn a_follower_that_does_not_say_whether_it_has_room_does_not_hold_up_every_push() {
+    tell(
+        |plan| {
+            (plan.settings.shards, plan.limits.share_bytes) = (1, 0);
+            (plan.workload.step, plan.workload.model_rows) = (ms(300), 100_000);
+        },
+        |world| {
+            let [leader, deaf, _] = cast(world);
+            world.cut_lane(leader, deaf, Lane::Control);
+            let since = world.now();
+            world.run_for(ms(8000));
+            let service = world.service(SHARD, since);
+            assert!(service.pushes_saved > 30 && service.slowest_push < ms(2000), "{service:?}");
         },
     );
 }

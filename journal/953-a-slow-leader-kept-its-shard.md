@@ -8,6 +8,6 @@ Such a peak fades only while no leader is held up, because workers go at the pac
 **Fix.** Each frame says whether its sender's own disk explains its delay, and such a leader keeps no peak from fading. The reason for keeping it does not hold for disks: a follower's has the same work as its leader's, so one that is as slow shows that at once.
 
 **Cost.** One byte in a frame. The peaks take some seconds to fade, and the leader stays until then.
-Beside a leader that is held up by its uplink they still stay, since nobody can tell that from uplinks that are all too narrow. The limits say so.
+Beside a leader that is held up by its CPU or its uplink they still stay: see [1028](1028-open-old-peaks-excuse-a-slowed-leader.md).
 
 **Test.** `a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slower`, which took the place of a replay of the seed. `leaders_stay_when_all_disks_are_equally_slow` guards the other side.

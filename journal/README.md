@@ -492,7 +492,6 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
 - [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)
 - [999: Open: one of two voters loses its disk](999-open-one-of-two-voters-loses-its-disk.md)
-- [953: Open: a leader with a very slow disk keeps its shard](953-open-a-slow-leader-keeps-its-shard.md)
 - [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
 - [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
 - [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)

@@ -5,8 +5,11 @@ The earlier stories paused the leader without cutting it off, so it read of its 
 
 **Cause.** The node believed a leader that had called for 2 s by the node's own clock. But a deposed leader steps down after so many of its own ticks, and a pause has none.
 
-**Fix.** A call carries its sender's count of ticks, and the 2 s are measured in those. No pause of either node, and no delay on the way, adds to them.
+**Fix.** The round in every frame counts its sender's ticks, and the 2 s are measured in those. No pause of either node, and no delay on the way, adds to them.
 
-**Cost.** A few bytes in the answer to an announcement. An empty node joins later if the leader's ticks come late.
+**Cost.** An empty node joins later if the leader's ticks come late.
 
 **Test.** `two_calls_of_a_deposed_leader_with_a_pause_between_them_call_nobody_back`. The planted bug is `pause-passes-for-a-reign`.
+
+**Tried first:** a count of ticks in the call itself, which the rounds make needless. Its few bytes shifted the timing of `two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro`, which then saw 14 elections in a minute where 12 are allowed.
+That story is near its limit for a reason that is not mended: two nodes with narrow uplinks pass a shard between them several times before the third gets it.

@@ -107,10 +107,9 @@ pub enum Note {
     },
     /// To the catalog, or to the nodes in `--join`: this node is alive.
     Announce(Box<Announcement>),
-    /// Answers an announcement. `leads` is whether the sender leads the catalog, and `ticks` how many its process has run.
+    /// Answers an announcement. `leads` is whether the sender leads the catalog.
     Welcome {
         leads: bool,
-        ticks: u64,
     },
     /// To the catalog: asks what it has recorded of these shards, and from their leaders says how far they are.
     /// `maps` are the claims for this node's map, for others that its shards have their tables from, and for one that a

@@ -27,6 +27,7 @@ pub(crate) use self::delay::{Ages, Delays, Dropped, Health, Lag};
 pub use self::effort::CpuTimes;
 use self::fragments::Fragments;
 use self::probes::Probes;
+pub(crate) use self::rounds::tick_of;
 pub(crate) use self::rounds::{Rounds, is_no_earlier};
 use self::turns::Turns;
 use crate::Limits;

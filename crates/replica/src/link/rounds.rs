@@ -44,6 +44,11 @@ impl Rounds {
     }
 }
 
+/// The tick in which a round began, counted from where its process began at random.
+pub(crate) fn tick_of(round: u64) -> u64 {
+    round >> BETWEEN_TICKS_BITS
+}
+
 /// Compares two rounds, or two batches, of one process.
 pub(crate) fn is_no_earlier(number: u64, other: u64) -> bool {
     number.wrapping_sub(other) as i64 >= 0

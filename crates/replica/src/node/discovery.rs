@@ -11,6 +11,7 @@ use super::lobby::Lobby;
 use super::seeds::Seeds;
 use crate::context::Context;
 use crate::disk::Pledge;
+use crate::link::tick_of;
 use crate::{Config, Output};
 
 /// For this many announcements after its start, a node exits if its seeds are of another cluster.
@@ -102,9 +103,12 @@ impl Node {
                 Note::Announce(said) if seeds.hear_claim(cluster, said.is_to_seed) => {
                     lobby.listen_on(&self.cx)
                 }
-                Note::Welcome { leads: true, ticks } => {
-                    lobby.hear_leader(&self.cx, &frame.from, *ticks, (cluster, frame.map_version))
-                }
+                Note::Welcome { leads: true } => lobby.hear_leader(
+                    &self.cx,
+                    &frame.from,
+                    tick_of(frame.link.round),
+                    (cluster, frame.map_version),
+                ),
                 _ => {}
             }
         }
@@ -121,9 +125,7 @@ impl Node {
                 (Some(ours), Some(theirs)) if ours != theirs => tracing::error!(
                     "this node belongs to cluster {ours}, but {seed} in --join leads to another cluster, {theirs}"
                 ),
-                (Some(_), _) => {
-                    cx.send(&name, Note::Welcome { leads: self.steward.is_some(), ticks: cx.ticks })
-                }
+                (Some(_), _) => cx.send(&name, Note::Welcome { leads: self.steward.is_some() }),
                 (None, _) => match cluster.zip(seeds.cluster_besides(cluster)) {
                     Some((one, (node, other))) => tracing::error!(
                         "--join leads to two clusters, {one} at {name} and {other} at {node}, so this node joins \
@@ -231,9 +233,7 @@ impl Node {
     /// Any frame from a node that has a map makes the waiting one ask for it.
     pub(super) fn handle_lobby(&mut self, from: &Address, note: LobbyNote) {
         match self.cx.map {
-            Some(_) => {
-                self.cx.send(from, Note::Welcome { leads: self.steward.is_some(), ticks: self.cx.ticks })
-            }
+            Some(_) => self.cx.send(from, Note::Welcome { leads: self.steward.is_some() }),
             None => self.discovery.lobby.handle(&mut self.cx, &self.discovery.seeds, from, note),
         }
     }
@@ -242,7 +242,7 @@ impl Node {
         // Another leader of the catalog is deposed, or one of former members.
         announcement.groups.retain(|(shard, _)| *shard != ShardId::CATALOG || *node == self.cx.address);
         if let Some(map) = self.cx.map.clone() {
-            self.cx.send(node, Note::Welcome { leads: self.steward.is_some(), ticks: self.cx.ticks });
+            self.cx.send(node, Note::Welcome { leads: self.steward.is_some() });
             if let Some(steward) = &mut self.steward {
                 let holds_silences = !announcement.silences.is_empty();
                 steward.hear(self.cx.now, &map, node, announcement);

@@ -121,9 +121,7 @@ impl Node {
         }
         self.apply_deltas(deltas);
         self.adopt_map(newest.clone());
-        concerned
-            .into_iter()
-            .for_each(|node| self.cx.send(node, Note::Welcome { leads: true, ticks: self.cx.ticks }));
+        concerned.into_iter().for_each(|node| self.cx.send(node, Note::Welcome { leads: true }));
     }
 
     fn apply_deltas(&mut self, deltas: Vec<MapDelta>) {

@@ -174,7 +174,7 @@ impl Node {
             Note::Announce(announcement) => self.handle_announce(sender.node, *announcement),
             Note::Silences(silences) => self.discovery.silences = silences,
             Note::Crowded(key) => self.cx.memory.unfit_restore = Some(key),
-            Note::Welcome { leads, .. } => self.discovery.welcomed(sender.node, leads, self.cx.now),
+            Note::Welcome { leads } => self.discovery.welcomed(sender.node, leads, self.cx.now),
             Note::WantMap => self.send_map(sender.node, sender.map_version),
             Note::Map(update) => self.handle_map(sender.node, update),
             Note::Relay(request) => self.handle_relay(sender.node, request),

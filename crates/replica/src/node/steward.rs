@@ -318,7 +318,6 @@ impl Node {
             steward.since = cx.now;
         }
         if let Some(map) = catalog.settled_map() {
-            let call = Note::Welcome { leads: true, ticks: cx.ticks };
             // A silent node may know only of a catalog that has since moved, or been recovered elsewhere. It may have
             // returned with that one, and then listens only for a moment: see `trust/arrival.rs`.
             if cx.now >= steward.next_call {
@@ -327,9 +326,9 @@ impl Node {
                 let is_unheard =
                     |node: &&Address| steward.heard.get(node).is_none_or(|it| now - it.at > period * 2);
                 let unheard = map.nodes.keys().filter(is_unheard);
-                unheard.for_each(|node| cx.send(node, call.clone()));
+                unheard.for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             }
-            catalog.former_nodes().iter().for_each(|node| cx.send(node, call.clone()));
+            catalog.former_nodes().iter().for_each(|node| cx.send(node, Note::Welcome { leads: true }));
             let changes = steward.decide(cx, map, catalog.former_nodes());
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);

@@ -33,7 +33,7 @@ BUGS = [
     Bug(
         "ages-while-pushes-are-declined",
         "A leader forgets the pushes that it has turned away.",
-        [Edit(AGING, "self.turned_away.len() < MAX_TURNED_AWAY + sessions", "@ && false")],
+        [Edit(AGING, "if let Some(push) = self.turned_away.get_mut(&session)", "if true { return; } @")],
         RustTest(AGING, "a_second_is_counted_once_the_pushes_that_came_in_it_are_answered", "turned away"),
     ),
     Bug(

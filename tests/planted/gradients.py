@@ -22,7 +22,7 @@ BUGS = [
         "The step of a wrapper pushes before it has clipped.",
         [Edit(f"{TORCH}/_optimizer.py", "if module not in deferred", "@ or True")],
         PythonTest(
-            "tests/test_torch_random_loops.py", "test_random_loops_train_as_plain_pytorch_does", "not close"
+            "tests/test_torch_optimizers.py", "test_a_step_around_another_clips_the_rows", "-15.0 == -3"
         ),
     ),
     Bug(

@@ -13,3 +13,7 @@ every other table with an empty piece, and goes on with the next in the list. Al
 Its planted bug is `checkpoint-ends-at-an-empty-table`.
 
 **What stays open.** Tables that have a few rows before their turns: see [1056](1056-open-tables-with-rows-before-their-turns.md).
+
+**Attacked.** By running seven stories with 20 seeds each, from 0 to 2.5 s after a table was left out, with one slow disk or three: a stop of all, a drain and then a stop, a copy to an empty disk, a forced `recover`,
+a crash just after the next start, `recover` from one stopped disk, and `recover` after the chosen node was lost. Every voter had all rows of that table and of those around it. The stories did not check which checkpoint was read.
+By reading: only an entry fills a table, and a stop, a retirement and the end of a copy keep no checkpoint that began before the last entry. Nothing was found.

@@ -16,3 +16,6 @@ and `test_a_hook_that_logs_is_called_once_with_the_gradient`.
 
 **What stays open.** It was run with 22 hooks that write or take the memory, and 52 that read. It misses two of the former: C code that writes to `grad.numpy().ctypes.data`, or to `grad.const_data_ptr()`. Both addresses are handed out for reading only.
 NumPy's own reads use the first, so a logger and such code leave the same behind, and one must go on. The case "the address of its array" is expected to fail.
+
+**Attacked.** By running 54 hooks that only read, on the CPU: histograms as loggers take them, `_foreach` operations, copies, pickles, collectives, compiled functions, threads and inner passes. Two loggers also ran under
+`DistributedDataParallel`, the profiler, `GradScaler`, autocast, checkpoints and other modes. None was refused. Compiling the module, and compiled autograd, raise with and without this fix. No PyTorch before 2.14 was run.

@@ -18,5 +18,18 @@ so a flood of them holds up other readers' requests of over 16 KiB for longer. A
 
 **Test.** `a_flood_of_huge_pulls_leaves_most_steps_alone_and_is_free_without_them`, `a_pull_is_huge_by_its_ids_or_by_its_rows`, `test_a_read_tokens_huge_pulls_are_spaced_out_between_pushes`.
 
-**A test was replaced.** The case "huge" of `test_a_read_token_does_not_stop_training_with_pulls_of_rows` compared two speeds, and often passed with the bug. The first row above is its load, and meets its tenth.
-The first new test counts the steps that wait, on a clock of its own, and allows a third. The last shows that a real node applies the rule, and cannot fail by being slow.
+**Attacked.** The case "huge" of `test_a_read_token_does_not_stop_training_with_pulls_of_rows` had been taken out, since it often passed with the bug. But it passes with the fix, and the new tests do not run a worker beside a flood.
+So it is back, unchanged and without its marker. In 12 runs the worker kept 60% of its steps or more, and about 11% in four without the fix. The test of spacing failed in all four runs without the fix.
+
+Real clients pulled rows of 64 floats for 15 s beside a light worker, once for each line, on a busy machine. No pull timed out, and other clients' small and middling pulls were no slower. But the cost to huge pulls is greater than is said above:
+
+| nodes, shards | readers, and IDs in each pull | median time before | now |
+|---|---|---|---|
+| 3, 6 | 1 with 400,000 | 0.13 s | 0.27 s |
+| 3, 6 | 8 with 200,000 | 0.22 s | 0.65 s |
+| 3, 24 | 32 with 400,000 | 1.7 s | 9.4 s |
+| 1, 1 | 8 with 200,000 | 0.34 s | 3.9 s |
+| 1, 1 | 40 with 100,000 | 1.7 s | 9.0 s |
+
+Hedges count too. In the last two lines each pull was sent twice, as one is that is too large for the node and is then cut up. A client's small pulls wait behind its huge ones, in the last line for up to 4.5 s instead of 0.3 s.
+There its `pull_available` left the shard out in 7 of 15 calls, as it does with any node that takes over 2 s. Enough readers would reach their timeouts. None of this was changed, and [the limits](../docs/limits.md) now say it.

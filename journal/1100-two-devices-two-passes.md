@@ -11,3 +11,5 @@ Gradients that went into the record that was overwritten were never pushed. 0.2.
 **Cost.** None.
 
 **Test.** `test_the_threads_of_two_devices_are_in_one_pass` lets the second thread in at each call and return of the first. Planted: `two-records-of-a-pass`. The 3,000 passes now move the row 3,000 times.
+
+**Attacked.** By reading, and by ten runs of its test on a busy machine. Nothing was found.

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `test_a_push_that_is_unsent_at_a_restore_misses_the_restored_table`. Planted: `unsent-push-is-renewed`.
+
+**Attacked.** By running, with slow pushes in the background, with and without `attach`: the worker's own `restore` (also from another thread, within `prefetch`, and between a lookup and its pass), `load`, `set_lr`,
+opening the table again, and a writer's replay after its own restore or another's. The rows were always right. One stale error was found: see [1155](1155-a-resume-after-a-restore-left-a-failure.md).

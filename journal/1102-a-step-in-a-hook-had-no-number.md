@@ -9,3 +9,5 @@
 **Cost.** Such a step lists the threads' frames.
 
 **Test.** `test_a_step_within_a_pass_has_the_number_of_its_caller`, which gets a real thread of autograd's by nesting 70 deep.
+
+**Attacked.** By reading, and by ten runs of its test on a busy machine. Nothing was found.

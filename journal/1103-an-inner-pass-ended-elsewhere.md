@@ -9,3 +9,5 @@
 **Cost.** With a GPU, a pass that pushes lists the threads' frames twice instead of once.
 
 **Test.** `test_a_pass_within_another_is_refused_though_it_ends_on_another_thread`. All four ways to put the module and the checkpoint on two devices were run on the device in software.
+
+**Attacked.** By reading, and by ten runs of its test on a busy machine. Nothing was found.

@@ -27,7 +27,7 @@ def flood(readers: list[Raw], burst: bytes, end: float) -> None:
         time.sleep(len(readers) / 1000)
 
 
-@pytest.mark.parametrize(("connections", "ids"), [(100, 7500)], ids=["large"])
+@pytest.mark.parametrize(("connections", "ids"), [(100, 7500), (8, 10**6)], ids=["large", "huge"])
 def test_a_read_token_does_not_stop_training_with_pulls_of_rows(
     start_cluster: StartCluster, monkeypatch: pytest.MonkeyPatch, connections: int, ids: int
 ) -> None:

@@ -278,3 +278,20 @@ def test_resume_tells_a_fenced_client_so_at_once(start_cluster: StartCluster) ->
     cluster.leader(1).kill()
     with pytest.raises(embedps.Fenced):
         old.resume(table, timeout=3)
+
+
+def test_a_resume_answers_for_the_batches_of_a_table_that_a_restore_has_replaced(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
+) -> None:
+    """Though the worker has opened it again first. The second time, that table was itself restored."""
+    with writer(cluster, name) as worker:
+        table = worker.table(name, 1)
+        worker.snapshot(tmp_path, tables=[name]).result(PATIENCE_S)
+        for _ in range(2):
+            client.restore(tmp_path)
+            with pytest.raises((embedps.PushError, embedps.TableRestored)):
+                table.push(IDS, ONES, PATIENCE_S, batch=1).result(PATIENCE_S)
+            worker.table(name, timeout=PATIENCE_S)
+            table.push(IDS, ONES, PATIENCE_S, batch=worker.resume(table, timeout=PATIENCE_S))
+            worker.flush(PATIENCE_S)
+        assert counts(table) == [1]

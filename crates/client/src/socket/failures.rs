@@ -3,10 +3,12 @@
 //! A flush reports every failure that no flush has reported yet. The flushes that were waiting meanwhile report it too, and
 //! so does the next flush of whoever made the push. So no caller's flush hides a failure from another.
 
+use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::sync::{Arc, Weak};
 
-use embedps_protocol::{Batch, ShardId};
+use embedps_protocol::ShardId;
+use embedps_table::{Table, TableId};
 
 use crate::{CallId, Outcome, PushReport};
 
@@ -50,6 +52,8 @@ pub(super) struct Failures {
     kept: Vec<Failure>,
     /// Those that have begun a flush, and have not seen it through.
     flushing: Callers,
+    /// Of the restored tables that have been pushed to. Any other table is its own.
+    origins: BTreeMap<TableId, TableId>,
 }
 
 struct Failure {
@@ -119,9 +123,21 @@ impl Failures {
         self.tell(callers, |_| true)
     }
 
-    /// They have learnt by other means what became of these batches.
-    pub(super) fn dismiss_batches(&mut self, callers: &Callers, is_known: impl Fn(&Batch) -> bool) {
-        self.tell(callers, |failure| failure.report.batch.as_ref().is_some_and(&is_known));
+    /// Call it for the tables of each push.
+    pub(super) fn note_origin(&mut self, table: &Table) {
+        if table.origin != table.id {
+            self.origins.insert(table.id, table.origin);
+        }
+    }
+
+    /// They have learnt by other means what became of their batches in these tables, and in those that these have replaced.
+    pub(super) fn dismiss_batches(&mut self, callers: &Callers, tables: &[Table]) {
+        let origins = self.origins.clone();
+        let is_known = |&(id, _): &(TableId, u64)| {
+            let origin = *origins.get(&id).unwrap_or(&id);
+            tables.iter().any(|it| it.id == id || (it.id > id && it.origin == origin))
+        };
+        self.tell(callers, |it| it.report.batch.as_ref().is_some_and(|it| it.tables.iter().all(is_known)));
     }
 
     /// Likewise for one push.
@@ -147,7 +163,8 @@ impl Failures {
 
 #[cfg(test)]
 mod tests {
-    use embedps_protocol::Refusal;
+    use embedps_protocol::{Batch, Refusal};
+    use embedps_table::{Init, Optimizer, TableSpec};
 
     use super::*;
 
@@ -176,6 +193,24 @@ mod tests {
         assert_eq!(flush(failures, &maker), [7], "another's flush hides a failure");
         assert_eq!(flush(failures, &waiting), [7]);
         assert!(failures.kept.is_empty() && failures.flushing.0.is_empty());
+    }
+
+    #[test]
+    fn a_resume_answers_for_the_tables_that_its_own_have_replaced_and_for_no_other() {
+        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+        let tables = [(1, 1), (2, 2), (3, 1), (4, 2), (5, 1), (6, 1)].map(|(id, origin)| Table {
+            origin: TableId(origin),
+            ..Table::new(TableId(id), "t".into(), spec)
+        });
+        let (failures, maker) = (&mut Failures::default(), Caller::default());
+        for table in &tables {
+            let shards = vec![(ShardId(table.id.0 as u32), Outcome::InDoubt)];
+            let batch = Some(Batch { number: 0, tables: vec![(table.id, 0)] });
+            failures.note_origin(table);
+            failures.keep(CallId(0), PushReport { shards, batch, ..PushReport::default() }, only(&maker));
+        }
+        failures.dismiss_batches(&only(&maker), &tables[4..5]);
+        assert_eq!(flush(failures, &maker), [2, 4, 6]);
     }
 
     #[test]

@@ -260,6 +260,7 @@ impl Client {
         self.driver().act(|state, now| {
             let call = state.core.give_up(now, batch.as_ref());
             let report = PushReport { shards, halted: Vec::new(), batch };
+            keys.iter().for_each(|it| state.failures.note_origin(it.table));
             state.failures.keep(call, report, Callers::new(&self.callers));
             call
         })
@@ -302,6 +303,7 @@ impl Client {
                 let ack = Ack::new(plan.largest);
                 state.waiters.insert(call, Waiter::Push(ack.clone(), Callers::new(&self.callers)));
                 state.last_push = call;
+                plan.tables.iter().for_each(|it| state.failures.note_origin(it));
                 Some(Ok((ack, skipped)))
             }
             Err(Error::Unavailable(_)) if !is_late => None,

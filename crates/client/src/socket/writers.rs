@@ -56,8 +56,7 @@ impl Client {
                 return Err(Error::UnknownPosition { writer: writer.clone(), table: table.name.clone() });
             }
         }
-        let is_resumed = |batch: &Batch| batch.tables.iter().all(|(table, _)| ids.contains(table));
-        self.driver().lock().failures.dismiss_batches(&Callers::new(&self.callers), is_resumed);
+        self.driver().lock().failures.dismiss_batches(&Callers::new(&self.callers), tables);
         let position = |table| positions.values().next().and_then(|own| own.get(table).copied()).unwrap_or(0);
         Ok(ids.iter().map(position).min().unwrap_or(0))
     }

@@ -518,3 +518,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)
 - [1028: Open: old peaks excuse a slowed leader](1028-open-old-peaks-excuse-a-slowed-leader.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
+- [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)

@@ -8,6 +8,11 @@ BUGS = [
         ["former-members-cut", "former-two-left"],
     ),
     ("If a node reboots before a dead one is given up, their shards refuse", [12], ["dead-and-reboot"]),
+    (
+        "Nodes whose logs are full most of the time copy their shards again and again",
+        [15],
+        ["memory-pressure"],
+    ),
 ]
 KNOWN = {name: (promises, title) for title, promises, names in BUGS for name in names}
 

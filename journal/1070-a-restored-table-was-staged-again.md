@@ -11,3 +11,6 @@ After `recover` it was staged again, and its name led to the old table. A staged
 
 **Test.** `recover_keeps_a_restored_table_that_the_catalog_takes_for_staged` and `a_table_that_a_rival_map_has_in_place_does_not_stay_staged`. Both fail without the fix. Planted: `restored-table-staged-again`.
 The two older stories of a catalog that goes another way now share their steps with the first, and also demand that the table is in place.
+
+**Attacked.** By a story with rows in both tables, in which only some shards keep the last step. The restored table is in place with its rows on every shard, also where it had stayed staged. But its name went to the old one: [1131](1131-a-remnant-kept-the-name.md).
+By reading, a table that the plan keeps could undo a later rate that only the chosen node's log had. [1130](1130-recover-took-a-rate-back.md) mends that. The two older stories have the same steps and one more demand, so they are stricter.

@@ -20,8 +20,7 @@ In `replica/node`: the lobby, discovery, the roll call and upkeep. Whether the b
 | A table is changed as the third voter of five fails | Mended: [380](380-three-of-five-show-what-three-hold.md) and [565](565-a-table-that-two-of-five-hold.md). |
 | A node with only unreadable checkpoints joins another cluster | Mended: [384](384-unreadable-checkpoints-joined-another-cluster.md). |
 
-**Seen by reading, and left.**
+**Seen by reading, and since proved and mended.**
 
-- A learning rate that only the shards still know is not kept by `recover` of the catalog, if the map has that table in place. The rate goes back, as the catalog has.
-- Of two tables with one name, the one with more rows keeps it, and staged rows count. If a restore's last step had reached only some shards, or the others were rolled back, that can be the old table, which lacks its rows on those.
-  Both tables are kept, and the plan names the one that it has renamed.
+- `recover` of the catalog did not keep a learning rate that only the shards still knew: [1130](1130-recover-took-a-rate-back.md).
+- If only some shards kept a restore's last step, what was left of the old table could keep the name: [1131](1131-a-remnant-kept-the-name.md).

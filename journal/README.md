@@ -519,3 +519,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1028: Open: old peaks excuse a slowed leader](1028-open-old-peaks-excuse-a-slowed-leader.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
 - [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
+- [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
+- [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)

@@ -101,15 +101,25 @@ BUGS = [
     Bug(
         "restored-table-staged-again",
         "`recover` leaves a table staged, and so to be dropped, that the shards know to be restored.",
-        [
-            Edit(
-                f"{GROUP}/tables.rs",
-                "!map.tables.has_in_place(table.id)",
-                "map.tables.get(table.id).is_none()",
-            )
-        ],
+        [Edit(f"{GROUP}/tables.rs", "map.tables.is_behind(table)", "map.tables.get(table.id).is_none()")],
         story(
             "tables", "recover_keeps_a_restored_table_that_the_catalog_takes_for_staged", "is staged again"
+        ),
+    ),
+    Bug(
+        "recovered-rate-goes-back",
+        "`recover` has the shards go back to a learning rate that has been changed since.",
+        [Edit("crates/table/src/spec.rs", "it.version < table.version", "@ && false")],
+        story("tables", "recover_keeps_a_learning_rate_that_only_the_shards_know", "the rate has gone back"),
+    ),
+    Bug(
+        "remnant-keeps-the-name",
+        "`recover` gives a restored table's name to the old one, which some shards have dropped.",
+        [Edit("crates/admin/src/rival_maps.rs", "rows(shard, other) == 0", "@ || true")],
+        story(
+            "tables",
+            "a_restored_table_does_not_lose_its_name_to_what_is_left_of_the_old_one",
+            "a part of the old table",
         ),
     ),
     Bug(

@@ -26,7 +26,7 @@ pub struct RecoveryPlan {
     pub dead: Vec<Address>,
     /// Groups that do not serve now, but may by themselves.
     pub waiting: Vec<ShardId>,
-    /// The names of the tables that only one of two contradicting maps has, or that must share their name.
+    /// The names of the tables that only one of two contradicting maps has, whose rate changes, or that must share their name.
     pub kept_tables: Vec<String>,
     /// The nodes whose disks gave an error for what they hold of those groups. That may be better than any source.
     pub unreadable: Vec<Address>,

@@ -21,7 +21,7 @@ pub struct NodeReport {
     pub map_version: u64,
     /// Tells its map from another of that version.
     pub map_claim: Claim,
-    /// The tables that its shards have and its map lacks, each with the map that it is from, unless its own is known to follow that.
+    /// The tables that its shards have and its map is behind on, each with the map that it is from, unless its own is known to follow that.
     pub stray_tables: Vec<(Claim, Table)>,
     /// The tables of its checkpoints, if its log is lost and they come after its map.
     pub later_tables: Option<TableSet>,

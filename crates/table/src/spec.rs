@@ -333,6 +333,20 @@ impl TableSet {
         self.get(id).is_some_and(|it| it.staged.is_none())
     }
 
+    /// Whether it lacks this table of a set that has gone another way, has only staged it, or has an earlier rate for it.
+    pub fn is_behind(&self, table: &Table) -> bool {
+        self.get(table.id).is_none_or(|it| it.staged.is_some() || it.version < table.version)
+    }
+
+    /// What it must [keep](Self::keep) of such a table. `keeps_name` says whether a namesake in this set does.
+    pub fn to_keep(&self, table: &Table, keeps_name: impl FnOnce(&Table) -> bool) -> Option<Table> {
+        self.is_behind(table).then(|| match self.get(table.id).filter(|it| it.staged.is_none()) {
+            Some(known) => Table { name: known.name.clone(), ..table.clone() },
+            None if self.named(&table.name).is_some_and(keeps_name) => table.set_aside(),
+            None => table.clone(),
+        })
+    }
+
     /// The table with this ID.
     pub fn get(&self, id: TableId) -> Option<&Table> {
         self.tables.binary_search_by_key(&id, |table| table.id).ok().map(|at| &self.tables[at])

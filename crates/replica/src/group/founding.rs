@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use embedps_protocol::{ClusterMap, Member, Membership, Order, Position, Reign, ReplicaId, ShardId, Source};
+use embedps_table::Table;
 
 use super::{Replica, Stage};
 use crate::consensus::{Engine, Log};
@@ -53,12 +54,16 @@ impl Takeover {
                 placement.members.clone_from(&known.members);
             }
         }
-        self.order.tables.iter().for_each(|table| map.tables.keep(table.clone()));
+        // The plan knew nothing of what a later map has done to its tables.
+        let is_overtaken = |table: &Table| match newest.tables.get(table.id) {
+            Some(later) => later.version > table.version,
+            None => self.order.map.tables.has_in_place(table.id),
+        };
+        self.order.tables.iter().filter(|it| !is_overtaken(it)).for_each(|it| map.tables.keep(it.clone()));
         let rivals = held.into_iter().chain(&self.committed_map).filter(|it| !newest.comes_from(&it.claim()));
         for table in rivals.flat_map(|rival| rival.tables.visible()) {
-            if !map.tables.has_in_place(table.id) {
-                let is_taken = map.tables.named(&table.name).is_some();
-                map.tables.keep(if is_taken { table.set_aside() } else { table.clone() });
+            if let Some(table) = map.tables.to_keep(table, |_| true) {
+                map.tables.keep(table);
             }
         }
         map
@@ -191,31 +196,51 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use embedps_protocol::{History, Placement, Reign};
-    use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
+    use embedps_table::{Init, Optimizer, Rate, TableId, TableSpec};
 
     use super::*;
     use crate::node::map_with;
 
-    #[test]
-    fn a_table_that_a_rival_map_has_in_place_does_not_stay_staged() {
-        let mut ours = map_with(Placement { members: Membership::default(), target: Vec::new() });
-        let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
-        let (table, mut rival) = (Table::new(TableId(1), "t".into(), spec), ours.clone());
-        ours.tables.keep(Table { staged: Some(7), ..table.clone() });
-        rival.tables.keep(table);
-        ours.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
-        rival.advance_to(Position { index: 2, term: 1, reign: Reign(2) });
-        let order = Order {
+    const SPEC: TableSpec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+
+    fn order(map: ClusterMap, tables: Vec<Table>) -> Order {
+        Order {
             shard: ShardId::CATALOG,
             replica: ReplicaId(1),
             history: History::default(),
             source: Source::Nothing,
-            map: ours.into(),
-            tables: Vec::new(),
+            map: map.into(),
+            tables,
             given_up: Vec::new(),
             force: false,
-        };
+        }
+    }
+
+    #[test]
+    fn a_table_that_a_rival_map_has_in_place_does_not_stay_staged() {
+        let mut ours = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        let (table, mut rival) = (Table::new(TableId(1), "t".into(), SPEC), ours.clone());
+        ours.tables.keep(Table { staged: Some(7), ..table.clone() });
+        rival.tables.keep(table);
+        ours.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        rival.advance_to(Position { index: 2, term: 1, reign: Reign(2) });
+        let order = order(ours, Vec::new());
         let map = Takeover { order, committed_map: Some(rival.into()) }.map(None, None);
         assert!(map.tables.named("t").is_some(), "it stays staged, and will be dropped");
+    }
+
+    #[test]
+    fn a_rate_that_the_plan_keeps_undoes_nothing_that_the_log_has_done_since() {
+        let table = |id| Table::new(TableId(id), format!("t{id}"), SPEC);
+        let with_rate = |id, version| Table { rate: Rate::chosen(version as f32), version, ..table(id) };
+        let mut planned = map_with(Placement { members: Membership::default(), target: Vec::new() });
+        planned.advance_to(Position { index: 2, term: 1, reign: Reign(1) });
+        let mut logged = planned.clone();
+        logged.advance_to(Position { index: 3, term: 1, reign: Reign(1) });
+        (1..=3).for_each(|id| planned.tables.keep(table(id)));
+        [with_rate(1, 7), table(2)].into_iter().for_each(|it| logged.tables.keep(it));
+        let order = order(planned, (1..=3).map(|id| with_rate(id, 3 + id)).collect());
+        let map = Takeover::new(order).map(None, Some(&logged.into()));
+        assert_eq!(map.tables.tables, [with_rate(1, 7), with_rate(2, 5)]);
     }
 }

@@ -83,13 +83,13 @@ impl Replica {
         (!map.succeeds(&claim)).then_some(claim)
     }
 
-    /// Those that the node's map lacks or has only staged, though it may never have dropped them. `recover` keeps them.
+    /// Those on which the node's map [is behind](TableSet::is_behind), unless it is known to be the later. `recover` keeps them.
     pub(crate) fn stray_tables<'a>(
         &'a self,
         map: &'a ClusterMap,
     ) -> impl Iterator<Item = (Claim, &'a Table)> {
         let claim = self.state.tables_claim.filter(|claim| !map.succeeds(claim));
-        let lacking = || self.state.tables.visible().filter(|table| !map.tables.has_in_place(table.id));
+        let lacking = || self.state.tables.visible().filter(|table| map.tables.is_behind(table));
         claim.into_iter().flat_map(move |claim| lacking().map(move |table| (claim, table)))
     }
 

@@ -1,8 +1,8 @@
 //! A shard takes its tables only from a map that descends from the one that gave it those that it has.
 
-use embedps_protocol::{Answer, Op, RestoreStep, ShardId};
+use embedps_protocol::{Answer, Op, PushTag, RestoreStep, ShardId};
 use embedps_sim::{Plan, World, ms};
-use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec};
+use embedps_table::{Cursor, Init, Optimizer, Rate, Table, TableSpec, batch};
 
 use crate::rollbacks::{has_halted, hide_from_workers, reboot_onto, save};
 use crate::snapshots::insist;
@@ -34,6 +34,21 @@ fn has_table(world: &mut World, shard: ShardId, table: &Table) -> bool {
     let from = Cursor { table: table.id, hash: 0 };
     let answer = insist(world, shard, &Op::Scan { shard, claims: [].into(), from, cut: None });
     !matches!(answer, Answer::Refused(_))
+}
+
+/// Gives it so many rows on every shard.
+fn fill(world: &mut World, table: &Table, count: u32) {
+    for shard in world.shards() {
+        await_tables(world, shard);
+        let open = Op::OpenSession { shard, key: table.id.0 };
+        let Answer::Session(session) = insist(world, shard, &open) else { panic!("no session") };
+        let (map, mut rows) = (world.map().unwrap(), batch::header(table.id, 1, count).to_vec());
+        let ids = (0_u64..).filter(|id| map.shard_of(*id) == shard).take(count as usize);
+        rows.extend(ids.flat_map(u64::to_le_bytes).chain(1_f32.to_le_bytes().repeat(count as usize)));
+        let (tag, claims) = (PushTag { session, sequence: 0, answered_below: 0 }, Default::default());
+        let push = Op::Push { shard, tag, writer: None, claims, tables_version: 0, batch: rows.into() };
+        assert!(matches!(insist(world, shard, &push), Answer::Saved { .. }));
+    }
 }
 
 /// Each of the catalog's next leaders changes the map.
@@ -136,6 +151,45 @@ fn recover_keeps_a_restored_table_that_the_catalog_takes_for_staged() {
                 insist(world, ShardId::CATALOG, &finish);
                 world.map().unwrap().tables.named("restored").unwrap().clone()
             });
+        });
+    }
+}
+
+/// A snapshot has fewer rows than the table that went on from it, which is gone from the shards that saw the restore end.
+#[test]
+fn a_restored_table_does_not_lose_its_name_to_what_is_left_of_the_old_one() {
+    tell(five_nodes, |world| {
+        let finish = begin_restore(world, "restored");
+        let tables = world.map().unwrap().tables.clone();
+        let staged = tables.staged_by(7).next().unwrap();
+        fill(world, tables.named("restored").unwrap(), 20);
+        fill(world, staged, 1);
+        forget_table(world, 0, |world| {
+            // The shards that this node shares with two of the catalog's will be left with no trace of the last step.
+            world.crash(apart_from_the_catalog(world).0[0]);
+            insist(world, ShardId::CATALOG, &finish);
+            staged.clone()
+        });
+        let named = world.map().unwrap().tables.named("restored").map(|table| table.id);
+        assert_eq!(named, Some(staged.id), "the name leads to a part of the old table");
+        for shard in world.shards() {
+            let replica = world.leader(shard).and_then(|leader| world.replica(leader, shard)).unwrap();
+            assert!(replica.rows.contains(&(staged.id, 1)), "shard {shard} has lost a restored row");
+        }
+    });
+}
+
+#[test]
+fn recover_keeps_a_learning_rate_that_only_the_shards_know() {
+    for reigns in [0, MANY_REIGNS] {
+        tell(five_nodes, |world| {
+            let (table, rate) = (create(world, "slowed"), Rate::chosen(0.25));
+            forget_table(world, reigns, |world| {
+                insist(world, ShardId::CATALOG, &Op::SetRate { id: table.id, version: table.version, rate });
+                table.clone()
+            });
+            let kept = world.map().unwrap().tables.named("slowed").map(|table| table.rate);
+            assert_eq!(kept, Some(rate), "the rate has gone back");
         });
     }
 }

@@ -6,9 +6,11 @@ It goes on from [927](927-the-whole-core-read-anew.md), and looked for lost data
 The files on `recover`, restores and publishing were read in whole.
 
 **Not read.** The crates `python`, `sim` and `hostile`, the Python package and the tests. Parts of `table/pass.rs`, `table/batch.rs`, `net/life.rs` and `admin/turns.rs`, and the node's metrics.
-In `replica/node`: the lobby, discovery, the roll call and upkeep. Whether the bounds on memory and the turns in `node` are enough was not judged. No random run was made, and no real process was attacked.
+Whether the bounds on memory and the turns in `node` are enough was not judged. No random run was made, and no real process was attacked.
 
-**Found.** [1070](1070-a-restored-table-was-staged-again.md).
+**Read later, by another.** In `replica/node`: the lobby, discovery, the roll call and upkeep, in whole. Only the roll call gave cause for a story.
+
+**Found.** [1070](1070-a-restored-table-was-staged-again.md), and in the roll call [1132](1132-a-majority-that-only-the-operator-reached.md).
 
 **Earlier suspicions.** All have been followed up.
 

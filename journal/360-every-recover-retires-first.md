@@ -16,7 +16,7 @@ The planted bug is `unreadable-does-not-retire`. The story of [330](330-an-unrea
 
 **Cost.** A plain order takes one more round and a sync. If it is broken off then, the shard needs another `recover`, even if the disks read again. It is refused if a majority cannot sync, and a forced one if any voter cannot.
 
-**What it does not cover.** A node that is silent throughout the roll call is taken for dead, as before, and learns of the new history only from a map or a replica.
+**What it does not cover.** A node that is silent throughout the roll call is taken for dead, as before, and learns of the new history only from a map or a replica. Since [1132](1132-a-majority-that-only-the-operator-reached.md) that holds for a majority only if the plan gives some of it up.
 The second bug of [353](353-two-open-bugs-of-an-unread-log.md) stays open, and no fix was tried: the store has one place for a shard's log and one for its checkpoint, and the cure needs two.
 
 **Attacked.** A second reader broke orders off in each round, with a chosen node that lagged, and let the disks return at many moments around an order. No push was lost, and another `recover` always helped.

@@ -521,3 +521,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
 - [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
 - [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)
+- [1132: `recover` began beside a majority that only the operator reached](1132-a-majority-that-only-the-operator-reached.md)

@@ -83,6 +83,16 @@ BUGS = [
         ),
     ),
     Bug(
+        "living-majority-passed-over",
+        "A history begins beside a majority that is only cut off from its node, and undoes what they save.",
+        [Edit(f"{REPLICA}/node/roll_call.rs", "self.living.contains(*node)", "@ && false")],
+        story(
+            "unreadable",
+            "no_history_begins_beside_a_majority_that_only_the_operator_reaches",
+            "it begins beside a majority",
+        ),
+    ),
+    Bug(
         "late-order-stops-the-group",
         "A forced order that has waited in a socket stops a shard, though its command has long ended.",
         [Edit(f"{REPLICA}/node/roll_call.rs", "self.is_ending && self.is_answered", "@ || true")],

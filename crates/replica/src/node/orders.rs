@@ -165,13 +165,10 @@ impl Node {
             let map = self.cx.map.clone();
             let placement = map.as_ref().and_then(|map| map.placement(shard));
             let known = own.iter().chain(placement.map(|it| &it.members));
-            if order.force {
-                let voters = known.max_by_key(|it| it.index).into_iter().flat_map(|it| &it.voters);
-                return RollCall::new(&mut self.cx, order, voters.map(|voter| voter.node.clone()));
-            }
+            let voters = known.clone().max_by_key(|it| it.index).into_iter().flat_map(|it| &it.voters);
             let members = known.flat_map(|it| it.members()).map(|member| &member.node);
             let nodes = members.chain(placement.iter().flat_map(|it| &it.target));
-            RollCall::new(&mut self.cx, order, nodes.cloned())
+            RollCall::new(&mut self.cx, order, voters.map(|voter| voter.node.clone()), nodes.cloned())
         });
         let verdict = call.poll(&mut self.cx);
         if matches!(verdict, Verdict::Pending) {

@@ -2,7 +2,8 @@
 //!
 //! The operator's command sees only the nodes that it can reach, and takes the others for dead. So the node calls on
 //! every member of the group, and the order is refused if one still serves, or if a node that the order gives up
-//! holds a part of the group. Only silence towards both the operator and this node passes for death.
+//! holds a part of the group. Only silence towards both the operator and this node passes for death. So it is refused too if
+//! voters that the operator reaches are silent, and are a majority.
 //!
 //! If nobody objects, those that could still save a push retire, even a replica that its disk does not read just now. If they
 //! went on, and this node fell silent with its new history on the disk, its return would undo all that they had saved meanwhile.
@@ -27,6 +28,8 @@ pub(super) struct RollCall {
     order: ReplicaId,
     nonce: u64,
     given_up: Vec<Address>,
+    /// The voters that the order does not give up.
+    living: BTreeSet<Address>,
     is_forced: bool,
     /// The histories that the order replaces.
     ending: Vec<HistoryId>,
@@ -55,13 +58,20 @@ pub(super) enum Verdict {
 }
 
 impl RollCall {
-    pub(super) fn new(cx: &mut Context, order: &Order, members: impl Iterator<Item = Address>) -> Self {
-        let is_called =
-            |node: &Address| *node != cx.address && !(order.force && order.given_up.contains(node));
+    /// A forced order calls only on the `voters`.
+    pub(super) fn new(
+        cx: &mut Context,
+        order: &Order,
+        voters: impl Iterator<Item = Address>,
+        members: impl Iterator<Item = Address>,
+    ) -> Self {
+        let living: BTreeSet<_> = voters.filter(|node| !order.given_up.contains(node)).collect();
+        let others = members.chain(order.given_up.iter().cloned()).filter(|_| !order.force);
         Self {
             shard: order.shard,
             order: order.replica,
-            unheard: members.chain(order.given_up.iter().cloned()).filter(is_called).collect(),
+            unheard: living.iter().cloned().chain(others).filter(|node| *node != cx.address).collect(),
+            living,
             nonce: cx.nonce(),
             given_up: order.given_up.clone(),
             is_forced: order.force,
@@ -126,11 +136,13 @@ impl RollCall {
             };
         }
         let is_due = self.last_call.is_none_or(|at| cx.now - at >= cx.limits.tick * CALL_TICKS);
-        let could_go_on = self.is_ending && self.unheard.len() >= cx.majority();
+        let unstopped = self.unheard.iter().filter(|node| self.is_ending || self.living.contains(*node));
+        let could_go_on = unstopped.clone().count() >= cx.majority();
         if self.unheard.is_empty() || (is_due && self.silent_calls >= CALLS && !could_go_on) {
             if self.active.is_empty() {
                 return Verdict::GoAhead;
             }
+            self.active.extend(unstopped.cloned());
             (self.unheard, self.is_ending) = (std::mem::take(&mut self.active), true);
             (self.calls, self.silent_calls, self.last_call) = (0, 0, None);
             return self.poll(cx);

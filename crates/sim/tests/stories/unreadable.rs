@@ -1,7 +1,7 @@
 //! Replicas that were given up for a failed read, and come back after `recover` has replaced them.
 
 use embedps_admin::{Force, RecoveryPlan};
-use embedps_protocol::{Op, Phase};
+use embedps_protocol::{Op, Order, Phase};
 use embedps_sim::{DiskHealth, Host, Plan, World, ms};
 
 use crate::rollbacks::hide_from_workers;
@@ -29,6 +29,16 @@ fn order_in_spite_of_unreadable_replicas(world: &World) -> Op {
     let map = world.map().unwrap();
     let plan = RecoveryPlan::draw_with(&map, &[reports.into()], &Force::Groups(Vec::new()));
     plan.restarts[0].op(77, map)
+}
+
+/// Has `node` begin the history while the followers are cut off from it, and from the operator, whose order gives them up.
+fn begin_unheard(world: &mut World, node: usize, followers: [usize; 2], order: &Op) {
+    let Op::Recover(order) = order else { unreachable!() };
+    let given_up = followers.map(|it| world.report(it).unwrap().address).into();
+    let order = Op::Recover(Order { given_up, ..Order::clone(order) }.into());
+    let cut = world.cut(&[Host::Node(node)], &followers.map(Host::Node), true, None);
+    give_until(world, node, &order, |world| has_begun(world, node));
+    world.mend(cut);
 }
 
 fn give_until(world: &mut World, node: usize, order: &Op, is_over: impl Fn(&World) -> bool) {
@@ -92,9 +102,7 @@ fn come_back_after_the_map(miss_the_roll_call: bool, prelude: fn(&mut World)) {
         // They keep the map that they have.
         let hidden = hide_from_workers(world, &[0, 1, 2]);
         if miss_the_roll_call {
-            let cut = world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
-            give_until(world, a, &order, |world| has_begun(world, a));
-            world.mend(cut);
+            begin_unheard(world, a, followers, &order);
         }
         give_until(world, a, &order, is_recorded);
         world.run_for(ms(100));
@@ -128,9 +136,7 @@ fn unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation() {
     tell(slow_copies, |world| {
         let ([a, followers @ ..], order) = lose_sight_of_the_followers(world);
         let hidden = hide_from_workers(world, &[0, 1, 2]);
-        let cut = world.cut(&[Host::Node(a)], &followers.map(Host::Node), true, None);
-        give_until(world, a, &order, |world| has_begun(world, a));
-        world.mend(cut);
+        begin_unheard(world, a, followers, &order);
         let are_invited = |world: &World| followers.iter().all(|it| world.replica(*it, SHARD).is_some());
         assert!(world.run_until(ms(5000), are_invited));
         world.crash(a);
@@ -188,6 +194,31 @@ fn no_history_begins_until_unreadable_replicas_have_synced_that_they_retire() {
         world.set_disk(followers[0], DiskHealth::Sound);
         give_until(world, a, &order, |world| has_begun(world, a));
     });
+}
+
+/// The operator reaches all three, so the plan gives none up. The two that are cut off go on once their disks read again.
+#[test]
+fn no_history_begins_beside_a_majority_that_only_the_operator_reaches() {
+    for answers_at_first in [false, true] {
+        tell(slow_copies, |world| {
+            let ([a, b, c], order) = lose_sight_of_the_followers(world);
+            world.cut(&[Host::Node(a)], &[Host::Node(b)], true, None);
+            if answers_at_first {
+                world.ask(a, order.clone());
+                world.run_for(ms(100));
+            }
+            world.cut(&[Host::Node(a)], &[Host::Node(c)], true, None);
+            let answer = (0..2000).find_map(|_| {
+                world.run_for(ms(20));
+                world.ask(a, order.clone())?.ok()
+            });
+            assert!(!has_begun(world, a), "it begins beside a majority that can save pushes");
+            assert!(format!("{answer:?}").contains("Mend the network"), "{answer:?}");
+            [b, c].into_iter().for_each(|node| world.set_unreadable(node, None));
+            let since = world.now();
+            assert!(world.run_until(ms(20_000), |world| world.service(SHARD, since).pushes_saved > 0));
+        });
+    }
 }
 
 /// The source is only silent, so the copies that have yielded must begin again.
@@ -336,9 +367,7 @@ fn replicas_that_an_invitation_has_retired_keep_their_pushes_for_another_recover
             world.expect_recover_of(SHARD);
             let order = order_in_spite_of_unreadable_replicas(world);
             let hidden = hide_from_workers(world, &[0, 1, 2]);
-            let cut = world.cut(&[Host::Node(a)], &[b, c].map(Host::Node), true, None);
-            give_until(world, a, &order, |world| has_begun(world, a));
-            world.mend(cut);
+            begin_unheard(world, a, [b, c], &order);
             let is_marked =
                 |world: &World| world.coverage().get("replica retires while it is given up") == Some(&2);
             assert!(world.run_until(ms(5000), is_marked));

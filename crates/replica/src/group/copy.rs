@@ -160,6 +160,11 @@ impl Replica {
             self.row_work.note_changed_rows();
         }
         for entry in parcel.entries {
+            // The source does not know how much room this log has. The rest is fetched again, or comes from the leader.
+            if self.journal.is_open() && cx.log_offset >= cx.log_overrun_at {
+                cx.cover("parcel cut short by the log's bound");
+                break;
+            }
             (self.log().is_next(entry.position) && entry.position.term < MAX_INDEX).then_some(())?;
             cx.cover("copy taken under writes");
             self.append(cx, entry);

@@ -273,10 +273,26 @@ impl Replica {
                 return Some((rest, "voter removed"));
             }
         }
-        let learner = members.learners.iter().find(|learner| self.is_level(cx, learner.id))?;
+        let is_ready = |id| self.is_level(cx, id) || self.fills_last_seat(cx, id);
+        let learner = members.learners.iter().find(|learner| is_ready(learner.id))?;
         let mut members = without(learner);
         members.voters.push(learner.clone());
         Some((members, "learner promoted"))
+    }
+
+    /// Whether the learner keeps up with a group that is one voter short, and has long lacked nothing but a proof.
+    ///
+    /// It may never get one, since its own answer does not count yet: of two voters it must reach both. And the majority
+    /// is no larger with it, so the group can only gain.
+    fn fills_last_seat(&self, cx: &Context, id: ReplicaId) -> bool {
+        let members = &self.state.members;
+        let needed = self.applied_lately.front().copied().unwrap_or(self.applied).max(members.index);
+        let since = self.peers.get(id).and_then(|peer| peer.proofless_since);
+        members.voters.len() + 1 == self.target(cx).len()
+            && members.voters.len().is_multiple_of(2)
+            && self.is_present(cx, id)
+            && self.engine.matched(id) >= needed
+            && since.is_some_and(|since| cx.now - since > cx.limits.reconnect_time)
     }
 
     /// The members without a voter that is given up, once the rest have saved an entry by themselves.

@@ -45,6 +45,8 @@ pub(super) struct Peer {
     pub(super) append_round: Option<u64>,
     /// Since when it has said without a break that it could lead.
     pub(super) fit_since: Option<Time>,
+    /// Since when it has been in the group and able to write, but without a freshness proof.
+    pub(super) proofless_since: Option<Time>,
     /// The elections in which it has stood as an heir since it was last seen to lead for a while.
     pub(super) bids: Option<Bids>,
     /// Since when it has said without a break that it cannot recover.
@@ -102,7 +104,7 @@ impl Peer {
             _ => self.standing,
         };
         if self.standing != Standing::InGroup {
-            self.fit_since = None;
+            (self.fit_since, self.proofless_since) = (None, None);
         }
     }
 
@@ -150,6 +152,7 @@ impl Peers {
             unanswered_beat: None,
             append_round: None,
             fit_since: None,
+            proofless_since: None,
             bids: None,
             stuck_since: None,
             progress: 0,

@@ -70,6 +70,8 @@ impl Replica {
         peer.awaits_status |= status.asks;
         peer.knows = peer.knows.max(status.knows);
         peer.fit_since = status.fit.then(|| peer.fit_since.unwrap_or(cx.now));
+        let is_proofless = !status.fit && status.trusted && status.prospects.can_write;
+        peer.proofless_since = is_proofless.then(|| peer.proofless_since.unwrap_or(cx.now));
         (peer.prospects, peer.room) = (status.prospects, status.room);
         peer.backlog_bytes = Some(status.backlog_bytes as usize);
         if status.trusted {

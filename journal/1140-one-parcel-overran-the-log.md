@@ -1,0 +1,14 @@
+# 1140: One parcel of a copy took the log far past its limit
+
+**How it showed.** `--lasting` with seeds 41003037 and 41004914, on 3e2e1b9: "the log outgrows its bound", just after a full or hung disk was mended. A log of 27 KB held 798 KB. Nothing was lost.
+
+**Cause.** A copier that has all its rows writes entries to its log, and fetches none while that is full or unsynced. Its source keeps what it misses. If it could fetch again before its checkpoint was finished,
+it got all of that in one parcel, of up to 16 MiB, and wrote it at once. The bound was checked before each request, but the source does not know how much room there is.
+
+We first guessed that the copier piled up entries in memory, and that `restart_journal` wrote them. The messages show that it fetched nothing while it waited.
+
+**Fix.** The copier takes a parcel's entries only up to the offset at which a follower drops appends. The rest is fetched again, or comes from the leader once the copy is complete.
+
+**Cost.** That rest crosses the network twice.
+
+**Test.** `a_copier_that_has_waited_for_its_disk_keeps_its_log_within_the_limit`, which also requires that no second copy follows.

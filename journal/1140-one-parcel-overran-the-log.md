@@ -7,8 +7,12 @@ it got all of that in one parcel, of up to 16 MiB, and wrote it at once. The bou
 
 We first guessed that the copier piled up entries in memory, and that `restart_journal` wrote them. The messages show that it fetched nothing while it waited.
 
+A tail that a rebooted replica fetches from a witness had the same flaw, which a story then showed.
+
 **Fix.** The copier takes a parcel's entries only up to the offset at which a follower drops appends. The rest is fetched again, or comes from the leader once the copy is complete.
+A tail is cut short at the same offset before anything else looks at it, so it is like a shorter one.
 
-**Cost.** That rest crosses the network twice.
+**Cost.** That rest crosses the network again. A rebooted replica whose log is nearly full must write a checkpoint before it takes the rest.
 
-**Test.** `a_copier_that_has_waited_for_its_disk_keeps_its_log_within_the_limit`, which also requires that no second copy follows.
+**Test.** `a_copier_that_has_waited_for_its_disk_keeps_its_log_within_the_limit`, which also requires that no second copy follows, and
+`a_rebooted_replica_that_fetches_a_long_tail_keeps_its_log_within_the_limit`.

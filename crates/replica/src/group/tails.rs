@@ -82,9 +82,21 @@ impl Replica {
         }
     }
 
+    /// How many of the entries may go into the log, whose room the witness does not know. The rest are asked for again.
+    fn count_fitting(&self, cx: &Context, entries: &[Entry]) -> usize {
+        let mut offset = cx.log_offset;
+        let fits = |entry: &&Entry| {
+            let has_room = !self.journal.is_open() || offset < cx.log_overrun_at;
+            offset += if self.log().holds(entry.position) { 0 } else { entry.cost_bytes() as u64 };
+            has_room
+        };
+        entries.iter().take_while(fits).count()
+    }
+
     pub(super) fn take_tail(&mut self, cx: &mut Context, tail: Tail) {
         let Tail { after, floor, commit, mut entries } = tail;
         let Some(recovery) = self.recovery.as_ref().filter(|_| self.log().last() < floor) else { return };
+        entries.truncate(self.count_fitting(cx, &entries));
         let end = entries.last().map_or(after, |entry| entry.position);
         if end > floor || end.index >= MAX_INDEX || !self.may_take_tail(cx) || !is_run(after, &entries) {
             return;

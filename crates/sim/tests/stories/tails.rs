@@ -159,3 +159,24 @@ fn beside_a_node_that_is_up_and_not_heard_status_names_recover_and_that_loses_no
         world.recover_without_loss();
     });
 }
+
+/// The witnesses have kept far more for it than its log may hold, and no leader's entries reach it.
+#[test]
+fn a_rebooted_replica_that_fetches_a_long_tail_keeps_its_log_within_the_limit() {
+    let stage = |plan: &mut Plan| {
+        nobody_is_given_up(plan);
+        plan.workload.step = ms(20);
+        (plan.limits.log_bytes, plan.limits.min_checkpoint_log_bytes) = (256 << 10, 32 << 10);
+    };
+    tell(stage, |world| {
+        let [a, rebooted, c] = cast(world);
+        [a, c].into_iter().for_each(|node| world.cut_lane(node, rebooted, Lane::Log));
+        world.run_for(ms(15_000));
+        world.power_off(rebooted);
+        world.start(rebooted);
+        world.run_for(ms(100));
+        let has_recovered = |world: &World| world.report(rebooted).unwrap().counters.full_recoveries == 2;
+        assert!(world.run_until(ms(10_000), has_recovered), "the shard or the catalog still recovers");
+        assert!(world.coverage().contains_key("recovery fetches a tail"));
+    });
+}

@@ -14,3 +14,7 @@ Until they dismiss it, no copy takes the place of that replica's record or check
 
 **Test.** `former_members_that_cannot_read_their_pushes_halt_the_shard`, unchanged, the stories in `traces.rs`, the store's tests of that name, and the planted bugs `damaged-log-proves-nothing` and `copy-replaces-unjudged-log`.
 A log that random runs damage now leaves its traces, so that a false halt would show there.
+
+**Attacked.** With real processes. A node returned after two voters were replaced under load, with flipped bits, a spoiled first block or spoiled checkpoints, and was needed: it was repaired, and nothing halted.
+Nor did a damaged log of 0.2.0, `damaged-*` of another cluster, rubbish there, or an empty file of 256 GiB halt anything or stop a start. Former members with damaged logs or checkpoints halted the shard if they had pushes, and not otherwise.
+The memory that a start takes for a large damaged log was not measured. By reading, it is that of replaying it.

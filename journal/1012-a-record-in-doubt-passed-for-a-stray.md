@@ -10,3 +10,5 @@ It is no fault of the server: the record takes no part in its group, `status` is
 **Cost.** None.
 
 **Test.** `a_record_in_doubt_stays_and_harms_nobody`.
+
+**Attacked.** By reading. The exception is narrower than the server's own rule (`GivenUp::is_in_doubt`), and a replica that runs or could be loaded is still a stray. A record with wrong bytes also ends once the node has logged its bound since.

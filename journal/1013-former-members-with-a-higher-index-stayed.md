@@ -13,4 +13,7 @@ By reading, both sides could then dismiss each other. A count of pushes is exact
 **Cost.** A dismissal carries that count. An idle shard still halts (888).
 
 **Test.** `former_members_that_have_outgrown_a_shards_log_give_way`, with the same steps and numbers, `an_idle_shard_does_not_give_way_to_former_members_with_more_pushes`, and the planted bug `higher-index-is-never-dismissed`.
-The second story also passes without the condition on the map, so that one rests on reading alone. It can only prevent a deletion.
+
+**Attacked.** The condition on the map is needed. If one node is a member on both sides, an idle present member speaks to a former one that has more pushes, and without the condition it is deleted:
+`a_listed_member_stays_though_former_ones_have_more_pushes`, and the planted bug `more-pushes-overrule-the-map`. Both planted bugs were tried by hand, and caught.
+By reading only: a replica that ends has no update that the other lacks, and the two sides cannot end each other. No story needs the condition's second half, that the log lacks the listed members' entry.

@@ -189,6 +189,12 @@ BUGS = [
         story("remains", "former_members_that_have_outgrown_a_shards_log_give_way", "a sound group halts"),
     ),
     Bug(
+        "more-pushes-overrule-the-map",
+        "An idle shard's present member gives way to former ones that have saved pushes.",
+        [Edit(f"{GROUP}/former.rs", "self.is_mapped_to_other_branch(cx, members)", "(@ || true)")],
+        story("remains", "a_listed_member_stays_though_former_ones_have_more_pushes", "member is deleted"),
+    ),
+    Bug(
         "new-voter-is-only-placement",
         "A node takes a new voter of the catalog for a change that its map may give up.",
         [Edit(f"{REPLICA}/node/maps.rs", "map.catalog.members.is_voter(voter.id)", "@ || true")],

@@ -277,3 +277,49 @@ fn an_idle_shard_does_not_give_way_to_former_members_with_more_pushes() {
         },
     );
 }
+
+/// The second node is a member on both sides, so the present members speak to one that has all their pushes, and more.
+#[test]
+fn a_listed_member_stays_though_former_ones_have_more_pushes() {
+    tell(
+        |plan| (plan.settings.shards, plan.settings.grace) = (1, ms(6000)),
+        |world| {
+            hide_from_workers(world, &[2, 3]);
+            let hidden = hide_from_workers(world, &[0, 1]);
+            world.run_for(ms(1000));
+            let left = [0, 1].map(|node| world.save_with_mark(node));
+            world.add_node();
+            // Each election adds an entry. After a restart a replica would no longer know its last update.
+            for _ in 0..10 {
+                let apart = world.isolate(&[world.leader(SHARD).unwrap()]);
+                world.run_for(ms(2000));
+                world.mend(apart);
+                world.run_for(ms(2000));
+            }
+            world.drain(0);
+            world.settle();
+            (0..2).for_each(|node| world.crash(node));
+            (2..4).for_each(|node| world.pause(node));
+            world.expect_rollback(false);
+            let cut = world.cut(&[0, 1].map(Host::Node), &[2, 3].map(Host::Node), true, None);
+            (0..2).for_each(|node| world.move_back(node, &left[node]));
+            assert!(world.run_until(ms(20_000), |world| {
+                world.replica(1, SHARD).is_some_and(|it| it.members.voters.len() == 2)
+            }));
+            world.mend(hidden);
+            world.run_for(ms(8000));
+            let of = |world: &World, node| world.replica(node, SHARD);
+            let ids = |world: &World| [2, 3].map(|node| of(world, node).map(|it| it.id));
+            let before = ids(world);
+            let [former, present] = [1, 2].map(|node| of(world, node).unwrap());
+            assert!(former.updates > present.updates && present.members.is_newer_than(&former.members));
+            world.mend(cut);
+            // The last node has begun with a copy, so it names a later entry, which halts the former members.
+            world.resume(2);
+            world.run_for(ms(5000));
+            world.resume(3);
+            assert_eq!(ids(world), before, "a present member is deleted");
+            world.see_rollback_through();
+        },
+    );
+}

@@ -13,3 +13,5 @@ The earlier stories paused the leader without cutting it off, so it read of its 
 
 **Tried first:** a count of ticks in the call itself, which the rounds make needless. Its few bytes shifted the timing of `two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro`, which then saw 14 elections in a minute where 12 are allowed.
 That story is near its limit for a reason that is not mended: two nodes with narrow uplinks pass a shard between them several times before the third gets it.
+
+**Attacked.** The planted bug, applied by hand to the final version, is caught by its story. The to-and-fro is real: see [1195](1195-open-two-choked-nodes-pass-a-shard-between-them.md).

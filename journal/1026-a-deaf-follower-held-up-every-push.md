@@ -9,3 +9,6 @@
 **Cost.** One push in 30 s still waits. In between that voter may be sent a push that it has no room for, as it could after each wait before. It then falls behind, within its limit.
 
 **Test.** `a_follower_that_does_not_say_whether_it_has_room_does_not_hold_up_every_push`.
+
+**Attacked.** In the simulator, the deaf follower had little memory and filled up within the 30 s. Its rows stopped within one block of 64 KiB of their share, and further pushes failed. That was with 4 seeds and 3 sizes. In three runs in which it heard every question, they stopped at the same size.
+The scenarios `outgrown-node`, `unequal-memory` and `full-memory` held on real processes. No single lane was cut there.

@@ -11,3 +11,5 @@ A worker with a direct way did the same whenever its patience ran out.
 **Cost.** After a failure, up to 64 KiB may be sent again instead of one part, but only into room that the leader has set aside. No message or bound has changed.
 
 **Test.** `a_worker_that_pushes_through_a_follower_gets_its_share_of_a_long_line`, where that worker now gets 320. The seed of 952 passes.
+
+**Attacked.** The tests of crowds, overload and narrow links pass on real processes. No crowd was made to fail with `Busy` beyond what those do. For its story see [1196](1196-three-stories-had-been-eased.md).

@@ -26,3 +26,6 @@ stayed behind in one run of three. A real link whose queue never empties may loo
 
 **Test.** `a_follower_with_less_room_catches_up_from_further_away`, unchanged, and `a_follower_of_any_size_catches_up_from_where_an_equal_one_does`.
 The cap has `a_follower_with_an_eighth_of_the_room_that_is_far_away_leaves_the_workers_half_their_pace`.
+
+**Attacked.** On real links, a follower with 128 MiB beside nodes with 2 GiB got 40 or 150 Mbit/s, with queues of 20 or 200 ms. The workers pushed 240 to 300 MB/s, and 220 to 320 before the fix, so it did not set their pace.
+Only in the first 5 s were they held to about 60 MB/s, with and without the fix. Eight mixes of a narrow link and distance in the simulator changed their pace by under 3%. A queue that other traffic keeps full was not tried.

@@ -11,3 +11,5 @@ Ten times its leader handed over to the preferred node, whose CPU was slowed. Th
 A node that stays this slow is still tried every 32 s, which costs the catalog two elections. Counting its CPU delay against it would not have helped here, where that was under half the election timeout.
 
 **Test.** `the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once`, which saw 16 tries in 50 s before. It took the place of a replay of the seed.
+
+**Attacked.** Its story fails with the fix switched off, also with its first workload, which it has again ([1196](1196-three-stories-had-been-eased.md)). The scenarios `slow-syncs`, `hung-disk`, `gray-node` and `two-bad-of-five` held on real processes.

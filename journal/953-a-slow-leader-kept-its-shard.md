@@ -11,3 +11,6 @@ Such a peak fades only while no leader is held up, because workers go at the pac
 Beside a leader that is held up by its CPU or its uplink they still stay: see [1028](1028-open-old-peaks-excuse-a-slowed-leader.md).
 
 **Test.** `a_shard_leaves_a_leader_with_a_slow_disk_though_its_followers_were_once_slower`, which took the place of a replay of the seed. `leaders_stay_when_all_disks_are_equally_slow` guards the other side.
+
+**Attacked.** In the simulator, with three to five nodes whose syncs took 30 to 600 ms, each its own time, fixed or passed round every 5 s: no election in 90 s, with three seeds each. One slow disk beside two slowed CPUs cost one election. All of that is as without the fix.
+Three real nodes with syncs of 50 to 400 ms, changed twice, voted no leader out in 72 s of overload. For its story see [1196](1196-three-stories-had-been-eased.md).

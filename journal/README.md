@@ -525,3 +525,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
 - [1141: A learner that could not reach one of two voters was never promoted](1141-a-learner-waited-for-a-proof-for-ever.md)
 - [1142: Open: of four voters one loses its disk, and another reboots](1142-open-one-of-four-lost-and-one-rebooted.md)
+- [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
+- [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)

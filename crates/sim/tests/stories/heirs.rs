@@ -6,7 +6,7 @@ use embedps_sim::{DiskHealth, Plan, World, ms};
 use crate::{SHARD, cast, elections, tell};
 
 fn one_shard(plan: &mut Plan) {
-    (plan.settings.shards, plan.workload.step) = (1, ms(20));
+    (plan.settings.shards, plan.workload.step) = (1, ms(10));
 }
 
 /// The followers' disks hang as the leader's fault begins, so at first they are no better. Returns the leader.
@@ -23,7 +23,7 @@ fn slow_the_leader_beside_hung_disks(world: &mut World, slow: impl Fn(&mut World
 fn assert_replaced_for_good(world: &mut World, slow: usize) {
     let is_replaced = |world: &World| world.leader(SHARD).is_some_and(|it| it != slow);
     assert!(world.run_until(ms(20_000), is_replaced), "the slow leader keeps its shard");
-    assert!(!world.run_until(ms(35_000), |world| !is_replaced(world)), "the shard elects again");
+    assert!(!world.run_until(ms(40_000), |world| !is_replaced(world)), "the shard elects again");
 }
 
 #[test]
@@ -58,10 +58,13 @@ fn the_catalog_is_not_handed_again_and_again_to_a_node_that_loses_it_at_once() {
 #[test]
 #[should_panic(expected = "the slow leader keeps its shard")]
 fn a_shard_leaves_a_slowed_leader_though_its_followers_were_once_slower() {
-    tell(one_shard, |world| {
-        let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_down(node, 40));
-        assert_replaced_for_good(world, leader);
-    });
+    tell(
+        |plan| (plan.settings.shards, plan.workload.step) = (1, ms(20)),
+        |world| {
+            let leader = slow_the_leader_beside_hung_disks(world, |world, node| world.slow_down(node, 40));
+            assert_replaced_for_good(world, leader);
+        },
+    );
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn a_sudden_overload_starves_no_worker_and_costs_few_copies() {
 fn a_worker_that_pushes_through_a_follower_gets_its_share_of_a_long_line() {
     let stage = |plan: &mut Plan| {
         crowd_with_inbox(INBOXES_BYTES[0])(plan);
-        (plan.client_limits.max_unacknowledged, plan.timeouts, plan.workload.step) = (64, true, ms(100));
+        (plan.client_limits.max_unacknowledged, plan.timeouts) = (64, true);
     };
     tell(stage, |world| {
         let [leader, ..] = cast(world);

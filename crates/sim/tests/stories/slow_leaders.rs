@@ -262,6 +262,31 @@ fn two_choked_nodes_of_three_do_not_pass_the_lead_to_and_fro() {
     });
 }
 
+/// The sound node stands first. But the other follower has a few more entries, and so may not vote for it.
+///
+/// Open bug: Two nodes with narrow uplinks can pass a shard between them, though the third is sound.
+#[test]
+#[should_panic(expected = "the lead passes from one choked node to the other")]
+fn a_choked_leader_is_followed_by_the_only_sound_node() {
+    tell(three_busy_shards, |world| {
+        world.run_for(ms(4000));
+        (0..2).for_each(|node| world.narrow_uplink(node, TRICKLE_BYTES_PER_S));
+        let mut leaders = Vec::from_iter(world.shards().into_iter().map(|it| (it, world.leader(it))));
+        for _ in 0..1000 {
+            world.run_for(ms(20));
+            for (shard, last) in &mut leaders {
+                let Some(leader) = world.leader(*shard) else { continue };
+                let pair = (last.replace(leader), leader);
+                assert!(
+                    !matches!(pair, (Some(0), 1) | (Some(1), 0)),
+                    "the lead passes from one choked node to the other"
+                );
+            }
+        }
+        (0..2).for_each(|node| world.narrow_uplink(node, f64::INFINITY));
+    });
+}
+
 #[test]
 fn a_short_stall_of_both_followers_disks_deposes_no_sound_leader() {
     tell(three_busy_shards, |world| {

@@ -372,7 +372,6 @@ def test_large_pushes_that_arrive_slowly_do_not_add_up_past_the_limit(
     assert peak_mib(node) < 64
 
 
-@pytest.mark.open_bug("Large deletions can take a full node of 64 MiB past its memory limit", always=False)
 def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCluster) -> None:
     """Each is one part of 4.5 MB. A node that has restarted takes them from its disk and from its peers."""
     cluster = start_cluster(shards=32, serve_arguments=["--memory-limit", "64MiB"])
@@ -401,3 +400,28 @@ def test_large_deletions_take_no_full_node_past_its_limit(start_cluster: StartCl
                     cluster.nodes[0].restart()
         finally:
             ended.set()
+
+
+@pytest.mark.open_bug(
+    "Large deletions can take a node of 64 MiB that is full of many shards just past its memory limit",
+    always=False,
+)
+def test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two(
+    start_cluster: StartCluster,
+) -> None:
+    """Each leader holds a part of its own, and none gets anywhere until it has taken another's too."""
+    cluster = start_cluster(shards=128, serve_arguments=["--memory-limit", "64MiB"])
+    client, ids = cluster.connect(), np.arange(300) + (1 << 40)
+    table = client.table("t", dim=256)
+    while not table.push(ids, np.ones((len(ids), 256), np.float32), PATIENCE_S).exception(PATIENCE_S):
+        ids += len(ids)
+    shards, workers = table.shard_of(np.arange(100_000)), [cluster.connect() for _ in range(6)]
+    try:
+        for shard, worker in enumerate(workers):
+            worker.table("t").delete(np.resize(np.flatnonzero(shards == shard), 640_000), PATIENCE_S)
+        for _ in range(60):
+            time.sleep(0.2)
+            assert max(map(peak_mib, cluster.nodes)) < 64
+    finally:
+        for worker in [client, *workers]:
+            close_quietly(worker)

@@ -97,6 +97,7 @@ impl Budget {
             session_bytes: (self.row_bytes / 4) as usize,
             replication_bytes: self.share(64, usual.replication_bytes),
             apply_bytes: self.share(128, usual.apply_bytes),
+            checkpoint_bytes: self.slack_bytes / 32,
             log_bytes,
             log_block_bytes: embedps_store::BLOCK_BYTES,
             log_entries: self.slack_bytes / 8 / INDEXED_ENTRY_BYTES,

@@ -132,6 +132,8 @@ pub struct Limits {
     pub checkpoint_period: Duration,
     /// The rows in one piece of a checkpoint or a copy.
     pub piece_bytes: usize,
+    /// No further checkpoint begins while the pieces of those under way may take so much memory. It must not be 0.
+    pub checkpoint_bytes: u64,
     /// The rows a second that the node copies from others, over all its shards.
     pub copy_bytes_per_s: u64,
 }
@@ -226,6 +228,7 @@ impl Default for Limits {
             min_checkpoint_log_bytes: 256 << 20,
             checkpoint_period: Duration::from_secs(180),
             piece_bytes: 1 << 20,
+            checkpoint_bytes: u64::MAX,
             copy_bytes_per_s: 400 << 20,
         }
     }

@@ -63,6 +63,7 @@ pub struct Options {
     /// `$EMBEDPS_MARK_DIR`, or else `/dev/shm`. Unless it is in memory, the node does without a mark.
     pub mark_folder: PathBuf,
     /// The most that is kept for packing entries, and as much for copies on their way to a file. It must not be 0.
+    /// A start brings at most six times as much of the entries that may be uncommitted.
     pub buffer_bytes: Option<usize>,
     /// Is asked before entries are read back.
     pub read_gate: Option<Arc<dyn ReadGate>>,
@@ -70,8 +71,11 @@ pub struct Options {
 
 /// Knows whether the process has memory to spare.
 pub trait ReadGate: std::fmt::Debug + Send + Sync {
-    /// Returns when so much may be read.
+    /// Returns when so much may be read. That counts as taken until [`ReadGate::have_read`].
     fn await_room(&self, bytes: u64);
+
+    /// The read for which so much was asked has ended.
+    fn have_read(&self, bytes: u64);
 }
 
 impl Default for Options {

@@ -17,12 +17,16 @@ use crate::hash::{Order, stripe_of};
 use crate::store::{Moment, Store};
 use crate::stripes::{Stripes, Striping};
 
+/// A deletion of more IDs is not sorted, which would take about as much memory again, and a full node must take it.
+/// Each stripe picks its own IDs from it.
+const MAX_SORTED_DELETIONS: usize = 16 << 10;
+
 /// What is left of a push or a pull once the tables that are not divided have had their part.
 pub struct Pass<B> {
     batch: B,
     /// Of a push.
     at: Option<Moment>,
-    tables: BTreeMap<TableId, (Stripes, Vec<Unread>)>,
+    tables: BTreeMap<TableId, (Stripes, Vec<Unread>, Sieve)>,
     parts: Vec<Part>,
     /// Of the IDs in their sections: part after part, and in each stripe after stripe. Within one they keep their order.
     positions: Vec<u32>,
@@ -37,7 +41,31 @@ pub struct Pass<B> {
 struct Part {
     row_bytes: usize,
     batch_bytes: u32,
+    /// How many of them are sorted. None are in a [large deletion](MAX_SORTED_DELETIONS).
     ids: u32,
+}
+
+/// Tells which IDs of a table a pass is for.
+#[derive(Clone, Copy)]
+struct Sieve {
+    order: Order,
+    below_hash: Option<u32>,
+}
+
+impl Sieve {
+    fn delete(self, table: &Stripes, stripe: usize, section: &Section, cuts: &[Unread]) {
+        let pick = |id: &[u8; 8]| {
+            let id = u64::from_le_bytes(*id);
+            let hash = self.order.cursor_hash(id);
+            let is_live = self.below_hash.is_none_or(|below| hash < below);
+            (is_live && stripe_of(hash, table.count()) == stripe).then_some(id)
+        };
+        let store = &mut table.store(stripe);
+        for chunk in section.ids.chunks(MAX_SORTED_DELETIONS) {
+            store.preserve(chunk.iter().filter_map(pick), cuts);
+        }
+        store.delete(section.ids.iter().filter_map(pick));
+    }
 }
 
 /// Where a section starts in its batch, and its rows in the answer to a pull.
@@ -71,6 +99,15 @@ impl<B: AsRef<[u8]>> Pass<B> {
         cuts: Vec<Unread>,
     ) {
         let Some(section) = section_at(&self.batch, place.batch_bytes) else { return };
+        let (sieve, Place { batch_bytes, row_bytes }) = (Sieve { order, below_hash }, place);
+        if self.at.is_some() && section.action == Action::Delete && section.ids.len() > MAX_SORTED_DELETIONS {
+            if table.count() == 1 {
+                return sieve.delete(table, 0, &section, &cuts);
+            }
+            self.unvisited |= (1 << table.count()) - 1;
+            self.tables.entry(section.table).or_insert_with(|| (table.clone(), cuts, sieve));
+            return self.parts.push(Part { row_bytes, batch_bytes: batch_bytes as u32, ids: 0 });
+        }
         let hash = |position: u32| order.cursor_hash(u64::from_le_bytes(section.ids[position as usize]));
         let mut positions: Vec<u32> = (0..section.ids.len() as u32).collect();
         if let Some(below_hash) = below_hash {
@@ -101,8 +138,7 @@ impl<B: AsRef<[u8]>> Pass<B> {
             self.positions[next[stripe]] = *position;
             next[stripe] += 1;
         }
-        self.tables.entry(section.table).or_insert_with(|| (table.clone(), cuts));
-        let Place { batch_bytes, row_bytes } = place;
+        self.tables.entry(section.table).or_insert_with(|| (table.clone(), cuts, sieve));
         self.parts.push(Part { row_bytes, batch_bytes: batch_bytes as u32, ids: positions.len() as u32 });
     }
 
@@ -121,10 +157,17 @@ impl<B: AsRef<[u8]>> Pass<B> {
             let [from, to] = [stripe, stripe + 1]
                 .map(|next| start + stripes.partition_point(|it| usize::from(*it) < next));
             start += stripes.len();
-            if from < to
+            if (from < to || part.ids == 0)
                 && let Some(section) = section_at(&self.batch, part.batch_bytes as usize)
             {
-                let (table, cuts) = &self.tables[&section.table];
+                let (table, cuts, sieve) = &self.tables[&section.table];
+                if part.ids == 0 {
+                    // Another table may have more stripes.
+                    if stripe < table.count() {
+                        sieve.delete(table, stripe, &section, cuts);
+                    }
+                    continue;
+                }
                 let store = &mut table.store(stripe);
                 act(
                     store,
@@ -171,5 +214,61 @@ fn act(
         }
         Action::Delete => store.delete(positions.iter().map(id)),
         Action::Keep => store.keep(section.ids, positions, at.age_s),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Cursor, CutRoom, Init, Optimizer, Rows, Table, TableSet, TableSpec};
+
+    const TABLE: TableId = TableId(1);
+
+    fn section(action: Action, dim: u32, ids: &[u64]) -> Vec<u8> {
+        let mut bytes = action.header(TABLE, dim, ids.len() as u32).to_vec();
+        bytes.extend(ids.iter().flat_map(|id| id.to_le_bytes()));
+        bytes.extend(1f32.to_le_bytes().repeat(ids.len() * dim as usize));
+        bytes
+    }
+
+    #[test]
+    fn a_large_deletion_takes_no_memory_and_does_what_small_ones_do() {
+        let spec = TableSpec::new(1, Optimizer::RowwiseAdagrad { lr: 0.1, eps: 1e-8 }, Init::Zeros, 0);
+        let tables = TableSet { version: 1, tables: vec![Table::new(TABLE, "t".into(), spec)] };
+        let (ids, start) = (Vec::from_iter(0..40_000), Cursor { table: TABLE, hash: 0 });
+        let doomed = &ids[10_000..];
+        let small = doomed.chunks(1000).flat_map(|ids| section(Action::Delete, 0, ids)).collect();
+        let batches = [section(Action::Delete, 0, doomed), small];
+        for stripes in [1, 4, 16] {
+            let with_table = |rows: Rows| {
+                let mut rows = rows.striped(Striping { stripes, min_rows: 100 });
+                rows.set_tables(&tables);
+                rows
+            };
+            let [large, small] = batches.each_ref().map(|batch| {
+                let (mut rows, mut copy) = (with_table(Rows::new(7)), with_table(Rows::hollow(7)));
+                rows.apply(1, &section(Action::Update, 1, &ids));
+                // The second piece is from after the deletion, so its rows must stay.
+                let first = rows.cut(Cursor::START, 1, 100_000);
+                copy.install(&first).unwrap();
+                copy.install(&rows.cut(first.to, 3, 100_000)).unwrap();
+                copy.apply(2, batch);
+
+                rows.freeze(1, &[TABLE], CutRoom::default());
+                let pass = rows.begin_apply(2, batch);
+                assert!(batch != &batches[0] || pass.positions.is_empty(), "it is sorted");
+                pass.finish();
+                let (mut frozen, mut next_hash) = (0, Some(0));
+                while let Some(hash) = next_hash {
+                    let page = rows.scan_frozen(1, Cursor { hash, ..start }, 100_000);
+                    let page = crate::batch::Page::parse(&page).unwrap();
+                    (frozen, next_hash) = (frozen + page.rows.ids.len(), page.next_hash);
+                }
+                assert_eq!(frozen, ids.len(), "the cut has changed");
+                assert_eq!(rows.row_counts(), [(TABLE, 10_000)]);
+                (rows.scan(start, usize::MAX), copy.row_counts())
+            });
+            assert!(large == small, "{stripes} stripes");
+        }
     }
 }

@@ -313,18 +313,23 @@ impl Node {
     fn start_checkpoints(&mut self, due_log_bytes: u64) {
         let cost_bytes = |replica: &Replica| replica.row_bytes().max(self.cx.limits.piece_bytes as u64);
         let mut room_bytes = 8 * self.cx.limits.piece_bytes as u64;
-        let mut due = Vec::new();
+        // Each holds two pieces at most.
+        let held_bytes = |replica: &Replica| replica.row_bytes().min(2 * self.cx.limits.piece_bytes as u64);
+        let (mut free_bytes, mut due) = (self.cx.limits.checkpoint_bytes, Vec::new());
         for (shard, replica) in &self.replicas {
             if replica.is_checkpointing() {
+                free_bytes = free_bytes.saturating_sub(held_bytes(replica));
                 room_bytes = room_bytes.saturating_sub(cost_bytes(replica));
             } else if let Some(urgency) = replica.checkpoint_due(&self.cx, due_log_bytes) {
-                due.push((urgency, *shard, cost_bytes(replica)));
+                due.push((urgency, *shard, cost_bytes(replica), held_bytes(replica)));
             }
         }
         due.sort_unstable();
         while room_bytes > 0
-            && let Some((_, shard, cost_bytes)) = due.pop()
+            && free_bytes > 0
+            && let Some((_, shard, cost_bytes, held_bytes)) = due.pop()
         {
+            free_bytes = free_bytes.saturating_sub(held_bytes);
             room_bytes = room_bytes.saturating_sub(cost_bytes);
             self.with(shard, Replica::begin_paced_checkpoint);
         }

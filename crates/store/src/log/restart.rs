@@ -24,6 +24,8 @@ use crate::mark::Mark;
 const FOLDER: &str = "log";
 /// The disk does not say of any shard's last entries that they are committed. Together they may be more than the memory holds.
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
+/// Nor do they take more than so many of the store's buffers. They stay in memory while all the rows are loaded.
+const MAX_UNCOMMITTED_BUFFERS: u64 = 6;
 
 #[derive(Default)]
 struct Replayed {
@@ -101,7 +103,8 @@ fn read_uncommitted(disk: &Disk, folder: &Path, index: &Index) -> BTreeMap<Shard
         })
         .collect();
     runs.sort();
-    let mut room_bytes = MAX_UNCOMMITTED_BYTES;
+    let buffer_bytes = disk.buffer_bytes.map_or(u64::MAX, |bytes| bytes as u64);
+    let mut room_bytes = MAX_UNCOMMITTED_BYTES.min(buffer_bytes.saturating_mul(MAX_UNCOMMITTED_BUFFERS));
     let runs = runs.into_iter().filter_map(|(bytes, shard, commit)| {
         room_bytes = room_bytes.checked_sub(bytes)?;
         let wanted = locate(shard, commit).map(|it| (shelf::file_path(folder, it.file).into(), it));

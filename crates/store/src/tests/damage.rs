@@ -210,4 +210,10 @@ fn a_start_leaves_the_longest_runs_of_uncommitted_entries_on_the_disk_if_they_ar
         });
     machine.open().0.write(records.collect::<Vec<_>>());
     assert_eq!(Vec::from_iter(machine.open().1.uncommitted.into_keys()), [ShardId(1), ShardId(2)]);
+    let small = Machine { buffer_bytes: Some(1 << 20), ..machine };
+    assert_eq!(
+        Vec::from_iter(small.open().1.uncommitted.into_keys()),
+        [ShardId(2)],
+        "a small node reads too much"
+    );
 }

@@ -11,3 +11,5 @@ To always prefer the restored table would be wrong: if all shards went back to b
 **Cost.** None. The number still decides if each has rows on a shard where the other has none. Then both are in part, or so small that they miss some shards anyway. Both are kept, and the plan names them.
 
 **Test.** `a_restored_table_does_not_lose_its_name_to_what_is_left_of_the_old_one`, which fails without the fix. Planted: `remnant-keeps-the-name`.
+
+**Attacked.** By reading only: a table made again after the rollback, a lagging shard, an empty or tiny snapshot, and shards with only checkpoints. In none does the name go to a worse table than before.

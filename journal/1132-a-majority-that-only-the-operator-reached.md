@@ -15,3 +15,6 @@ A node that the plan gives up is still taken for dead, as the operator has accep
 
 **Changed tests.** Three stories made use of this very gap to have two replicas miss the roll call: `unreadable_replicas_that_missed_the_roll_call_learn_from_the_map`, `unreadable_replicas_that_missed_the_roll_call_learn_from_an_invitation`
 and `replicas_that_an_invitation_has_retired_keep_their_pushes_for_another_recover`. Their order now gives those two nodes up, as that of an operator who is cut off from them too. Their faults, times and demands are the same.
+
+**Attacked.** By a story, a needed `recover` was refused for ever if the plan and the chosen node went by different voters: [1133](1133-recover-was-refused-for-ever.md). Otherwise the advice helps, as a node that is stopped is given up by the next plan.
+By reading, an empty node without a map answers the roll call, so a wiped majority holds nothing up. A second reader found the three changed stories as strict: the two still miss every call, and their demands are the same.

@@ -522,6 +522,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
 - [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)
 - [1132: `recover` began beside a majority that only the operator reached](1132-a-majority-that-only-the-operator-reached.md)
+- [1133: `recover` was refused for ever, for nodes that its plan did not know to give up](1133-recover-was-refused-for-ever.md)
 - [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
 - [1141: A learner that could not reach one of two voters was never promoted](1141-a-learner-waited-for-a-proof-for-ever.md)
 - [1142: Open: of four voters one loses its disk, and another reboots](1142-open-one-of-four-lost-and-one-rebooted.md)

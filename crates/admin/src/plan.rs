@@ -12,7 +12,7 @@ use embedps_protocol::{
 };
 use embedps_table::{Table, TableSet};
 
-use crate::group::{Group, groups};
+use crate::group::{Group, groups, sorted};
 use crate::remains::{Remains, remains};
 use crate::text::{group_names, listed};
 use crate::{Reports, rival_maps};
@@ -69,7 +69,7 @@ pub struct Restart {
     pub replaces: Vec<HistoryId>,
     /// The nodes of the voters that are down or have lost their replica, even if only a log names them.
     pub missing: Vec<Address>,
-    /// Those of them that do not answer.
+    /// Those of them that do not answer, and a silent majority of the voters that the chosen node still goes by.
     pub given_up: Vec<Address>,
     /// The nodes, if there are such, whose disks need only be current for nothing to be lost.
     pub intact: Option<Vec<Address>>,
@@ -267,6 +267,21 @@ pub(crate) fn has_failed_since(group: &Group, begun: HistoryId, reports: &Report
     !loading && (!group.members.history.includes(begun) || is_stuck(group, &[group], reports))
 }
 
+/// The `chosen` node may know other voters than the newest, and refuses beside a silent majority that is not given up.
+fn given_up(map: &ClusterMap, group: &Group, chosen: &Address, reports: &Reports) -> Vec<Address> {
+    let mut nodes = group.missing_witnesses();
+    nodes.retain(|&node| !reports.contains_key(node));
+    let own = group.replicas.iter().filter(|(node, _)| *node == chosen).map(|(_, replica)| &replica.members);
+    let known = own.chain(map.placement(group.id).map(|it| &it.members)).max_by_key(|it| it.index);
+    let voters = known.into_iter().flat_map(|it| &it.voters).map(|voter| &voter.node);
+    let silent: Vec<_> =
+        voters.filter(|&node| !reports.contains_key(node) && !nodes.contains(&node)).collect();
+    if silent.len() >= map.settings.majority() {
+        nodes.extend(silent);
+    }
+    sorted(nodes.into_iter()).into_iter().cloned().collect()
+}
+
 /// `None` if no node is left to start on.
 fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart> {
     let remains = remains(group);
@@ -299,7 +314,7 @@ fn restart(map: &ClusterMap, group: &Group, reports: &Reports) -> Option<Restart
         source,
         above: replicas.chain(relics).chain(known).chain(map_version).fold(0, u64::max),
         replaces: histories.chain(losses.chain(maps).map(|claim| claim.history)).collect(),
-        given_up: missing.iter().filter(|&node| !reports.contains_key(node)).cloned().collect(),
+        given_up: given_up(map, group, node, reports),
         missing,
         intact: group
             .intact_majority()

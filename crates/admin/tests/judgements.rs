@@ -278,3 +278,26 @@ fn the_tables_of_contradicting_maps_are_all_kept_and_a_name_goes_with_the_rows()
     plan.keep_tables(&newest, &[&older[..], &[rival]].concat(), &reports);
     assert_eq!(plan.kept_tables, ["both", "empty.2", "one", "both.5"], "a table is given up");
 }
+
+/// A `recover` on d has ended before the map heard of it. Then a came back, which knows only of b and c.
+#[test]
+fn the_silent_majority_that_the_chosen_node_knows_is_given_up() {
+    let dead = |up: &[&str]| {
+        let mut reports = stalled(up);
+        let mut stillborn = reports[&"a".into()].clone();
+        stillborn.replicas.truncate(1);
+        let replica = &mut stillborn.replicas[0];
+        let history = History::after(HistoryId(9), 100, [replica.members.history.id]);
+        (replica.id, replica.phase, replica.last) =
+            (ReplicaId(9), Phase::Recovering, history.first_position());
+        replica.members.voters = vec![Member { id: replica.id, node: "d".into() }];
+        (replica.members.index, replica.members.history) = (history.first_index, history);
+        node(&mut reports, "a").replicas[0].updates = 50;
+        reports.insert("d".into(), stillborn);
+        let mut restarts = RecoveryPlan::draw(&map(NODES), &[reports]).restarts;
+        let restart = restarts.pop().filter(|it| it.shard == SHARD && it.node.as_str() != "d").unwrap();
+        restart.given_up
+    };
+    assert_eq!(dead(&["a"]), ["b", "c"].map(Address::from), "the order is refused for ever");
+    assert_eq!(dead(&["a", "b"]), []);
+}

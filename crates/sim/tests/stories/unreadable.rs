@@ -221,6 +221,40 @@ fn no_history_begins_beside_a_majority_that_only_the_operator_reaches() {
     }
 }
 
+/// A first `recover` has begun a history on a lagging node, and no map has heard of that. Then a better replica returns.
+#[test]
+fn a_second_recover_gives_up_the_dead_that_only_its_chosen_node_counts_on() {
+    let five = |plan: &mut Plan| (plan.nodes, plan.settings.replicas, plan.settings.shards) = (5, 5, 1);
+    tell(five, |world| {
+        let restart = |world: &World| {
+            let reports = (0..5).filter_map(|node| world.report(node)).map(|it| (it.address.clone(), it));
+            let plan = RecoveryPlan::draw(&world.map().unwrap(), &[reports.collect()]);
+            plan.restarts.into_iter().find(|it| it.shard == SHARD).expect("it needs recover")
+        };
+        let best = world.leader(SHARD).unwrap();
+        let lagging = (best + 1) % 5;
+        let behind = world.isolate(&[lagging]);
+        world.run_for(ms(2000));
+        hide_from_workers(world, &[0, 1, 2, 3, 4]);
+        (0..5).filter(|node| *node != lagging).for_each(|node| world.crash(node));
+        world.mend(behind);
+        world.run_for(ms(5000));
+        world.expect_recover_of(SHARD);
+        let order = restart(world).op(77, world.map().unwrap());
+        give_until(world, lagging, &order, |world| has_begun(world, lagging));
+        world.run_for(ms(1000));
+        world.power_off(lagging);
+        [lagging, best].into_iter().for_each(|node| world.start(node));
+        world.run_for(ms(5000));
+        let again = restart(world);
+        assert_eq!(again.node, world.report(best).unwrap().address);
+        let order = again.op(78, world.map().unwrap());
+        give_until(world, best, &order, |world| has_begun(world, best));
+        world.mend_all();
+        (0..5).for_each(|node| world.start(node));
+    });
+}
+
 /// The source is only silent, so the copies that have yielded must begin again.
 #[test]
 fn copies_that_yield_while_their_source_is_silent_begin_again() {

@@ -10,3 +10,5 @@ Then a replica with more pushes came back. A second `recover` chose it, and was 
 **Cost.** None.
 
 **Test.** `a_second_recover_gives_up_the_dead_that_only_its_chosen_node_counts_on` and `the_silent_majority_that_the_chosen_node_knows_is_given_up`. Both fail without the fix.
+
+**Attacked.** By reading only. It gives up only nodes that the operator does not reach, and the plan names them before it asks. Nothing was found.

@@ -10,3 +10,5 @@ Its next `flush` or `close` still raised `PushError` for it. The rows were right
 **Cost.** 16 bytes for each such table.
 
 **Test.** `test_a_resume_answers_for_the_batches_of_a_table_that_a_restore_has_replaced`, and `a_resume_answers_for_the_tables_that_its_own_have_replaced_and_for_no_other`.
+
+**Attacked.** By reading only. A failure is dismissed only if each of its tables is a resumed one, or an older one of the same origin. Nothing was found.

@@ -529,3 +529,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
+- [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)

@@ -87,6 +87,16 @@ fn go_another_way(world: &mut World, reigns: usize) {
 }
 
 fn forget_table(world: &mut World, reigns: usize, make: impl FnOnce(&mut World) -> Table) {
+    forget_table_and(world, make, |_| (), reigns);
+}
+
+/// The catalog does `first` as soon as it has gone back.
+fn forget_table_and(
+    world: &mut World,
+    make: impl FnOnce(&mut World) -> Table,
+    first: impl FnOnce(&mut World),
+    reigns: usize,
+) {
     let (catalog, (others, sound)) = (world.voters(ShardId::CATALOG), apart_from_the_catalog(world));
     let disks = save(world, &catalog);
     let table = make(world);
@@ -97,6 +107,7 @@ fn forget_table(world: &mut World, reigns: usize, make: impl FnOnce(&mut World) 
     world.expect_rollback(false);
     others.iter().for_each(|node| world.crash(*node));
     reboot_onto(world, disks);
+    first(world);
     for nth in 0.. {
         let map = world.map().unwrap();
         if map.version > true_map.version && map.tables.version > true_map.tables.version {
@@ -192,6 +203,29 @@ fn recover_keeps_a_learning_rate_that_only_the_shards_know() {
             assert_eq!(kept, Some(rate), "the rate has gone back");
         });
     }
+}
+
+/// Open bug: `recover` can keep the earlier of two learning rates if the catalog was rolled back between them.
+#[test]
+#[should_panic(expected = "the earlier rate is kept")]
+fn recover_keeps_the_rate_that_was_set_after_a_rollback() {
+    tell(five_nodes, |world| {
+        let table = create(world, "slowed");
+        let set = |world: &mut World, lr| {
+            let op = Op::SetRate { id: table.id, version: table.version, rate: Rate::chosen(lr) };
+            insist(world, ShardId::CATALOG, &op);
+            world.run_for(ms(1000));
+            assert_eq!(world.map().unwrap().tables.named("slowed").unwrap().rate, Rate::chosen(lr));
+        };
+        let before = |world: &mut World| {
+            create(world, "between");
+            set(world, 0.5);
+            table.clone()
+        };
+        forget_table_and(world, before, |world| set(world, 0.25), 0);
+        let kept = world.map().unwrap().tables.named("slowed").map(|table| table.rate);
+        assert_eq!(kept, Some(Rate::chosen(0.25)), "the earlier rate is kept");
+    });
 }
 
 #[test]

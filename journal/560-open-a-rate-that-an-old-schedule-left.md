@@ -1,4 +1,4 @@
-# 560: Open: a rate that a schedule of 0.2.0 left in a table stays there
+# 560: Open at first: a rate that a schedule of 0.2.0 left in a table stays there
 
 **How it shows.** 0.2.0's schedule had set a table's rate to a hundredth. In an upgraded cluster, or after `client.restore`, the resumed schedule's factor comes on top, and the rows move 100 times too little. After `load` the same happens if the first factor is exactly 1, as at a warm restart. That case now warns.
 

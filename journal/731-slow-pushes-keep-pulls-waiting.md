@@ -1,4 +1,4 @@
-# 731: Open: slow pushes of workers with tokens keep the others' pulls waiting
+# 731: Open at first: slow pushes of workers with tokens keep the others' pulls waiting
 
 **How it showed.** Four workers with train tokens pushed 10 MiB each at 100 KB/s to a node of 256 MiB. A fifth worker's pull of 5,000 rows ended after its 15 s with `ShardUnavailable`. With the secret it is served.
 

@@ -1,4 +1,4 @@
-# 862: Open: a node that is both smaller and further away can stay behind under heavy load
+# 862: Open at first: a node that is both smaller and further away can stay behind under heavy load
 
 **How it showed.** In the simulator, under a load that fills the leader, with a follower whose round trip is 12 ms longer than the other's. With half or an eighth of the room it stayed behind in one run of three, once at 8,356 of 13,293 after a minute.
 Without [786](786-waiting-for-a-follower-that-is-slow-too.md) it caught up in all three, and so did one with the leader's room. With three quarters of the room, one run stayed behind with or without 786.

@@ -1,4 +1,4 @@
-# 869: Open: a read token's huge pulls slow training
+# 869: Open at first: a read token's huge pulls slow training
 
 **How it shows.** Beside eight connections with pulls of a million IDs of one shard, a worker keeps 5 to 9% of its steps. Before [868](868-readers-ahead-at-the-rows.md) it kept 1%.
 

@@ -1,4 +1,4 @@
-# 880: Open: a hook that clips through raw memory is not noticed
+# 880: Open at first: a hook that clips through raw memory is not noticed
 
 **How it shows.** A hook on the stand-in clamps `torch.from_dlpack(grad)`, and the rows are pushed unclipped. So it is with `copy.copy(grad)`, with the `.data` of `torch.Tensor(grad)` or of `as_subclass`,
 and with `torch.from_numpy(grad.numpy())`, of which PyTorch warns.

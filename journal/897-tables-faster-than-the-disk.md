@@ -1,4 +1,4 @@
-# 897: Open: tables that take turns faster than the disk, in memory mode
+# 897: Open at first: tables that take turns faster than the disk, in memory mode
 
 **How it showed.** The story of [817](817-checkpoints-put-off-for-good.md), with 20 ms more for each step of one disk. That replica finishes no checkpoint, so `recover` could go back by any length of time if only its disk were left.
 

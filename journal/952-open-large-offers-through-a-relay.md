@@ -1,4 +1,4 @@
-# 952: Open: a cut-off worker's backlog crawls when room is short
+# 952: Open at first: a cut-off worker's backlog crawls when room is short
 
 **How it showed.** `embedps-sim --lasting --seed 31002840 --trace` fails with "a sound majority does not serve". Worker 3 cannot reach n0, which leads shard 0, and pushes through followers. The seed leaves only 1,030 bytes for pending pushes. The shard's five replicas are level, and it saves 785 pushes in the 30 s. But from 25 s on that worker gets one push saved every 7 to 9 s, so older ones are still unanswered at the end. The run stops there, before its history is judged.
 

@@ -346,7 +346,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
 - [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
 - [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
-- [560: Open: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
+- [560: Open at first: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
 - [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
 - [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
 - [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
@@ -416,7 +416,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
 - [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
 - [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
-- [731: Open: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
+- [731: Open at first: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
 - [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
 - [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
 - [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
@@ -452,21 +452,21 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
 - [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
 - [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
-- [862: Open: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
+- [862: Open at first: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
 - [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
-- [869: Open: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
+- [869: Open at first: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
 - [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
 - [876: A worker that had not heard of a rate of 0.2.0 put its factor on top](876-a-shard-refuses-a-factor-on-an-old-rate.md)
 - [877: A rate that nobody had changed passed for one of 0.2.0 after an import](877-an-imported-rate-passed-for-an-old-one.md)
 - [878: A copy of an optimizer took an old state's lowered rate for the full one](878-an-old-state-loaded-into-a-copy.md)
 - [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
-- [880: Open: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
+- [880: Open at first: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
 - [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
 - [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
 - [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
 - [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
 - [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
-- [897: Open: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
+- [897: Open at first: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
 - [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
 - [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
 - [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
@@ -481,7 +481,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
 - [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
 - [951: The catalog was handed to a very slow node again and again](951-the-catalog-was-handed-to-a-slow-node.md)
-- [952: Open: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
+- [952: Open at first: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)

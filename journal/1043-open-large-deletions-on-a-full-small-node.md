@@ -1,4 +1,4 @@
-# 1043: Open: large deletions take a node of 64 MiB that is full of many shards past its limit
+# 1043: Open: large deletions take a full node of 64 MiB past its limit
 
 **How it showed.** In a search for the case that [967](967-slow-messages-added-up.md) does not cover. Three nodes were filled until they refused pushes. Six workers then kept deleting the largest parts that the nodes take, each in a shard of its own, and one node was restarted.
 
@@ -16,9 +16,9 @@ Sixteen slow senders of large pushes took a full node without peers to 59 MiB of
 **Cause,** by reading. A full node refuses pushes, but must take deletions, so they go through the log and reach every replica. The gate lets one message of each line and one read of the disk pass without room, so that nothing waits for ever.
 Each bound behind it also takes one entry of any size. At 64 MiB a part may have 5 MiB, and a full node has 10 to 20 MiB left.
 
-**Fix.** [1170](1170-large-deletions-on-a-full-node.md) mends it where a full node has room for two parts. With 128 shards it rests at 55 or 56 MiB, and has not.
-Each leader then holds a part that needs another leader to take it too, so one must pass the limit or all stand still. With an earlier form of that fix the peak fell from 71 to 65 MiB, and deletions took six times as long.
+**Fix.** [1170](1170-large-deletions-on-a-full-node.md) takes away three of four causes. Its longer waits at the gate kept nodes with 32 shards at 57 MiB, but stopped deletions on fuller ones, and were undone ([1171](1171-waits-that-outlasted-their-connections.md)).
+With 128 shards a full node rests at 55 or 56 MiB. Each leader then holds a part that needs another leader to take it too, so one must pass the limit or all stand still.
 
 Not tried: refusing pushes 5 MiB sooner, which would leave nodes with some hundred replicas no rows at all. Nor does the client cut deletions up: a part is applied at once, and a writer's batch number counts once in a shard.
 
-**Test.** `test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two` is expected to fail. That depends on timing, so it may also pass.
+**Test.** `test_large_deletions_take_no_full_node_past_its_limit` and `test_large_deletions_take_no_node_past_its_limit_that_has_no_room_for_two` are expected to fail. That depends on timing, so they may also pass.

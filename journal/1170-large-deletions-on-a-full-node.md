@@ -1,5 +1,7 @@
 # 1170: Large deletions took a full node past its limit in four ways
 
+The first fix below, with its waits, its tests and its planted bug, has been **undone** ([1171](1171-waits-that-outlasted-their-connections.md)). So [1043](1043-open-large-deletions-on-a-full-small-node.md) is open for all full nodes of 64 MiB.
+
 **How it showed.** See [1043](1043-open-large-deletions-on-a-full-small-node.md): up to 76 MiB of 64, with parts of 4.5 MB and a node that restarts.
 
 **Cause.** The last was found with a build that listed each large block.
@@ -21,3 +23,7 @@ A large deletion is hashed once for each stripe. Under 1 GiB fewer checkpoints a
 
 **Test.** `test_large_deletions_take_no_full_node_past_its_limit`, unchanged. In the order of the causes: `overdrafts_stay_within_the_limit_and_leave_room_for_peers_until_nothing_moves`,
 `a_large_deletion_takes_no_memory_and_does_what_small_ones_do`, and a further case in `a_start_leaves_the_longest_runs_of_uncommitted_entries_on_the_disk_if_they_are_much`. The fourth has no test of its own. Planted: `overdraft-past-the-limit`.
+
+**Attacked.** The first fix broke, by running. The second held against sections of at most 16,384 IDs, on random input with repeats, stripes, cuts, copies, changes, admission and expiry (`table/tests/large_deletions.rs`).
+The third was only read: what a start leaves out stays in the log and in its index, and is read when it is needed. It is missed only while the disk hangs during the load, as the cost says.
+The fourth now has a story, `checkpoints_that_must_take_turns_all_come_and_a_stop_misses_none`.

@@ -502,7 +502,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
-- [1043: Open: large deletions take a node of 64 MiB that is full of many shards past its limit](1043-open-large-deletions-on-a-full-small-node.md)
+- [1043: Open: large deletions take a full node of 64 MiB past its limit](1043-open-large-deletions-on-a-full-small-node.md)
 - [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
 - [1055: In memory mode, tables that were made ahead of their turns put checkpoints off](1055-tables-that-were-empty-at-the-beginning.md)
 - [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
@@ -530,3 +530,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
 - [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
+- [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)

@@ -55,14 +55,6 @@ BUGS = [
         RustTest(GATE, "without_room_clients_are_read_one_at_a_time_and_hold_up_no_peer", "add up"),
     ),
     Bug(
-        "overdraft-past-the-limit",
-        "A peer's large message is read after a second, whatever the process holds.",
-        [Edit(GATE, "waited >= LAST_PATIENCE", "@ || is_of_peer")],
-        RustTest(
-            GATE, "overdrafts_stay_within_the_limit_and_leave_room_for_peers_until_nothing_moves", "too soon"
-        ),
-    ),
-    Bug(
         "minority-acknowledges",
         "After `recover`, a majority of the voters acknowledge a push, however few they are.",
         [Edit(f"{GROUP}/leader.rs", "count >= cx.majority()", "@ || true")],

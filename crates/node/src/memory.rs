@@ -21,13 +21,9 @@ const MIN_LAVISH_SLACK_BYTES: u64 = 512 << 20;
 /// Even at 4 GB a second, the process takes only an eighth of its slack between two looks.
 const SLACK_BYTES_PER_MS: u64 = 32 << 20;
 const MAX_PERIOD_MS: u64 = 100;
-/// What finds no room may overdraw after so long at the front of its line. What fills the process may be waiting for it.
+/// What finds no room is read after so long at the front of its line. What fills the process may be waiting for it.
+/// It must stay short: the kernel ends a peer's connection that stands still for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// After so many times that, an overdraft must leave so many thirty-seconds of the slack free, or a peer's so many.
-/// Peers get more sooner, since their entries fill their leaders until they are taken. The last bit is for all that is small.
-const MARGINS: [(u32, u64, u64); 3] = [(1, 7, 5), (2, 5, 5), (4, 3, 3)];
-/// After so long it is read even past the limit. Nothing is being freed, and it may be the deletion that would do that.
-const LAST_PATIENCE: Duration = Duration::from_secs(8);
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
 
 pub(crate) struct Gauge {
@@ -92,11 +88,9 @@ pub(crate) struct Gate {
     socket_bytes: u64,
     /// Likewise with entries. It is more, since others wait for those.
     disk_bytes: u64,
-    limit_bytes: u64,
-    slack_bytes: u64,
     /// What is smaller does not wait.
     large_bytes: u64,
-    /// Of the messages and entries that are being read. The kernel counts only what has arrived.
+    /// Of the messages that are being read. The kernel counts only what has arrived.
     coming_bytes: AtomicU64,
     /// One for each [`Sender`], so that no backlog of clients keeps a replica from catching up.
     lines: [Line; 2],
@@ -130,16 +124,9 @@ impl Drop for Coming<'_> {
 
 impl ReadGate for Gate {
     fn await_room(&self, bytes: u64) {
-        let since = Instant::now();
-        let most_bytes = || self.overdraft_bytes(bytes, since.elapsed(), false).unwrap_or(self.disk_bytes);
-        while bytes >= self.large_bytes && !self.take(bytes, most_bytes()) {
+        let deadline = Instant::now() + PATIENCE;
+        while bytes >= self.large_bytes && !self.fits(bytes, self.disk_bytes) && Instant::now() < deadline {
             std::thread::sleep(RETRY_PERIOD);
-        }
-    }
-
-    fn have_read(&self, bytes: u64) {
-        if bytes >= self.large_bytes {
-            self.coming_bytes.fetch_sub(bytes, Relaxed);
         }
     }
 }
@@ -151,8 +138,6 @@ impl Gate {
             statm: File::open("/proc/self/statm").ok(),
             socket_bytes: budget.row_bytes + 5 * eighth_bytes,
             disk_bytes: budget.row_bytes + 6 * eighth_bytes,
-            limit_bytes: budget.row_bytes + budget.slack_bytes,
-            slack_bytes: budget.slack_bytes,
             large_bytes: eighth_bytes / 2,
             coming_bytes: AtomicU64::new(0),
             lines: Default::default(),
@@ -166,34 +151,18 @@ impl Gate {
         }
         let line = &self.lines[sender as usize];
         let _front = line.front.lock().await;
-        let (since, mut overdraft) = (Instant::now(), None);
-        while overdraft.is_none() && !self.take(bytes, self.socket_bytes) {
+        let (deadline, mut overdraft) = (Instant::now() + PATIENCE, None);
+        while overdraft.is_none() && !self.fits(bytes, self.socket_bytes) {
             sleep(RETRY_PERIOD).await;
-            let most_bytes = self.overdraft_bytes(bytes, since.elapsed(), matches!(sender, Sender::Peer));
-            overdraft =
-                line.overdraft.try_lock().ok().filter(|_| most_bytes.is_some_and(|it| self.take(bytes, it)));
+            overdraft = line.overdraft.try_lock().ok().filter(|_| Instant::now() >= deadline);
         }
+        self.coming_bytes.fetch_add(bytes, Relaxed);
         Some(Coming { gate: self, bytes, _overdraft: overdraft })
     }
 
-    /// What the process may hold with something that has waited so long, if that may overdraw.
-    fn overdraft_bytes(&self, bytes: u64, waited: Duration, is_of_peer: bool) -> Option<u64> {
-        let (_, usual, of_peer) = MARGINS.into_iter().rfind(|(times, ..)| waited >= *times * PATIENCE)?;
-        // No wait makes room for more than the slack.
-        if waited >= LAST_PATIENCE || bytes > self.slack_bytes {
-            return Some(u64::MAX);
-        }
-        Some(self.limit_bytes - self.slack_bytes / 32 * if is_of_peer { of_peer } else { usual })
-    }
-
-    /// Counts so much as coming, if it fits. Two lines never get the same room.
-    fn take(&self, bytes: u64, most_bytes: u64) -> bool {
-        let add = |coming_bytes| {
-            let fits =
-                self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes);
-            fits.then_some(coming_bytes + bytes)
-        };
-        self.coming_bytes.fetch_update(Relaxed, Relaxed, add).is_ok()
+    fn fits(&self, bytes: u64, most_bytes: u64) -> bool {
+        let coming_bytes = self.coming_bytes.load(Relaxed);
+        self.held_bytes().is_none_or(|held_bytes| held_bytes + coming_bytes + bytes <= most_bytes)
     }
 
     /// What is resident, less the pages of files, which the kernel can take back.
@@ -226,21 +195,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn overdrafts_stay_within_the_limit_and_leave_room_for_peers_until_nothing_moves() {
-        const TIB: u64 = 1 << 40;
-        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 32 * TIB });
-        let waited_s = async |sender, tib| {
-            let since = Instant::now();
-            drop(gate.let_in(sender, (tib * TIB) as usize).await);
-            since.elapsed().as_secs()
-        };
-        gate.await_room(18 * TIB);
-        for (tib, waits_s) in [(5, [1, 1]), (8, [2, 1]), (10, [4, 4]), (12, [8, 8])] {
-            let waited_s = [waited_s(Sender::Client, tib).await, waited_s(Sender::Peer, tib).await];
-            assert_eq!(waited_s, waits_s, "it is read too soon or too late");
-        }
-        gate.have_read(18 * TIB);
-        assert_eq!(waited_s(Sender::Client, 12).await, 0);
+    async fn without_room_peers_are_read_before_the_kernel_ends_their_connections() {
+        const TIB: usize = 1 << 40;
+        let gate = Gate::new(&Budget { row_bytes: 0, slack_bytes: 8 * TIB as u64 });
+        let _held = gate.let_in(Sender::Client, 4 * TIB).await;
+        let read = async || drop(gate.let_in(Sender::Peer, 4 * TIB).await);
+        let two_lanes_of_two_peers = async { tokio::join!(read(), read(), read(), read()) };
+        assert!(timeout(Duration::from_secs(5), two_lanes_of_two_peers).await.is_ok(), "one is cut off");
     }
 
     #[tokio::test(start_paused = true)]

@@ -71,11 +71,8 @@ pub struct Options {
 
 /// Knows whether the process has memory to spare.
 pub trait ReadGate: std::fmt::Debug + Send + Sync {
-    /// Returns when so much may be read. That counts as taken until [`ReadGate::have_read`].
+    /// Returns when so much may be read.
     fn await_room(&self, bytes: u64);
-
-    /// The read for which so much was asked has ended.
-    fn have_read(&self, bytes: u64);
 }
 
 impl Default for Options {

@@ -259,3 +259,30 @@ fn in_memory_all_stop_while_a_learner_writes_its_checkpoint() {
         });
     }
 }
+
+/// As on a small node, there is memory for the pieces of one checkpoint only.
+#[test]
+fn checkpoints_that_must_take_turns_all_come_and_a_stop_misses_none() {
+    let stage = |plan: &mut Plan| {
+        in_memory(plan);
+        (plan.settings.shards, plan.limits.checkpoint_bytes) = (12, 1);
+        (plan.limits.piece_bytes, plan.limits.checkpoint_period) = (1 << 20, ms(2000));
+    };
+    tell(stage, |world| {
+        let counts = |world: &World| {
+            let count = |shard| world.replica(0, shard).unwrap().checkpoints;
+            Vec::from_iter(world.shards().into_iter().map(count))
+        };
+        let before = counts(world);
+        let mut last: u64 = before.iter().sum();
+        for _ in 0..400 {
+            world.run_for(ms(10));
+            let now = counts(world).iter().sum();
+            assert!(now - std::mem::replace(&mut last, now) <= 1, "several are written at once");
+        }
+        assert!(counts(world).iter().zip(&before).all(|(now, before)| now > before), "a shard gets no turn");
+        stop(world, &[0, 1, 2]);
+        (0..3).for_each(|node| world.start(node));
+        world.await_service(&world.shards());
+    });
+}

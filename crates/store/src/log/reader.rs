@@ -28,11 +28,10 @@ pub(crate) struct Read {
 /// Serves reads until their channel is closed or the disk fails.
 pub(crate) fn serve_reads(disk: &Disk, reads: &Receiver<Read>, outbox: &Outbox) -> Result<()> {
     for Read { shard, ticket, entries } in reads.iter().take_while(|_| !outbox.has_failed()) {
-        let bytes = entries.iter().map(|(_, at)| at.body.max_decoded_bytes() as u64).sum();
-        disk.read_gate.iter().for_each(|gate| gate.await_room(bytes));
-        let result = read(disk, entries);
-        disk.read_gate.iter().for_each(|gate| gate.have_read(bytes));
-        let entries = match result {
+        if let Some(gate) = &disk.read_gate {
+            gate.await_room(entries.iter().map(|(_, at)| at.body.max_decoded_bytes() as u64).sum());
+        }
+        let entries = match read(disk, entries) {
             Err(error) if error.is_missing() => Err(Damaged),
             Err(error) if error.is_loss() => {
                 tracing::error!(%shard, "{error}");

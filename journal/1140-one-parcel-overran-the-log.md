@@ -16,3 +16,7 @@ A tail is cut short at the same offset before anything else looks at it, so it i
 
 **Test.** `a_copier_that_has_waited_for_its_disk_keeps_its_log_within_the_limit`, which also requires that no second copy follows, and
 `a_rebooted_replica_that_fetches_a_long_tail_keeps_its_log_within_the_limit`.
+
+**Attacked.** By reading: a tail that is taken at all yields at least one entry, uncommitted entries do not count against the bound, and a copier's checkpoint needs no further entry. By stories: a rebooted node with three shards
+fetched tails of 1 to 12 s, and always recovered if its disk was sound. With a disk that had no room for checkpoints, about one replica fewer recovered than before, and all did once there was room.
+Such a node's log is full either way, so it saves nothing. But that replica no longer helps another to serve pulls meanwhile.

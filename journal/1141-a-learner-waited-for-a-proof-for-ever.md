@@ -13,3 +13,8 @@ Counting the learner's own answer was the other way. But that would make a lease
 **Cost.** The two nodes that cannot reach each other are then voters of one group, so neither gets over a reboot until their link is mended, as in any such group.
 
 **Test.** `a_learner_that_cannot_reach_one_of_two_voters_becomes_the_third`, with the link cut either way and both ways.
+
+**Attacked.** By stories, each with and without the fix, and with the fault at nine moments around the promotion: a reboot or an old disk of each node, a hung disk, a leader that is cut off, a power cut,
+and a pause in memory mode. With five replicas, two old disks at four moments. None lost a push or gave an old read. Regrowth after `recover` was only read: its rules count voters and ask for no proof.
+Two outages were new. One is mended in [1143](1143-a-promotion-that-could-not-be-committed.md). The other is the cost above: after a power cut of all three, the shard refuses until the link is mended,
+where two voters and a learner served. In return it outlives the loss of the follower, which would need `recover`.

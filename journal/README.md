@@ -531,3 +531,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
 - [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
 - [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
+- [1143: A promotion that could not be committed kept a rebooted voter out](1143-a-promotion-that-could-not-be-committed.md)

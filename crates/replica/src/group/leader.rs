@@ -77,6 +77,8 @@ pub(super) struct Leader {
     pub(super) stalls: Stalls,
     /// The entry by which the voters show that they can do without one that is given up.
     pub(super) trial_index: Option<u64>,
+    /// The entry that the voters must save before a learner without a proof is promoted.
+    pub(super) seat_trial_index: Option<u64>,
     pub(super) impasses: Impasses,
     /// When it last turned a push away because its client knew newer tables.
     pub(super) declined_for_tables: Option<Time>,
@@ -111,6 +113,7 @@ impl Leader {
             aging: Aging::after_election(now),
             stalls: Stalls::default(),
             trial_index: None,
+            seat_trial_index: None,
             impasses: Impasses::default(),
             declined_for_tables: None,
             checked: None,

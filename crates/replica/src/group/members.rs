@@ -200,6 +200,9 @@ impl Replica {
         if let Some(members) = self.try_without_given_up(cx) {
             return self.propose_members(cx, members, "given-up voter removed");
         }
+        if let Some(members) = self.try_last_seat(cx) {
+            return self.propose_members(cx, members, "learner promoted");
+        }
         if cx.ticks.is_multiple_of(INVITE_TICKS) {
             self.invite_lacking(cx);
         }
@@ -273,17 +276,31 @@ impl Replica {
                 return Some((rest, "voter removed"));
             }
         }
-        let is_ready = |id| self.is_level(cx, id) || self.fills_last_seat(cx, id);
-        let learner = members.learners.iter().find(|learner| is_ready(learner.id))?;
+        let learner = members.learners.iter().find(|learner| self.is_level(cx, learner.id))?;
         let mut members = without(learner);
         members.voters.push(learner.clone());
         Some((members, "learner promoted"))
     }
 
+    /// The members with a learner that [fills the last seat](Self::fills_last_seat), once the present voters have just saved an entry.
+    ///
+    /// A voter that reboots must ask the learner as soon as its promotion is in a log, and may not reach it. But the learner
+    /// makes up for that voter only when the promotion is committed. So that must not be left waiting.
+    fn try_last_seat(&mut self, cx: &mut Context) -> Option<Membership> {
+        let trial = self.leader.as_mut()?.seat_trial_index.take();
+        let mut members = self.state.members.clone();
+        let seat = members.learners.iter().position(|learner| self.fills_last_seat(cx, learner.id))?;
+        let trial = trial.unwrap_or_else(|| self.propose(cx, Command::Noop, Bytes::new()));
+        let has_passed = self.has_passed_trial(cx, &members, trial);
+        self.leader.as_mut()?.seat_trial_index = Some(trial).filter(|_| !has_passed);
+        members.voters.push(members.learners.remove(seat));
+        has_passed.then_some(members)
+    }
+
     /// Whether the learner keeps up with a group that is one voter short, and has long lacked nothing but a proof.
     ///
     /// It may never get one, since its own answer does not count yet: of two voters it must reach both. And the majority
-    /// is no larger with it, so the group can only gain.
+    /// is no larger with it.
     fn fills_last_seat(&self, cx: &Context, id: ReplicaId) -> bool {
         let members = &self.state.members;
         let needed = self.applied_lately.front().copied().unwrap_or(self.applied).max(members.index);
@@ -303,12 +320,17 @@ impl Replica {
         let trial = self.leader.as_mut()?.trial_index.take();
         rest.voters.remove(gone?);
         let trial = trial.unwrap_or_else(|| self.propose(cx, Command::Noop, Bytes::new()));
+        let has_passed = self.has_passed_trial(cx, &rest, trial);
+        self.leader.as_mut()?.trial_index = Some(trial).filter(|_| !has_passed);
+        has_passed.then_some(rest)
+    }
+
+    /// Whether a majority of these voters have the entry at `trial`, and can save another.
+    fn has_passed_trial(&self, cx: &Context, members: &Membership, trial: u64) -> bool {
         let works = |id| {
             self.engine.matched(id) >= trial && (id == self.meta.id || self.prospects_of(cx, id).can_write)
         };
-        let has_passed = rest.is_majority(works) && self.prospects(cx).can_write;
-        self.leader.as_mut()?.trial_index = Some(trial).filter(|_| !has_passed);
-        has_passed.then_some(rest)
+        members.is_majority(works) && self.prospects(cx).can_write
     }
 
     /// The map may be old. And if any voter still hears the node, the fault may lie with those that do not.

@@ -62,6 +62,28 @@ fn a_learner_that_cannot_reach_one_of_two_voters_becomes_the_third() {
     }
 }
 
+/// The learner's time runs out while the voter's disk hangs, or just after its power has gone.
+#[test]
+fn a_voter_that_cannot_reach_the_learner_gets_over_a_reboot_before_the_promotion() {
+    for (sound_ms, hung_ms) in [(1000, 2500), (1800, 0)] {
+        tell(one_shard, |world| {
+            let [_, returned, _] = cast(world);
+            give_up(world, returned, 2);
+            let rebooted = 3 - world.leader(SHARD).unwrap() - returned;
+            world.cut(&[Host::Node(returned)], &[Host::Node(rebooted)], true, None);
+            world.resume(returned);
+            world.run_for(ms(sound_ms));
+            world.set_disk(rebooted, DiskHealth::Hung);
+            world.run_for(ms(hung_ms));
+            world.power_off(rebooted);
+            world.run_for(ms(1000));
+            world.set_disk(rebooted, DiskHealth::Sound);
+            world.start(rebooted);
+            world.await_service(&[SHARD]);
+        });
+    }
+}
+
 /// One node of five is given up. Before it has its rows again, a second loses its disk and a third reboots.
 fn lose_one_of_four_voters_and_reboot_another(story: impl Fn(&mut World)) {
     let stage = |plan: &mut Plan| {

@@ -96,7 +96,9 @@ BUGS = [
         "retiring-replica-feeds-a-copy",
         "A replica that retires passes on entries that were never committed.",
         [Edit(f"{GROUP}/mod.rs", "if !self.leaves_history() {", "if true {")],
-        story("orders", "a_replica_that_retires_passes_on_no_entry_that_was_never_committed", "uncommitted"),
+        story(
+            "orders", "a_replica_that_retires_sends_no_parcel_of_entries_alone", "two entries are committed"
+        ),
     ),
     Bug(
         "retiring-replica-sends-a-piece",

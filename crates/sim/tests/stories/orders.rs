@@ -325,7 +325,18 @@ fn a_table_that_a_checkpoint_has_left_out_keeps_its_rows_over_a_stop() {
 /// A leader that is cut off with a copier retires for an order that is then given up. Its slow disk has made it hold a request.
 #[test]
 fn a_replica_that_retires_passes_on_no_entry_that_was_never_committed() {
+    retire_beside_a_copier(|_| ());
+}
+
+/// The entries do not fit in one parcel, so they go without a piece of the rows.
+#[test]
+fn a_replica_that_retires_sends_no_parcel_of_entries_alone() {
+    retire_beside_a_copier(|plan| plan.limits.replication_bytes = 1000);
+}
+
+fn retire_beside_a_copier(shape: impl Fn(&mut Plan)) {
     let stage = |plan: &mut Plan| {
+        shape(plan);
         plan.settings.shards = 1;
         (plan.limits.copy_bytes_per_s, plan.limits.log_cache_bytes) = (1000, 1);
     };

@@ -1,4 +1,4 @@
-# A node says who it is
+# 050: A node says who it is
 
 ## Problem
 

@@ -1,4 +1,4 @@
-# The link
+# 056: The link
 
 **Problem.** One push was 10 messages, 17 TCP segments and 3 syncs, and connections between nodes were one-way, so nearly
 every message drew a bare acknowledgement. On three nodes b37f62a had 170 packets a second and node at rest, 3,230 at 80

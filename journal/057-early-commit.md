@@ -1,4 +1,4 @@
-# The early commit
+# 057: The early commit
 
 **Problem.** A push is acknowledged once a majority *know* that it is committed. With turns, telling them and hearing back
 costs two more turns, and an extra packet each way.

@@ -1,4 +1,4 @@
-# What small steps cost with the link
+# 058: What small steps cost with the link
 
 Three nodes, three shards, on loopback. Packets are a node's, in and out, with the clients' and the bare acknowledgements.
 They were counted on a loaded machine, in single runs of 5 to 8 s.

@@ -1,4 +1,4 @@
-# After `recover`, a minority acknowledged
+# 140: After `recover`, a minority acknowledged
 
 **How it showed.** After `recover` one replica of three, or one or two of five, acknowledged pushes, new tables and restores. When
 that disk was lost, or in memory mode that process, they were gone. Three voters of five acknowledged with two.

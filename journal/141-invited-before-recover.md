@@ -1,4 +1,4 @@
-# A replica that was invited before `recover` had pushes applied twice
+# 141: A replica that was invited before `recover` had pushes applied twice
 
 **How it showed.** A leader invites a node, and applies pushes whose answers are lost. `recover --force` runs, and the invited replica joins the
 new history and comes to lead it. The workers come back, and their pushes count twice, with no error.

@@ -1,4 +1,4 @@
-# `recover` had the other replicas deleted before it had a second
+# 142: `recover` had the other replicas deleted before it had a second
 
 **How it showed.** `recover --force` runs on a sound shard, and the chosen node is lost before its first copy ends. The next plan says "EMPTY: no
 replica and no checkpoint is left", though two other disks had held every row and were never harmed.

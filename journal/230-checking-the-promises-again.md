@@ -1,4 +1,4 @@
-# Checking the promises with the faults behind the known bugs
+# 230: Checking the promises with the faults behind the known bugs
 
 The first check of [the promises](../tests/promises/PROMISES.md) had 83 scenarios, and missed most of the bugs that were found by reading.
 So it has 46 more, written from the documents and from how those bugs showed, without reading the source. No older scenario was changed.

@@ -1,4 +1,4 @@
-# Of five replicas, the first copy after `recover` replaced a better checkpoint
+# 310: Of five replicas, the first copy after `recover` replaced a better checkpoint
 
 **How it showed.** `recover` starts a shard of five anew from a replica that lags. A node with every push comes back, retires, and copies the new history.
 The first node is then lost. The next `recover` finds only that copy, though the new history never had a majority, and saved nothing.

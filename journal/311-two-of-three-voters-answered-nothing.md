@@ -1,4 +1,4 @@
-# Two of three voters of five answered nothing at all
+# 311: Two of three voters of five answered nothing at all
 
 **How it showed.** A group has regrown to three voters of five, and one fails just as a push or a change of the tables arrives. From then on snapshots of the
 shard wait, and `drain` and `repairs` get no answer, until there is a third voter again.

@@ -1,4 +1,4 @@
-# `status` hid that a replica had no room to retire
+# 312: `status` hid that a replica had no room to retire
 
 **How it showed.** After `recover` the other nodes' disks have no room for their last checkpoints. No copy begins, so every push waits. `status` advised
 to add a node with free memory.

@@ -99,7 +99,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
 - [085: Writers, and batches that count once](085-writers.md)
 - [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
-- [087: A snapshot is a cut in each shard's log](087-cuts.md)
+- [087: A snapshot is a cut in each shard's log, and old rows are put aside](087-cuts.md)
 - [088: A restore loads hidden tables, and swaps them in the catalog](088-restore.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
 - [090: What a second reader found in snapshots, restores, writers and following](090-review-of-a-models-life.md)
@@ -482,6 +482,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
 - [951: The catalog was handed to a very slow node again and again](951-the-catalog-was-handed-to-a-slow-node.md)
 - [952: Open at first: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
+- [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
 - [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
 - [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
 - [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
@@ -492,13 +493,14 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
 - [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)
 - [999: Open: one of two voters loses its disk](999-open-one-of-two-voters-loses-its-disk.md)
-- [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
-- [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
-- [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)
-- [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
-- [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
-- [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
-- [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
+- [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
+- [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
+- [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
+- [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
+- [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)
+- [1026: A follower that never heard the question held up every push](1026-a-deaf-follower-held-up-every-push.md)
+- [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)
+- [1028: Open: old peaks excuse a slowed leader](1028-open-old-peaks-excuse-a-slowed-leader.md)
 - [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
 - [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
 - [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
@@ -508,27 +510,25 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
 - [1057: A hook that clipped through raw memory left the rows unclipped](1057-a-hook-that-took-raw-memory.md)
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
-- [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
-- [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
-- [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
-- [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
-- [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
-- [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)
-- [1026: A follower that never heard the question held up every push](1026-a-deaf-follower-held-up-every-push.md)
-- [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)
-- [1028: Open: old peaks excuse a slowed leader](1028-open-old-peaks-excuse-a-slowed-leader.md)
-- [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
+- [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
+- [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
+- [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)
+- [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
+- [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
+- [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
+- [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
 - [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
 - [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
 - [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)
 - [1132: `recover` began beside a majority that only the operator reached](1132-a-majority-that-only-the-operator-reached.md)
 - [1133: `recover` was refused for ever, for nodes that its plan did not know to give up](1133-recover-was-refused-for-ever.md)
+- [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
 - [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
 - [1141: A learner that could not reach one of two voters was never promoted](1141-a-learner-waited-for-a-proof-for-ever.md)
 - [1142: Open: of four voters one loses its disk, and another reboots](1142-open-one-of-four-lost-and-one-rebooted.md)
+- [1143: A promotion that could not be committed kept a rebooted voter out](1143-a-promotion-that-could-not-be-committed.md)
+- [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
+- [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
+- [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
 - [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
-- [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
-- [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
-- [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
-- [1143: A promotion that could not be committed kept a rebooted voter out](1143-a-promotion-that-could-not-be-committed.md)

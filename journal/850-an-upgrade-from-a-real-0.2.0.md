@@ -34,3 +34,14 @@ Nobody had tried one since the fixes began. So 0.2.0 was built, wrote data with 
 **Found.** The instructions begin with a backup, but at its memory limit 0.2.0 gives every snapshot up, even with no pushes. Exports work. The docs now say so.
 
 **Not tried.** TLS, S3, Ray and Kubernetes, a full disk, and a checkpoint of several ranks. The runs are no part of the tests, since they need the old program.
+
+## Again, on ba19db3
+
+Of those cases, 32 were repeated on a busy machine, with the same checks. **Again no row was lost or changed, and no batch counted twice.**
+
+- Three and five nodes, stopped or killed, on disk and in memory: with the marks erased, with an absent, dead or drained node, during a move or a restore, and after `recover`.
+- Every line of the second table, but for a snapshot that is killed.
+
+As before, 55 MiB of rows in a limit of 64 loaded only once the limit was raised. Of five exports of clusters that 0.2.0 had filled until it refused pushes, four did not fit a new node with the same limit, and `import` said so.
+
+**A new user.** In a fresh clone of that commit, `make demo` built the program in 9 minutes on that machine, and ended with "promises kept". No step failed, and none waited over 9 ms.

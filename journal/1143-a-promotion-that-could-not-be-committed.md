@@ -12,3 +12,5 @@ so it waited for the learner. And the learner did not count, since its promotion
 No leader can know beforehand that an entry will be committed.
 
 **Test.** `a_voter_that_cannot_reach_the_learner_gets_over_a_reboot_before_the_promotion`.
+
+**Attacked.** By reading only. The trial adds a condition to a promotion and removes none. What is left is [1144](1144-open-a-reboot-beside-a-cut-link.md).

@@ -17,3 +17,5 @@ Shorter steps would not do, since the waits of all peers in the line add up. Lif
 **Cost.** [1043](1043-open-large-deletions-on-a-full-small-node.md) is open again for nodes that have room for two parts.
 
 **Test.** `without_room_peers_are_read_before_the_kernel_ends_their_connections`. The first case above passed ten times of ten, in 19 to 25 s with the start and the filling. With 1170 a second run of it took 94 s.
+
+**Attacked.** By reading only. But for a comment and the new test, the gate is as it was before 1170, and the marked test of 1043 is unchanged.

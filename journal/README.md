@@ -527,8 +527,10 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1141: A learner that could not reach one of two voters was never promoted](1141-a-learner-waited-for-a-proof-for-ever.md)
 - [1142: Open: of four voters one loses its disk, and another reboots](1142-open-one-of-four-lost-and-one-rebooted.md)
 - [1143: A promotion that could not be committed kept a rebooted voter out](1143-a-promotion-that-could-not-be-committed.md)
+- [1144: Open: two voters that cannot reach each other do not get over a reboot](1144-open-a-reboot-beside-a-cut-link.md)
 - [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
 - [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
 - [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
 - [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
+- [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)

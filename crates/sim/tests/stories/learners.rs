@@ -84,6 +84,23 @@ fn a_voter_that_cannot_reach_the_learner_gets_over_a_reboot_before_the_promotion
     }
 }
 
+/// Open bug: Two voters that cannot reach each other do not get over a reboot.
+#[test]
+#[should_panic(expected = "a shard gives the workers no service")]
+fn a_shard_gets_over_a_power_cut_though_its_new_voter_cannot_reach_another() {
+    tell(one_shard, |world| {
+        let [_, returned, _] = cast(world);
+        give_up(world, returned, 2);
+        let other = 3 - world.leader(SHARD).unwrap() - returned;
+        world.cut(&[Host::Node(returned)], &[Host::Node(other)], true, None);
+        world.resume(returned);
+        world.run_for(ms(10_000));
+        (0..3).for_each(|node| world.power_off(node));
+        (0..3).for_each(|node| world.start(node));
+        world.await_service(&[SHARD]);
+    });
+}
+
 /// One node of five is given up. Before it has its rows again, a second loses its disk and a third reboots.
 fn lose_one_of_four_voters_and_reboot_another(story: impl Fn(&mut World)) {
     let stage = |plan: &mut Plan| {

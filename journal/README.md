@@ -534,3 +534,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
+- [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use embedps_admin::{Force, RecoveryPlan, Restart};
+use embedps_protocol::peer::Lane;
 use embedps_protocol::{Answer, Durability, Op, Phase, PushTag, ShardId, Source};
 use embedps_sim::{Host, Plan, World, ms};
 use embedps_table::{Cursor, Init, Optimizer, Table, TableSpec, batch};
@@ -35,6 +36,26 @@ fn a_forced_order_that_nobody_repeats_changes_nothing() {
                 };
                 assert!((0..3).all(is_as_it_was), "an order that nobody stands behind is carried out");
             });
+        },
+    );
+}
+
+/// Open bug: `recover --force` of a shard that still serves can lose the pushes that are acknowledged while it runs.
+#[test]
+#[should_panic(expected = "OwnPushMissing")]
+fn a_forced_order_keeps_the_pushes_that_its_node_has_missed_since_the_plan() {
+    tell(
+        |plan| plan.settings.shards = 1,
+        |world| {
+            let (node, restart) = forced(world, SHARD);
+            world.run_for(ms(500));
+            let cut = world.isolate(&[node]);
+            world.run_for(ms(2000));
+            world.mend(cut);
+            // Small notes get through to it again, and no entries.
+            (0..3).for_each(|other| world.cut_lane(other, node, Lane::Log));
+            world.give_order(node, &restart);
+            world.run_for(ms(5000));
         },
     );
 }

@@ -512,6 +512,7 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
 - [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
 - [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
+- [1090: All planted bugs are run, and six were missed](1090-all-planted-bugs-are-run.md)
 - [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)
 - [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
 - [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)

@@ -23,3 +23,5 @@ The 26 that were not run on d14dbeb are caught by Python tests, and neither thos
 `reigns-are-alike` was caught, but in its words only by seed 1258 of `--rollbacks`, which `make test` does not reach. A story catches it now.
 
 **Cost.** Two more stories.
+
+**Second reader.** By reading only. Five of the six plant the same fault as before, and are caught by a test that reaches it. `replaced-replica-halts` now takes out two rules, so it shows less than it did.

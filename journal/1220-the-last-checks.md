@@ -2,6 +2,42 @@
 
 They are of the program of ba19db3. [620](620-the-second-checks.md) has the earlier ones.
 
+## Mended and open
+
+137 distinct bugs were proved on 0.2.0. Each is counted under the first class that its report names. Of seven, a part is left that no fix can mend.
+Attacks and checks found many more, also in the fixes themselves. Those have their files in this journal, and only the open ones are counted here.
+
+| class | proved on 0.2.0 | wholly mended | [open now](../README.md#known-issues), old and new | of those, beyond any fix |
+|---|---|---|---|---|
+| lost data | 26 | 25 | 5 | 3 |
+| wrong answer | 28 | 25 | 7 | 5 |
+| crash | 6 | 6 | 1 | 0 |
+| hang or outage | 43 | 42 | 11 | 1 |
+| security | 11 | 10 | 1 | 1 |
+| another promise | 23 | 22 | 0 | 0 |
+
+## The promises
+
+Each run was made once, by somebody who had not read the source, at a load of 60 to 270 on 32 cores.
+
+| commit | seed | held | pushes | reads |
+|---|---|---|---|---|
+| 3e2e1b9 | 490097 | 145 of 149 | 233,629 | 647,352 |
+| ba19db3 | 211568 | 145 of 149 | 242,006 | 647,129 |
+
+The same four broke both times. In the last run, `former-members-cut` and `former-two-left` **lost 66 and 68 acknowledged pushes,** and gave rows that were 36 s old ([428](428-former-members-out-of-reach.md)).
+`dead-and-reboot` refused ([481](481-a-reboot-before-the-dead-node-is-given-up.md)). `memory-pressure` kept pushes waiting for over 40 s ([1042](1042-open-a-push-waits-behind-its-workers-backlog.md)), and the first time did not heal
+([1120](1120-open-logs-that-are-full-by-turns.md)). `known.py` does not excuse those waits, so `make promises` can fail on a busy machine. One run that held showed [1221](1221-open-a-forced-recover-of-a-serving-shard.md).
+
+## Other checks
+
+- **New seeds:** 25,000 from 61,000,000 in each of the six modes, where the aim was 50,000. Three runs failed, none by a wrong answer or a lost push: [1222](1222-open-replicas-lag-by-turns.md) twice, and [1223](1223-open-a-sound-node-is-given-up-across-a-cut.md).
+- **Fuzzers:** each of the five ran for three minutes on 3e2e1b9 and two on the last program, on two cores and without a sanitizer. None failed. That is only some thousands of inputs for `requests` and `frames`.
+- **Planted bugs:** [all are caught](1090-all-planted-bugs-are-run.md), after six repairs. 26 were not run again on the last program.
+- **`make test` on a busy machine** passed on c72508e and on d4e80e6. One run of some files on recovery, in between, showed a failure and was cut off before it named the test. That is not explained, and three further runs did not show it.
+- **The upgrade from 0.2.0, and `make demo` in a fresh clone:** see [850](850-an-upgrade-from-a-real-0.2.0.md). `make test` was not run in that clone.
+- **No GPU** could be had, so the changes to the PyTorch layer have not run on one.
+
 ## Speed
 
 564d07e, which is 0.2.0, and ba19db3 ran in turn on an idle machine with 32 cores. No run is left out, no step failed, and each run kept the promises.

@@ -536,3 +536,5 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
 - [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)
+- [1222: Open: with a tiny log, replicas lag by turns](1222-open-replicas-lag-by-turns.md)
+- [1223: Open: a sound node is given up across one cut lane](1223-open-a-sound-node-is-given-up-across-a-cut.md)

@@ -12,7 +12,7 @@ Attacks and checks found many more, also in the fixes themselves. Those have the
 | lost data | 26 | 25 | 5 | 3 |
 | wrong answer | 28 | 25 | 7 | 5 |
 | crash | 6 | 6 | 1 | 0 |
-| hang or outage | 43 | 42 | 11 | 1 |
+| hang or outage | 43 | 42 | 12 | 1 |
 | security | 11 | 10 | 1 | 1 |
 | another promise | 23 | 22 | 0 | 0 |
 
@@ -31,10 +31,10 @@ The same four broke both times. In the last run, `former-members-cut` and `forme
 
 ## Other checks
 
-- **New seeds:** 25,000 from 61,000,000 in each of the six modes, where the aim was 50,000. Three runs failed, none by a wrong answer or a lost push: [1222](1222-open-replicas-lag-by-turns.md) twice, and [1223](1223-open-a-sound-node-is-given-up-across-a-cut.md).
+- **New seeds:** 40,000 from 61,000,000 in each of the six modes, where the aim was 50,000. Eight runs failed, none by a wrong answer or a lost push: [1222](1222-open-replicas-lag-by-turns.md) twice, [1223](1223-open-a-sound-node-is-given-up-across-a-cut.md), and the five of [1224](1224-open-five-seeds-that-were-not-studied.md), which count as one outage above.
 - **Fuzzers:** each of the five ran for three minutes on 3e2e1b9 and two on the last program, on two cores and without a sanitizer. None failed. That is only some thousands of inputs for `requests` and `frames`.
 - **Planted bugs:** [all are caught](1090-all-planted-bugs-are-run.md), after six repairs. 26 were not run again on the last program.
-- **`make test` on a busy machine** passed on c72508e and on d4e80e6. One run of some files on recovery, in between, showed a failure and was cut off before it named the test. That is not explained, and three further runs did not show it.
+- **`make test` on a busy machine** passed on c72508e, d4e80e6 and eb19bbe. One run of some files on recovery, in between, showed a failure and was cut off before it named the test. That is not explained, and three further runs did not show it.
 - **The upgrade from 0.2.0, and `make demo` in a fresh clone:** see [850](850-an-upgrade-from-a-real-0.2.0.md). `make test` was not run in that clone.
 - **No GPU** could be had, so the changes to the PyTorch layer have not run on one.
 

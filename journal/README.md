@@ -538,3 +538,4 @@ One file for each key decision: the problem, what was tried, the choice, and wha
 - [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)
 - [1222: Open: with a tiny log, replicas lag by turns](1222-open-replicas-lag-by-turns.md)
 - [1223: Open: a sound node is given up across one cut lane](1223-open-a-sound-node-is-given-up-across-a-cut.md)
+- [1224: Open: five failing seeds that were not studied](1224-open-five-seeds-that-were-not-studied.md)

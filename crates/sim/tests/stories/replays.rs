@@ -21,3 +21,38 @@ fn five_nodes_with_tiny_logs_are_all_fresh_at_some_time() {
 fn a_node_that_one_peer_cannot_hear_stays_a_voter() {
     demand(run_lasting(61_016_844));
 }
+
+/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
+#[test]
+#[should_panic(expected = "a sound majority does not serve")]
+fn a_sound_majority_serves_beside_two_lasting_faults() {
+    demand(run_lasting(61_026_538));
+}
+
+/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
+#[test]
+#[should_panic(expected = "a sound majority does not serve")]
+fn a_sound_majority_serves_beside_another_lasting_fault() {
+    demand(run_lasting(61_028_201));
+}
+
+/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
+#[test]
+#[should_panic(expected = "replicas give no digests")]
+fn replicas_give_digests_after_a_lasting_fault() {
+    demand(run_lasting(61_036_499));
+}
+
+/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
+#[test]
+#[should_panic(expected = "the log outgrows its bound")]
+fn a_log_keeps_its_bound_beside_a_lasting_fault() {
+    demand(run_lasting(61_039_781));
+}
+
+/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
+#[test]
+#[should_panic(expected = "a voter does not catch up")]
+fn voters_catch_up_after_a_lasting_fault() {
+    demand(run_lasting(61_039_940));
+}

@@ -10,19 +10,19 @@ Whether the bounds on memory and the turns in `node` are enough was not judged. 
 
 **Read later, by another.** In `replica/node`: the lobby, discovery, the roll call and upkeep, in whole. Only the roll call gave cause for a story.
 
-**Found.** [1070](1070-a-restored-table-was-staged-again.md), and in the roll call [1132](1132-a-majority-that-only-the-operator-reached.md).
+**Found.** [1070](bugs/1070-a-restored-table-was-staged-again.md), and in the roll call [1132](bugs/1132-a-majority-that-only-the-operator-reached.md).
 
 **Earlier suspicions.** All have been followed up.
 
 | suspicion | where it stands |
 |---|---|
-| `recover` applies a push that was refused | Proved and open: [283](283-a-refused-push-is-applied.md). It has a marked test and a line in the README. |
-| A checkpoint does not name its cluster | Mended: [129](129-a-checkpoint-of-another-cluster.md). Those of 0.2.0 are still trusted. |
-| An objection in the second round, when a majority has retired | Proved: [385](385-a-late-objection.md). Nothing is lost, the advice is mended, and it takes another `recover`. |
-| A table is changed as the third voter of five fails | Mended: [380](380-three-of-five-show-what-three-hold.md) and [565](565-a-table-that-two-of-five-hold.md). |
-| A node with only unreadable checkpoints joins another cluster | Mended: [384](384-unreadable-checkpoints-joined-another-cluster.md). |
+| `recover` applies a push that was refused | Proved and open: [283](bugs/283-a-refused-push-is-applied.md). It has a marked test and a line in the README. |
+| A checkpoint does not name its cluster | Mended: [129](bugs/129-a-checkpoint-of-another-cluster.md). Those of 0.2.0 are still trusted. |
+| An objection in the second round, when a majority has retired | Proved: [385](bugs/385-a-late-objection.md). Nothing is lost, the advice is mended, and it takes another `recover`. |
+| A table is changed as the third voter of five fails | Mended: [380](bugs/380-three-of-five-show-what-three-hold.md) and [565](bugs/565-a-table-that-two-of-five-hold.md). |
+| A node with only unreadable checkpoints joins another cluster | Mended: [384](bugs/384-unreadable-checkpoints-joined-another-cluster.md). |
 
 **Seen by reading, and since proved and mended.**
 
-- `recover` of the catalog did not keep a learning rate that only the shards still knew: [1130](1130-recover-took-a-rate-back.md).
-- If only some shards kept a restore's last step, what was left of the old table could keep the name: [1131](1131-a-remnant-kept-the-name.md).
+- `recover` of the catalog did not keep a learning rate that only the shards still knew: [1130](bugs/1130-recover-took-a-rate-back.md).
+- If only some shards kept a restore's last step, what was left of the old table could keep the name: [1131](bugs/1131-a-remnant-kept-the-name.md).

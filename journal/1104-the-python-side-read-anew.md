@@ -9,7 +9,7 @@ an operation of this package's that mixes it with the CPU. The package was made 
 - The tests of clipping, gradients, optimizers, scalers, schedules, loops and checkpoints, with every module on the device and all else on the CPU. One failure was a bug (1103). The rest came from that setting:
   DistributedDataParallel and L-BFGS take no mixed devices, some tests call `.numpy()`, and two expect a step to wait for its push.
 
-**Found.** [1100](1100-two-devices-two-passes.md), [1101](1101-an-unsent-push-crossed-a-restore.md), [1102](1102-a-step-in-a-hook-had-no-number.md) and [1103](1103-an-inner-pass-ended-elsewhere.md). No tensor was on the wrong device.
+**Found.** [1100](bugs/1100-two-devices-two-passes.md), [1101](bugs/1101-an-unsent-push-crossed-a-restore.md), [1102](bugs/1102-a-step-in-a-hook-had-no-number.md) and [1103](bugs/1103-an-inner-pass-ended-elsewhere.md). No tensor was on the wrong device.
 
 **Only read.** The order of CUDA's streams, NCCL and the norm of several workers on a device, Ray, and the alerts. Nothing was found there. One doubt could not be tried: with several GPUs and several training threads,
 a device's thread may end one's pass while it waits in another's reentrant checkpoint. That pass would raise and push nothing. With one device it did not happen in 300 passes.

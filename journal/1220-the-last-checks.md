@@ -25,13 +25,13 @@ Each run was made once, by somebody who had not read the source, at a load of 60
 | 3e2e1b9 | 490097 | 145 of 149 | 233,629 | 647,352 |
 | ba19db3 | 211568 | 145 of 149 | 242,006 | 647,129 |
 
-The same four broke both times. In the last run, `former-members-cut` and `former-two-left` **lost 66 and 68 acknowledged pushes,** and gave rows that were 36 s old ([428](428-former-members-out-of-reach.md)).
-`dead-and-reboot` refused ([481](481-a-reboot-before-the-dead-node-is-given-up.md)). `memory-pressure` kept pushes waiting for over 40 s ([1042](1042-open-a-push-waits-behind-its-workers-backlog.md)), and the first time did not heal
-([1120](1120-open-logs-that-are-full-by-turns.md)). `known.py` does not excuse those waits, so `make promises` can fail on a busy machine. One run that held showed [1221](1221-open-a-forced-recover-of-a-serving-shard.md).
+The same four broke both times. In the last run, `former-members-cut` and `former-two-left` **lost 66 and 68 acknowledged pushes,** and gave rows that were 36 s old ([428](bugs/428-former-members-out-of-reach.md)).
+`dead-and-reboot` refused ([481](bugs/481-a-reboot-before-the-dead-node-is-given-up.md)). `memory-pressure` kept pushes waiting for over 40 s ([1042](bugs/1042-open-a-push-waits-behind-its-workers-backlog.md)), and the first time did not heal
+([1120](bugs/1120-open-logs-that-are-full-by-turns.md)). `known.py` does not excuse those waits, so `make promises` can fail on a busy machine. One run that held showed [1221](bugs/1221-open-a-forced-recover-of-a-serving-shard.md).
 
 ## Other checks
 
-- **New seeds:** 40,000 from 61,000,000 in each of the six modes, where the aim was 50,000. Eight runs failed, none by a wrong answer or a lost push: [1222](1222-open-replicas-lag-by-turns.md) twice, [1223](1223-open-a-sound-node-is-given-up-across-a-cut.md), and the five of [1224](1224-open-five-seeds-that-were-not-studied.md), which count as one outage above.
+- **New seeds:** 40,000 from 61,000,000 in each of the six modes, where the aim was 50,000. Eight runs failed, none by a wrong answer or a lost push: [1222](bugs/1222-open-replicas-lag-by-turns.md) twice, [1223](bugs/1223-open-a-sound-node-is-given-up-across-a-cut.md), and the five of [1224](bugs/1224-open-five-seeds-that-were-not-studied.md), which count as one outage above.
 - **Fuzzers:** each of the five ran for three minutes on 3e2e1b9 and two on the last program, on two cores and without a sanitizer. None failed. That is only some thousands of inputs for `requests` and `frames`.
 - **Planted bugs:** [all are caught](1090-all-planted-bugs-are-run.md), after six repairs. 26 were not run again on the last program.
 - **`make test` on a busy machine** passed on c72508e, d4e80e6 and eb19bbe. One run of some files on recovery, in between, showed a failure and was cut off before it named the test. That is not explained, and three further runs did not show it.

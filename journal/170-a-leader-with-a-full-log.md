@@ -4,7 +4,7 @@
 for ever, beside two sound followers. `status` said "healthy", also of a lone node.
 
 **Cause.** A leader lost its office only if a majority fell silent, or complained of its delay. A push that is turned away is no unfinished work, so the delay was zero.
-[171](171-a-hung-leader-and-a-recovering-follower.md) to [174](174-a-leader-without-the-map.md) are other holes in the same rule.
+[171](bugs/171-a-hung-leader-and-a-recovering-follower.md) to [174](bugs/174-a-leader-without-the-map.md) are other holes in the same rule.
 
 **Fix.** One rule, which goes by what the leader achieves (`consensus/impasses.rs`, `group/impasses.rs`). It is at an impasse while its disk is in trouble, its log is full, its oldest
 work does not move, or it lacks the map. After 3 s its report says so, and the shard is not healthy and takes no pushes in `status`. After 6 s it steps down, tells its followers, and does not stand until it has a successor or
@@ -23,7 +23,7 @@ work does not move, or it lacks the map. After 3 s its report says so, and the s
 **Cost.** The protocol changed: four more bytes in each status, a new note, and a field in a replica's report. Such a fault still stops a shard's pushes for 6 s, and again each time that the lead returns to a node whose fault shows
 only when it leads. Work that takes any leader over 6 s costs an election for each doubling. A leader whose log stays full for 6 s gives way even if its checkpoint would have ended soon.
 
-**Attacked.** A second reader built [a mode of the simulator](250-a-minority-that-keeps-its-faults.md) for this. A slow leader [stayed](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md) if a follower was cut off from it,
+**Attacked.** A second reader built [a mode of the simulator](250-a-minority-that-keeps-its-faults.md) for this. A slow leader [stayed](bugs/254-a-slow-leader-and-a-follower-that-it-cannot-reach.md) if a follower was cut off from it,
 and one that no push reaches still does. A cluster that was overloaded with large pushes was
-[kept electing](251-waiting-for-the-reserve.md). Draining a leader whose heir was stuck cost 6 s. With syncs of up to 3 s on all nodes the rule changed next to nothing; with 5 to 10 s, when hardly a push is saved
+[kept electing](bugs/251-waiting-for-the-reserve.md). Draining a leader whose heir was stuck cost 6 s. With syncs of up to 3 s on all nodes the rule changed next to nothing; with 5 to 10 s, when hardly a push is saved
 anyway, it about doubled the terms, to one in 20 to 30 s.

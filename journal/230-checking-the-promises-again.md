@@ -40,6 +40,6 @@ These held on both, so they have not yet shown that they can fail: `recover-inte
 - A log goes on for a while on a full disk, in the room that it has reserved. `expiry-full-disks` waits until that is used up.
 - `read-errors` at first demanded service without a further start, though the disks of all replicas had given errors. No promise says so. It now allows one
   more start, and still breaks on 0.2.0. Without that start, an operator who runs `recover` at once loses pushes even with the fixes.
-  That is [mended](300-a-read-error-that-had-passed.md), and the further start is no longer allowed.
+  That is [mended](bugs/300-a-read-error-that-had-passed.md), and the further start is no longer allowed.
 - `snapshot-killed-writer` at first demanded that the writer resume in the new cluster. It now also accepts an error from `resume`, if every saved batch is there.
   A second reader narrowed that to the error that names `forget_writer`, since a missing table or a shard that is down would have passed too.

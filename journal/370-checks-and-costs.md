@@ -10,7 +10,7 @@ Somebody who had not read the source ran all 129 scenarios, on a machine that ot
 | da9b1c2 | 642057 | 114 | 276,676 | 685,162 | 12 of those as before, and the three below |
 | dd880b0 | 312454 | 116 | 277,568 | 708,266 | 13 that `known.py` listed |
 
-- `second-fault-five` found [a new bug](372-a-regrowing-shard-shows-too-much.md).
+- `second-fault-five` found [a new bug](bugs/372-a-regrowing-shard-shows-too-much.md).
 - In `full-memory` a batch was rightly refused because the one before it had been. The scenario does not allow for that error.
 - In `unequal-memory` the checker's own receipts filled the small node, which rightly refused pushes.
 

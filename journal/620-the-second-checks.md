@@ -8,8 +8,8 @@ Each run was made by somebody who had not read the source, on a machine that oth
 |---|---|---|---|---|---|
 | dd880b0 | 850957056 | 114 of 129 | 257,427 | 706,906 | the 15 that `known.py` listed |
 | 94ed96b | 346172 | 146 of 149 | 294,176 | 770,698 | the 3 that `known.py` lists |
-| 1e819be | 19597349 | 145 of 149 | 245,506 | 659,610 | the same 3, and [`memory-pressure`](840-memory-pressure-on-a-starved-machine.md) |
-| 82c120a | 254926 | 145 of 149 | 275,181 | 731,307 | the same 3, and [`moves-wide`](999-open-one-of-two-voters-loses-its-disk.md) |
+| 1e819be | 19597349 | 145 of 149 | 245,506 | 659,610 | the same 3, and [`memory-pressure`](bugs/840-memory-pressure-on-a-starved-machine.md) |
+| 82c120a | 254926 | 145 of 149 | 275,181 | 731,307 | the same 3, and [`moves-wide`](bugs/999-open-one-of-two-voters-loses-its-disk.md) |
 
 In the run of 94ed96b, `former-members-cut` and `former-two-left` lost at least 80 and 65 acknowledged pushes, all of a worker that had only the former members' addresses. `dead-and-reboot` lost none.
 

@@ -1,541 +1,173 @@
 # Journal
 
-One file for each key decision: the problem, what was tried, the choice, and what failed or was guessed wrong.
+Each file records one key decision: the problem, what was tried, the choice, and what failed or was guessed wrong.
+An entry describes the program as it was on that day. Within a subject, a higher number is later and may overrule a lower one.
 
-## Keeping the promises
+The stories of single bugs are in [bugs/](bugs/README.md). Both folders share one series of numbers.
+
+## Consensus, reads and exactly once
 
 - [001: raft-rs for consensus, shown nothing but terms and indexes](001-consensus-library.md)
-- [002: A log of our own](002-log.md)
 - [003: Any replica answers pulls, on a proof that needs no leader](003-reads-without-a-leader.md)
 - [004: Exactly once, by sessions in the log](004-exactly-once.md)
-- [005: The row store](005-row-store.md)
-- [006: Copies run outside Raft](006-copies-outside-raft.md)
-- [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
-- [008: Every bug found, and what found it](008-bugs-found.md)
-- [009: The baseline](009-baseline.md)
-- [010: Most of a row's cost is finding its page](010-where-the-time-goes.md)
-- [011: A backlog of pushes must wait where it costs nothing](011-pulls-before-pushes.md)
-- [012: Sixteen bits, and eight](012-sixteen-bits.md)
-- [013: No cache in the worker](013-worker-cache.md)
 - [014: Pulls go to any replica, not to the leader alone](014-pulls-from-any-replica.md)
-
-## Speed
-
-- [015: Different workers' gradients are not merged](015-merging-gradients.md)
-- [016: A hot shard counts as several](016-hot-shards.md)
-- [017: Checkpoints are paced, and give way to a busy disk](017-checkpoint-pace.md)
-- [018: The log says when a checkpoint is due](018-checkpoint-deadlines.md)
-- [019: Each shard's rows have a task, and sockets use epoll](019-threads.md)
-- [020: Row lifetimes](020-row-lifetimes.md)
-- [021: Export and import](021-export.md)
-- [022: PyTorch: when to push, and how much](022-pytorch.md)
-- [023: Finding the slow server and the hot shard](023-seeing.md)
-- [024: Security](024-security.md)
-- [025: A stale mark is found out by the lives that every note carries](025-lives.md)
-- [026: A slow disk must not be given more](026-overload.md)
 - [027: Slack around a missing leader](027-missing-leader.md)
+- [057: The early commit](057-early-commit.md)
+- [063: Voters stand by rank](063-elections-by-rank.md)
+- [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
+- [085: Writers, and batches that count once](085-writers.md)
+- [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
+- [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)
 
-## Training and operating
+## Old disks, restarts and `recover`
 
-- [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
-- [031: One message for each replica set](031-fan-out.md)
-- [032: Separate machines, up to 16](032-separate-machines.md)
-- [033: A copy gives way where its pieces are slow](033-copy-pace.md)
-- [034: Separate machines, up to 34](034-thirty-four-machines.md)
-- [035: No copy of a push until the last one has arrived](035-slow-links.md)
-- [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
-
-## Scale
-
+- [007: A rebooted replica takes a floor, and copies no log](007-recovery.md)
+- [025: A stale mark is found out by the lives that every note carries](025-lives.md)
 - [037: Old disks from a group that is growing](037-bare-majorities.md)
-- [038: A congested node waits for stragglers](038-congestion.md)
-- [039: A leader that is slow, but not silent](039-slow-leaders.md)
-- [040: A client that nobody answers asks less](040-swamped-clients.md)
-- [041: When every answer is late](041-late-answers.md)
-- [042: A leader says how long its queue is](042-leeway.md)
-- [043: A worker that cannot reach a leader goes through a follower](043-detours.md)
-
-## Wrong answers, and the docs
-
 - [044: A rollback is shown by claims, and halts the shard](044-rollbacks.md)
 - [046: An orderly stop in memory mode](046-orderly-stops.md)
 - [047: `recover` asks the group, and a mark must be in memory](047-recover-asks-the-group.md)
-- [048: A row that is being pushed does not expire](048-expiry-and-refusals.md)
-- [049: One run of an export publishes](049-publishing-an-export.md)
 - [050: A node says who it is](050-identity.md)
-- [052: Everything counts at its true size](052-true-sizes.md)
-- [054: Docs for users, and a site that checks its links](054-docs.md)
-- [055: A portable wheel, and containers](055-wheel-and-containers.md)
+- [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
+- [158: What justifies each deletion](158-what-justifies-each-deletion.md)
+- [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)
 
-## The redesign, and what followed
+## The link, flow control and overload
 
+- [011: A backlog of pushes must wait where it costs nothing](011-pulls-before-pushes.md)
+- [026: A slow disk must not be given more](026-overload.md)
+- [030: Idle replicas speak less often, and never sleep](030-idle-nodes.md)
+- [035: No copy of a push until the last one has arrived](035-slow-links.md)
+- [038: A congested node waits for stragglers](038-congestion.md)
+- [040: A client that nobody answers asks less](040-swamped-clients.md)
+- [041: When every answer is late](041-late-answers.md)
+- [042: A leader says how long its queue is](042-leeway.md)
 - [056: The link](056-link.md)
-- [057: The early commit](057-early-commit.md)
-- [058: What small steps cost with the link](058-cost-of-small-steps.md)
-- [059: A worker's lag is counted in pushes](059-bounded-lag.md)
 - [060: Grants](060-grants.md)
-- [062: One measure of a node's health](062-delay.md)
-- [063: Voters stand by rank](063-elections-by-rank.md)
-- [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
-- [065: Whole replica sets](065-whole-replica-sets.md)
-- [066: The entry node](066-entry-node.md)
 - [067: The retry budget](067-retry-budget.md)
-- [068: The cost of a row, a third time](068-the-cost-of-a-row.md)
+- [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)
+- [098: Large requests take turns](098-large-requests-take-turns.md)
+- [102: Other traffic after grants, and short pulls that pass long ones](102-other-traffic-again.md)
+- [105: Three thousand workers share one allowance](105-crowds.md)
+- [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
+
+## Slow and stuck nodes
+
+- [036: Two reasons why a replica never caught up](036-lagging-replicas.md)
+- [039: A leader that is slow, but not silent](039-slow-leaders.md)
+- [062: One measure of a node's health](062-delay.md)
+- [064: Why a slowed node stalled steps](064-stalls-under-a-slowed-node.md)
+- [075: A replica is judged by what it gains](075-stalled-replicas.md)
+- [091: A silence is bounded, and leaves a trace](091-silences.md)
+- [094: Overload is not slowness](094-overload-is-not-slowness.md)
+- [095: Which rules on slow nodes could go](095-what-could-go.md)
+- [170: A leader that gets nothing done gives way](170-a-leader-with-a-full-log.md)
+
+## Rows, tables and memory
+
+- [005: The row store](005-row-store.md)
+- [012: Sixteen bits, and eight](012-sixteen-bits.md)
+- [015: Different workers' gradients are not merged](015-merging-gradients.md)
+- [020: Row lifetimes](020-row-lifetimes.md)
+- [048: A row that is being pushed does not expire](048-expiry-and-refusals.md)
+- [052: Everything counts at its true size](052-true-sizes.md)
 - [069: Stripes](069-stripes.md)
 - [070: Less memory: float16 weights, and small tables](070-float16-and-small-tables.md)
+- [110: What the process holds](110-what-the-process-holds.md)
+
+## The log, checkpoints and copies
+
+- [002: A log of our own](002-log.md)
+- [006: Copies run outside Raft](006-copies-outside-raft.md)
+- [017: Checkpoints are paced, and give way to a busy disk](017-checkpoint-pace.md)
+- [018: The log says when a checkpoint is due](018-checkpoint-deadlines.md)
+- [033: A copy gives way where its pieces are slow](033-copy-pace.md)
 - [071: The log packs floats, in place of copying them](071-packing-the-log.md)
 - [072: Every replica keeps logging, and keeps its own checkpoints](072-fewer-disk-bytes.md)
-- [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)
+- [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
+- [100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way](100-new-blocks.md)
+- [101: Logging on a majority and checkpoints in turn, prototyped and removed](101-majority-logs-prototyped.md)
+
+## Placement
+
+- [016: A hot shard counts as several](016-hot-shards.md)
+- [065: Whole replica sets](065-whole-replica-sets.md)
 - [074: Placement weighs bytes](074-placement-weighs-bytes.md)
-- [075: A replica is judged by what it gains](075-stalled-replicas.md)
-- [076: Parts that own their state, and a replica that wires them](076-layout.md)
-- [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
-- [078: What the redesign measured](078-what-the-redesign-measured.md)
-- [079: Tests that were eased](079-tests-that-were-eased.md)
+
+## The client and PyTorch
+
+- [013: No cache in the worker](013-worker-cache.md)
+- [022: PyTorch: when to push, and how much](022-pytorch.md)
+- [031: One message for each replica set](031-fan-out.md)
+- [043: A worker that cannot reach a leader goes through a follower](043-detours.md)
+- [059: A worker's lag is counted in pushes](059-bounded-lag.md)
+- [066: The entry node](066-entry-node.md)
 - [080: PyTorch's habits reach the rows through one parameter](080-pytorch-habits.md)
 - [081: The training thread hands its work to other threads](081-the-training-thread.md)
-- [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
-- [083: The offers of dead workers, and the checks of this design](083-offers-of-dead-workers.md)
-- [084: Entries beyond the promotion of a fourth voter](084-entries-beyond-a-promotion.md)
-- [085: Writers, and batches that count once](085-writers.md)
-- [086: No log fills up for a follower that lags](086-no-log-fills-up.md)
+- [103: The training thread's wait, measured](103-pytorch-measured.md)
+- [108: On a GPU at last](108-on-a-gpu-at-last.md)
+- [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
+
+## Snapshots, exports and following
+
+- [021: Export and import](021-export.md)
+- [049: One run of an export publishes](049-publishing-an-export.md)
 - [087: A snapshot is a cut in each shard's log, and old rows are put aside](087-cuts.md)
 - [088: A restore loads hidden tables, and swaps them in the catalog](088-restore.md)
 - [089: Changes are IDs in memory, and a follower keeps its place in its copy](089-following.md)
 - [090: What a second reader found in snapshots, restores, writers and following](090-review-of-a-models-life.md)
-- [091: A silence is bounded, and leaves a trace](091-silences.md)
-- [092: The fourth voter counts at once, and the rules as built in the model](092-the-fourth-voter-counts-at-once.md)
-- [093: Nodes that start together listen first](093-nodes-that-start-together-listen.md)
-- [094: Overload is not slowness](094-overload-is-not-slowness.md)
-- [095: Which rules on slow nodes could go](095-what-could-go.md)
+
+## Operating and security
+
+- [023: Finding the slow server and the hot shard](023-seeing.md)
+- [024: Security](024-security.md)
+- [055: A portable wheel, and containers](055-wheel-and-containers.md)
+- [077: Say what is true, and outlast what runs out](077-saying-what-is-true.md)
+
+## Speed on one machine
+
+- [009: The baseline](009-baseline.md)
+- [010: Most of a row's cost is finding its page](010-where-the-time-goes.md)
+- [019: Each shard's rows have a task, and sockets use epoll](019-threads.md)
+- [058: What small steps cost with the link](058-cost-of-small-steps.md)
+- [068: The cost of a row, a third time](068-the-cost-of-a-row.md)
+- [073: Workloads that start empty, drift, burst and mix tables](073-other-traffic.md)
+- [078: What the redesign measured](078-what-the-redesign-measured.md)
 - [096: The top rate, lone pushes and faults, measured again](096-slow-nodes-measured.md)
 - [097: What a row costs, beside the prototype](097-what-a-row-costs.md)
-- [098: Large requests take turns](098-large-requests-take-turns.md)
 - [099: Cores, one shard and the peers](099-cores-and-peers.md)
-- [100: The disk is slow only for new blocks, and checkpoints now stay out of the log's way](100-new-blocks.md)
-- [101: Logging on a majority and checkpoints in turn, prototyped and removed](101-majority-logs-prototyped.md)
-- [102: Other traffic after grants, and short pulls that pass long ones](102-other-traffic-again.md)
-- [103: The training thread's wait, measured](103-pytorch-measured.md)
 - [104: What a small part costs](104-the-cost-of-a-part.md)
-- [105: Three thousand workers share one allowance](105-crowds.md)
-- [106: A push does not wait for the pull behind it](106-pushes-do-not-wait-for-pulls.md)
-- [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
-- [108: On a GPU at last](108-on-a-gpu-at-last.md)
 - [109: The final timing](109-the-final-timing.md)
-- [110: What the process holds](110-what-the-process-holds.md)
-- [111: Timeouts hold while nodes hang](111-timeouts-and-nodes-that-hang.md)
+
+## Runs on many machines
+
+- [032: Separate machines, up to 16](032-separate-machines.md)
+- [034: Separate machines, up to 34](034-thirty-four-machines.md)
+- [082: On 64 and 256 machines, beside the floor](082-on-64-and-256-machines.md)
+- [107: On 64 and 256 machines again](107-on-64-and-256-machines-again.md)
+- [116: The third series, and no thousand](116-the-third-series.md)
+
+## The code, its tests and its docs
+
+- [054: Docs for users, and a site that checks its links](054-docs.md)
+- [076: Parts that own their state, and a replica that wires them](076-layout.md)
+- [079: Tests that were eased](079-tests-that-were-eased.md)
+- [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
+- [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
+- [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
+
+## Checks and reviews
+
+- [008: Every bug found, and what found it](008-bugs-found.md)
 - [112: What 200,000 seeds found](112-what-200000-seeds-found.md)
 - [113: Two of 32,000 seeds with writers](113-two-seeds-of-the-writers.md)
-- [114: A leader that is elected again without a committed entry halts](114-a-leader-that-is-elected-again.md)
-- [115: A planted bug for each new rule, and attacks that reach the new requests](115-a-planted-bug-for-each-rule.md)
-- [116: The third series, and no thousand](116-the-third-series.md)
 - [117: Closing the second round](117-closing-the-second-round.md)
-
-## Bugs mended after 0.2.0
-
-- [120: `recover` started a shard empty after it had promised to lose nothing](120-an-order-names-its-source.md)
-- [121: `recover` preferred any replica, however old, to the newest checkpoint](121-an-old-replica-beat-a-new-checkpoint.md)
-- [122: `recover` of a catalog that was rolled back ignored the newest map](122-the-newest-map-was-ignored.md)
-- [123: `recover` dropped all rows behind one bad byte, though sound checkpoints existed](123-a-damaged-checkpoint-passed-for-whole.md)
-- [124: Of two histories, `recover` kept the one that the map named](124-the-empty-history-was-kept.md)
-- [125: `recover` of the catalog took a map that was never committed](125-a-map-that-was-never-committed.md)
-- [126: Two runs of `recover` at once blocked each other](126-two-runs-blocked-each-other.md)
-- [127: `recover` waited out its timeout if the chosen node rebooted](127-recover-waited-for-a-rebooted-node.md)
-- [128: `recover --force all` exited with 0 though it had left shards alone](128-recover-succeeded-with-shards-left-alone.md)
-- [129: A checkpoint did not name its cluster](129-a-checkpoint-of-another-cluster.md)
-- [140: After `recover`, a minority acknowledged](140-a-minority-acknowledged.md)
-- [141: A replica that was invited before `recover` had pushes applied twice](141-invited-before-recover.md)
-- [142: `recover` had the other replicas deleted before it had a second](142-deleted-on-one-disks-word.md)
-- [150: A row expired while its push waited for full disks](150-expiry-while-disks-are-full.md)
-- [151: A push that was refused as too large let its rows expire](151-expiry-and-pushes-that-are-too-large.md)
-- [152: One failed read erased a replica's log](152-a-failed-read-erased-a-log.md)
-- [153: A move in memory mode deleted the only checkpoints](153-a-move-in-memory-mode.md)
-- [154: `embedps up` erased the marks](154-up-erased-the-marks.md)
-- [155: `embedps up` ran `init` over a damaged node](155-up-over-a-damaged-node.md)
-- [156: A damaged entry cost a replica its sound rows](156-a-damaged-entry-cost-the-rows.md)
-- [157: A checkpoint was deleted for a history that did not know of it](157-a-checkpoint-of-a-rival-history.md)
-- [158: What justifies each deletion](158-what-justifies-each-deletion.md)
-- [160: A catalog that was rolled back deleted rows in a sound shard](160-a-shard-knows-its-map.md)
-- [161: Table definitions killed every node, and again at every start](161-tables-that-do-not-fit.md)
-- [162: A cluster got more tables than a restore accepts](162-more-tables-than-a-restore-takes.md)
-- [170: A leader that gets nothing done gives way](170-a-leader-with-a-full-log.md)
-- [171: A leader with a hung disk stayed while a follower recovered](171-a-hung-leader-and-a-recovering-follower.md)
-- [172: A new leader whose entries did not get through stayed](172-a-leader-that-never-takes-office.md)
-- [173: A follower that could confirm nothing kept a leader of five in office](173-a-majority-that-cannot-write.md)
-- [174: A leader that could not get the map stayed](174-a-leader-without-the-map.md)
-- [175: No leader was elected while a survivor's syncs took half a second](175-elections-and-slow-disks.md)
-- [180: A flush hid another thread's failed push](180-a-flush-hid-another-threads-failure.md)
-- [181: Ctrl-C at the end of `close` swallowed its report](181-ctrl-c-in-close.md)
-- [182: A `multiprocessing` worker lost its last pushes](182-a-workers-last-pushes.md)
-- [183: A push that timed out in the background was dropped](183-a-push-in-the-background-was-dropped.md)
-- [184: A push just after its `client.batch` block had no number](184-a-push-just-after-its-block.md)
-- [185: Threads shared one batch number](185-threads-shared-one-batch-number.md)
-- [186: A train token could push as another's writer](186-pushing-as-anothers-writer.md)
-- [187: A file of zeros let anybody in](187-a-file-of-zeros.md)
-- [188: One restart made all nodes take a bad certificate](188-a-bad-certificate-by-the-back-door.md)
-- [195: Parts that all succeeded, and could not be restored](195-parts-that-never-restore.md)
-- [196: A late run with another number of parts spoiled a finished folder](196-a-late-run-with-other-parts.md)
-- [197: Parts of two steps passed for one snapshot](197-parts-of-two-steps.md)
-- [198: One dead writer made every snapshot useless for a new cluster](198-unknown-positions.md)
-- [199: `import` reported success after a `recover` had lost its rows](199-an-import-through-a-recover.md)
-- [200: A restore reported success with the old tables in place](200-a-restore-that-the-catalog-lost.md)
-- [201: `resume` answered 0 for a table that was dropped and restored](201-resume-of-a-dropped-table.md)
-- [202: The folder of a snapshot that was killed while it renamed its files](202-overtaking-a-failed-snapshot.md)
-- [203: Writers that had room did not fit a cluster of the same size](203-names-before-positions.md)
-- [210: A follower with swapped addresses deleted trained rows](210-swapped-follower.md)
-- [211: A complete PyTorch checkpoint did not survive a power cut](211-the-seal-was-not-synced.md)
-- [212: On Ray, a driver that just ended lost every row in memory](212-a-driver-that-just-ends.md)
-- [213: Checkpoints of wrapped models could not be loaded](213-checkpoints-of-wrapped-models.md)
-- [214: `embedps.torch.load` erased the pushes of other jobs](214-load-took-back-other-jobs-tables.md)
-- [215: A client that was closed during the interpreter's last steps raised `ImportError`](215-closing-while-modules-are-torn-down.md)
 - [230: Checking the promises with the faults behind the known bugs](230-checking-the-promises-again.md)
-- [240: The room for writers refused a restore](240-the-writers-room-refused-a-restore.md)
-- [241: One of several parts, killed while it renamed its files, kept the folder for good](241-a-killed-part-kept-its-folder.md)
-- [242: A second attempt with the same metadata finished the first](242-a-second-attempt-with-the-same-metadata.md)
-- [243: A snapshot in an `atexit` handler was not waited for](243-a-snapshot-on-the-way-out.md)
-- [250: A simulator's mode in which a minority keeps its faults](250-a-minority-that-keeps-its-faults.md)
-- [251: Shards that waited their turn for the reserve were kept electing](251-waiting-for-the-reserve.md)
-- [252: One client could make `status` say that a shard refuses pushes](252-a-client-made-status-unhealthy.md)
-- [253: A follower that caught up passed its log's limit](253-a-follower-passed-its-log-limit.md)
-- [254: A slow leader stayed while one follower was cut off from it](254-a-slow-leader-and-a-follower-that-it-cannot-reach.md)
-- [255: The catalog was handed again and again to a node that could not win](255-handing-the-catalog-to-a-slow-disk.md)
-- [260: Tasks of one thread shared a batch number](260-tasks-shared-one-batch-number.md)
-- [261: A backward pass was taken for another thread's](261-a-pass-of-the-wrong-thread.md)
-- [262: A worker of a daemon thread seemed to be ending](262-a-worker-that-seemed-to-be-ending.md)
-- [263: A prefetch that could not deliver blocked its batch](263-a-prefetch-that-cannot-deliver.md)
-- [270: On Ray, the cluster was stopped before the driver's last pushes were saved](270-the-last-pushes-of-a-driver.md)
-- [271: A rank without modules brought other jobs' tables into a checkpoint](271-a-rank-without-modules.md)
-- [272: One new table stopped all pushes to a node that was over half full](272-counts-beside-the-rows.md)
-- [273: A shard that had never been away needed the catalog to take its tables](273-a-claim-that-was-renewed-too-late.md)
-- [280: A forced `recover` that nobody had heard of undid all later pushes](280-a-forced-history-that-nobody-heard-of.md)
-- [281: A table that `recover` brought back lost its rows at a restart](281-a-table-that-came-back-lost-its-rows.md)
-- [282: `recover` dropped tables that only shards still knew](282-tables-that-only-shards-knew.md)
-- [283: Open: `recover` from a deposed leader can apply a push that was refused](283-a-refused-push-is-applied.md)
-- [284: Two forced runs of `recover` at once halted a sound shard](284-two-forced-runs-halted-a-shard.md)
-- [290: A new leader let rows expire whose pushes were waiting](290-a-new-leader-and-pushes-that-wait.md)
-- [291: A push of more IDs than a node can hold kept most of its rows for only 12 s](291-a-push-whose-ids-were-not-read.md)
-- [292: The kept log of an unreadable replica filled the disk for good](292-a-kept-log-filled-the-disk-for-good.md)
-- [293: An invitation erased a log that might have been sound](293-an-invitation-erased-an-unread-log.md)
-- [294: In memory mode, no replica was rebuilt without room for a checkpoint](294-no-rebuild-without-room-for-a-checkpoint.md)
-- [295: `recover` dropped a table that only another node's checkpoint knew](295-a-table-in-another-nodes-checkpoint.md)
-- [300: `recover` lost pushes to a read error that had passed](300-a-read-error-that-had-passed.md)
-- [301: Two forced runs of `recover` halted a sound shard](301-two-forced-runs-halted-a-shard.md)
-- [302: A rebooted replica waited for a voter whose disk hung](302-a-hung-witness.md)
-- [310: Of five replicas, the first copy after `recover` replaced a better checkpoint](310-the-first-copy-of-five.md)
-- [311: Two of three voters of five answered nothing at all](311-two-of-three-voters-answered-nothing.md)
-- [312: `status` hid that a replica had no room to retire](312-no-room-to-retire.md)
-- [320: A ring of three followers wrote to the training cluster](320-a-ring-of-followers.md)
-- [321: `load` of a checkpoint of 0.2.0 erased other jobs' pushes](321-an-old-checkpoint-and-other-jobs.md)
-- [322: A suspended generator renumbered the block that had started it](322-a-generator-renumbered-a-block.md)
-- [323: Four cases that stay open](323-four-cases-that-stay-open.md)
-- [330: Unreadable replicas came back in a history that the map had replaced](330-an-unreadable-replica-missed-the-map.md)
-- [331: Unreadable replicas could come back beside a `recover` that nobody has heard of](331-unreadable-beside-an-unknown-recover.md)
-- [340: Going back to 0.2.0 cost every node its log](340-going-back-cost-the-log.md)
-- [341: A generator renumbered a block through a function](341-a-block-entered-by-a-function.md)
-- [350: A copy that had lost its source hid a replica that could be read again](350-a-stranded-copy-hid-a-sound-replica.md)
-- [351: `recover` dropped the table of a checkpoint that was read at the second attempt](351-the-tables-of-a-checkpoint-that-was-read-late.md)
-- [352: A leader forgot the pushes that it declined before it counted its first second](352-pushes-declined-before-the-first-second.md)
-- [353: Two bugs of a log that cannot be read stay open](353-two-open-bugs-of-an-unread-log.md)
-- [360: Every `recover` retires the old replicas first](360-every-recover-retires-first.md)
-- [365: A node stayed without a cluster though it could read the catalog's checkpoint again](365-a-map-that-was-read-late.md)
 - [370: The checks of the first fixes, and what the fixes cost](370-checks-and-costs.md)
-- [371: The rank of a replica without members overflowed](371-the-rank-of-a-replica-without-members.md)
-- [372: A regrowing shard of five shows pushes that two disks hold](372-a-regrowing-shard-shows-too-much.md)
-- [375: A `recover` that was refused, since the shard "still serves", had stopped it](375-a-refused-recover-had-stopped-the-shard.md)
-- [380: Three voters of five showed what two of them held](380-three-of-five-show-what-three-hold.md)
-- [381: The log of an unreadable replica filled the disk](381-an-unreadable-log-is-parked.md)
-- [382: After `recover`, an unread log went before a majority held the shard](382-an-unread-log-outlives-a-minority.md)
-- [383: A `recover` that was refused dropped a table that only unseen nodes knew](383-a-refused-recover-dropped-a-table.md)
-- [384: A node that could not read its checkpoints joined another cluster](384-unreadable-checkpoints-joined-another-cluster.md)
-- [385: An objection after a majority had retired gave the wrong advice](385-a-late-objection.md)
-- [395: With `attach`, a wrapped or second optimizer pushed nothing](395-wrapped-and-second-optimizers.md)
-- [396: Gradients were pushed with a `GradScaler`'s scale on them](396-scaled-gradients-were-pushed.md)
-- [397: Any change to the stand-in's gradient was taken for a factor of the rows](397-any-change-was-a-factor.md)
-- [398: Clipping by the 2-norm was wrong for shared tables and for several workers](398-the-norm-of-shared-rows.md)
-- [399: Gradients that `zero_grad()` had cleared were pushed, or ended the job](399-cleared-gradients-were-pushed.md)
-- [400: In a model in `.half()`, rows were pushed with their loss scale still on](400-a-loss-scale-in-half.md)
-- [401: A `step()` that raised had thrown the rows' gradients away](401-a-step-that-raised.md)
-- [402: `accumulate(model, scaler)` dropped every step if only the rows overflowed](402-accumulate-dropped-every-step.md)
-- [403: Without `attach` you were not always told that the rows are not clipped](403-clipping-without-attach.md)
-- [404: A lookup in a reentrant activation checkpoint pushed by itself](404-a-reentrant-checkpoint-pushed.md)
-- [405: A restarted writer was stuck if its `GradScaler` skipped the batch that it died in](405-a-skipped-batch-stopped-a-writer.md)
-- [406: `backward()` failed with an optimizer in backward, or with compiled autograd](406-other-hooks-of-backward.md)
-- [415: A schedule trusted its own memory of the table's rate](415-a-schedule-trusted-its-memory.md)
-- [416: A scheduler undid a `set_lr`](416-a-scheduler-undid-set-lr.md)
-- [417: With a scheduler, training stopped when only the catalog was down](417-a-scheduler-needed-the-catalog.md)
-- [418: A schedule was followed only roughly, and by other workers late](418-a-schedule-was-followed-roughly.md)
-- [419: An optimizer made with a rate of 0 left the rows at their full rate](419-a-first-rate-of-zero.md)
-- [420: The schedule in a checkpoint of 0.2.0 would have counted twice](420-a-schedule-in-an-old-checkpoint.md)
-- [421: Without the catalog, a table did not open with a part of its definition](421-a-part-of-a-definition-without-the-catalog.md)
-- [425: A mark that was copied with its disk vouched for that disk](425-a-copied-mark.md)
-- [426: Former members that had left the list served old rows for good](426-former-members-that-left-the-list.md)
-- [427: Former members that took no push halted a sound cluster](427-a-branch-without-pushes.md)
-- [428: Open: former members that nobody can reach](428-former-members-out-of-reach.md)
-- [429: A second `init` made a second cluster](429-a-second-init.md)
-- [430: A seed that restarted during `init` helped to found a second cluster](430-a-seed-that-restarts-during-init.md)
-- [431: A drained node was called back by its old cluster](431-a-drained-node-called-back.md)
-- [432: Two leaders were voted out in turn, for a follower that could not be elected](432-leaders-took-turns-for-a-laggard.md)
-- [433: A node that could not free its log said now and then that its disk was well](433-a-full-log-that-flickered.md)
-- [434: A recovering replica never got its tail](434-a-tail-that-was-evicted-between-tries.md)
-- [435: Former members deleted the pushes that they had acknowledged](435-a-former-branch-deleted-its-pushes.md)
-- [436: The present map could give way to that of former members](436-the-present-map-gave-way.md)
-- [437: Two choked nodes took turns, since the quick one got its entries last](437-the-quick-follower-was-served-last.md)
-- [440: New rows were counted a tick after they had been made](440-new-rows-were-counted-too-late.md)
-- [441: A node that returned empty to a full cluster was never filled](441-an-empty-node-was-never-filled.md)
-- [442: A voter that was away returned past its memory limit](442-a-voter-returned-past-its-limit.md)
-- [443: A leader took parts that were too large for its follower](443-a-part-too-large-for-a-follower.md)
-- [444: Large entries on many shards took a node past its limit](444-large-entries-on-many-shards.md)
-- [445: Loads took a node of 64 MiB past its limit](445-loads-on-the-smallest-node.md)
-- [446: A checkpoint held three times the rows that its node might](446-a-checkpoint-of-tables-in-turn.md)
-- [447: Maps piled up before a full disk](447-maps-piled-up-before-a-full-disk.md)
-- [448: A small node counted huge pages that it did not have](448-huge-pages-that-were-not-there.md)
-- [449: A nearly full cluster did not repair itself on a node of the same size](449-a-nearly-full-cluster-stayed-unrepaired.md)
-- [460: A float16 copy rounded a float32 source without being told to](460-a-copy-rounded-unasked.md)
-- [461: The lag did not count what the destination had lost](461-the-lag-forgot-a-loss.md)
-- [462: A copy that was once full never followed again](462-a-full-copy-never-followed-again.md)
-- [463: One changed table stopped all the others when the follower restarted](463-one-table-stopped-a-restart.md)
-- [464: A follower hung when its destination was made anew](464-a-follower-outlived-its-cluster.md)
-- [465: A follower on a slow link never got a row](465-a-follower-on-a-slow-link.md)
-- [466: A follower of many tables used up its own connections](466-a-follower-used-up-its-connections.md)
-- [467: A follower's memory grew with the number of tables](467-a-followers-memory-grew.md)
-- [468: Followers of two sources fenced each other](468-followers-of-two-sources.md)
-- [469: `changes` failed or outlasted its timeout while one node was silent](469-changes-and-a-silent-node.md)
-- [470: `changes` and `snapshot` needed a connection to every leader](470-changes-and-snapshots-needed-the-leader.md)
-- [480: One node was dead, a second rebooted, and their shards refused](480-a-dead-voter-and-a-reboot.md)
-- [481: Open: a reboot before the dead node is given up](481-a-reboot-before-the-dead-node-is-given-up.md)
-- [482: One node was stuck, a second rebooted, and their shards refused](482-a-stuck-voter-and-a-reboot.md)
-- [483: Shards that waited for `recover` held up the repair of others](483-leaderless-shards-held-up-repairs.md)
-- [484: A dead node was never given up while the catalog's leader kept changing](484-silence-was-counted-anew.md)
-- [485: Two drains at once left too few nodes](485-two-drains-at-once.md)
-- [486: `status` called an idle cluster healthy that could spare no node](486-healthy-while-idle.md)
-- [487: `status` called a healthy cluster down from 600 ms away](487-status-from-far-away.md)
-- [488: A node that kept dying while it loaded was never replaced](488-a-node-that-dies-while-it-loads.md)
-- [495: Nodes kept a connection that carried nothing](495-stuck-connections-between-nodes.md)
-- [496: Large pushes that outlasted their grants turned each other away](496-grants-that-lapsed-on-the-way.md)
-- [497: With train tokens, a full link never drained](497-a-deadline-for-requests-with-tokens.md)
-- [498: The client hung up on a push that drained slowly through a proxy](498-a-push-that-drained-slowly.md)
-- [499: A push found no new leader if its connections to the followers carried nothing](499-stuck-connections-to-followers.md)
-- [500: After a rollback, a push hung if the leader that the client knew was gone](500-a-dead-leader-of-a-higher-term.md)
-- [501: A leader that workers reached neither directly nor through its followers stayed](501-a-leader-that-no-push-reached.md)
-- [502: One burst left a node with 3,000 workers behind](502-a-burst-of-three-thousand-workers.md)
-- [515: Chosen IDs made a shard impossible to rebuild](515-crowded-ids.md)
-- [516: Like hashes filled the index with empty segments](516-empty-segments.md)
-- [517: Tiny sections swelled twentyfold](517-tiny-sections.md)
-- [518: A log took a node past its memory when it started](518-a-log-too-large-to-start.md)
-- [519: A read token stopped training](519-a-reader-stopped-training.md)
-- [520: Idle connections kept the room of a burst](520-idle-connections.md)
-- [521: A read token forged lines of the audit log](521-forged-audit-lines.md)
-- [522: A TLS file that hung kept a withdrawn secret valid](522-a-hanging-tls-file.md)
-- [523: Made-up offers stopped expiry](523-made-up-offers.md)
-- [524: A false alarm of a fuzzer, and two waits without an end](524-two-faults-of-tests.md)
-- [525: A node without room for checkpoints reported no trouble while it copied](525-no-trouble-while-copying.md)
-- [535: A snapshot of many tables took memory for good](535-a-cut-of-many-tables.md)
-- [536: A snapshot had pushes refused](536-a-snapshot-had-pushes-refused.md)
-- [537: A restore filled nodes, and was refused where it fitted](537-a-restore-rested-on-an-estimate.md)
-- [538: A restore that failed left its writers' names behind](538-a-failed-restore-left-its-writers.md)
-- [539: The writers of earlier restores piled up until one was refused](539-the-writers-of-earlier-restores.md)
-- [540: A part that died after its claim kept the folder](540-a-dead-parts-claim.md)
-- [541: Parts of two steps with the same metadata cannot be told from one snapshot](541-two-steps-with-the-same-metadata.md)
-- [550: A step that went on to another pushed before it had clipped](550-a-step-that-was-not-innermost.md)
-- [551: A hook that clips before the step came after the push](551-a-hook-that-clips-before-the-step.md)
-- [552: Clipping by `register_hook` on every parameter left the rows unclipped](552-a-hook-on-the-stand-in.md)
-- [553: A norm for the log let a wrong scaling through](553-a-norm-hid-a-wrong-read.md)
-- [554: An optimizer that replaced an attached one was not attached](554-a-replaced-optimizer.md)
-- [555: Watching every `GradScaler` broke code that had nothing to do with it](555-scalers-of-other-code.md)
-- [556: A loop with `accumulate` was not told that the rows ignore its scheduler](556-accumulate-and-a-changed-rate.md)
-- [557: The schedule in an old checkpoint still counted twice, or a user's rate was undone](557-an-old-checkpoint-saved-again.md)
-- [558: An optimizer that was made with another rate, and then loaded, moved the rows 100 times too far](558-resuming-with-another-rate.md)
-- [559: Open: without `attach`, the rows are pushed before they can be clipped](559-open-rows-pushed-before-clipping.md)
-- [560: Open at first: a rate that a schedule of 0.2.0 left in a table stays there](560-open-a-rate-that-an-old-schedule-left.md)
-- [565: A client opened a table that only two of five replicas held](565-a-table-that-two-of-five-hold.md)
-- [566: A shard was started anew over the rows that its node could not read](566-a-shard-began-over-its-unread-rows.md)
-- [567: A restart skipped a `Clear` among parked entries](567-a-parked-clear-was-skipped.md)
-- [580: One stale mark and a removed voter made a majority](580-a-stale-mark-and-a-removed-voter.md)
-- [581: A leader that could not hear a sound voter removed it](581-a-deaf-leader-removed-a-sound-voter.md)
-- [582: A recovering replica was behind all that its witness could read](582-behind-every-witness.md)
-- [583: `--lasting` excused too much after a removal](583-the-simulator-excused-too-much.md)
-- [584: A session was ended before its first push, in place of another](584-the-wrong-session-ended.md)
-- [600: On Ray, new addresses gave an empty cluster beside the data](600-ray-formed-a-cluster-beside-the-data.md)
-- [601: On Ray, machines that returned with their data got no node](601-ray-machines-that-return.md)
-- [602: On Ray, tasks took the CPUs of a node whose actor had died](602-ray-tasks-took-the-cpus.md)
-- [603: On Ray, one node that could not start kept a majority from starting](603-ray-one-node-kept-all-from-starting.md)
-- [604: On Ray, a spare whose node could not start kept its place](604-ray-a-spare-that-cannot-start.md)
-- [605: No alert fired for pods that were gone](605-no-alert-for-pods-that-are-gone.md)
-- [606: No alert fired for a node whose scrape job had another name](606-no-alert-under-another-job.md)
-- [607: The Compose file's three nodes each counted on 80% of their one machine](607-compose-nodes-share-a-machine.md)
-- [610: `embedps.torch.load` ran code from the folder](610-load-ran-code.md)
-- [611: `load` gave a model of two steps without a word](611-a-model-of-two-steps.md)
-- [612: A PyTorch save that had failed could not be repeated under its name](612-a-failed-save-kept-its-name.md)
-- [613: If one rank's dense half failed to load, the others waited](613-ranks-waited-for-a-failed-load.md)
-- [614: `prefetch` served old rows without end, and overwritten batches](614-prefetched-rows-without-end.md)
-- [615: `EmbeddingBagCollection` ignored `inverse_indices`](615-inverse-indices.md)
-- [616: A forked child with the number of an ancestor hung](616-a-child-with-an-ancestors-number.md)
-- [617: Three calls outlasted their timeout](617-three-calls-outlasted-their-timeout.md)
-- [618: `resume` waited for all shards before it told a fenced client so](618-resume-did-not-say-fenced.md)
 - [620: The checks of the second round of fixes](620-the-second-checks.md)
-- [621: With one node down, the others filled their disks with log for it](621-log-for-an-absent-node.md)
-- [622: A small disk filled for good with the default log](622-a-small-disk-filled-for-good.md)
-- [623: A node exited if it had more replicas than descriptors](623-more-replicas-than-descriptors.md)
-- [624: The log passed `--log-limit` if the map was larger than one of its files](624-a-large-map-and-a-small-log.md)
-- [625: A snapshot to S3 failed on a link of 100 Mbit/s](625-a-narrow-link-to-s3.md)
-- [626: A block in a suspended generator numbered pushes that had none](626-a-block-that-was-left-behind.md)
-- [627: A follower with less room than its leader never caught up under load](627-a-follower-with-less-room.md)
-- [628: Two drains that arrived in one turn were both accepted](628-two-drains-in-one-turn.md)
-- [629: A test waited for a dead node to stay a voter](629-a-test-waited-for-a-dead-voter.md)
-- [635: A node that could not load its rows stopped all pushes, even once they were dropped](635-a-node-that-could-not-load.md)
-- [636: A retiring replica waited for room that it had](636-a-retiring-replica-was-never-measured.md)
-- [637: `status` advised waiting for a load that could not end](637-status-advised-to-wait-for-a-load.md)
-- [638: No random seed waited for memory](638-seeds-that-lack-room.md)
-- [650: Rows that were deleted for room stayed away, though the source had them](650-deletions-for-room-outlived-their-reason.md)
-- [651: `changes` never got a row over a slow link](651-changes-on-a-slow-link.md)
-- [652: `changes` of 512 healthy shards ran out of time on a busy machine](652-changes-of-many-shards-on-a-busy-machine.md)
-- [660: A checkpoint could change the classes of the process that loaded it](660-a-checkpoint-changed-classes.md)
-- [661: A checkpoint no longer loaded if its schedule called NumPy](661-a-rate-from-numpy.md)
-- [662: A save removed the dense half of a snapshot that was then finished](662-a-finished-save-lost-its-dense-half.md)
-- [663: Clearing a failed save away hid the one that had repeated it](663-a-cleared-attempt-hid-the-next.md)
-- [664: `prefetch` refused a batch that came twice, and missed a NumPy buffer](664-what-prefetch-took-for-overwriting.md)
-- [665: On Ray, a machine that is known by its host name did not find its data](665-ray-machines-with-names.md)
-- [666: A hook that clipped through `.data` left the rows unclipped](666-a-hook-that-clips-through-data.md)
-- [667: A restore from S3 failed on a link that the snapshot had got over](667-a-narrow-link-from-s3.md)
-- [675: Snapshots and exports never ended over a narrow link](675-a-page-that-outlasted-its-deadline.md)
-- [676: The kernel hung up on a push that kept a proxy full](676-a-proxy-that-stayed-full.md)
-- [677: A leader waited for a slow follower that had room enough](677-waiting-for-a-follower-with-room-enough.md)
-- [678: A copy over a narrow link drowned in its own repeats](678-a-copy-that-drowned-in-its-repeats.md)
-- [679: One burst of parts over 4 KiB can leave a small node behind for good](679-open-a-burst-of-larger-parts.md)
-- [690: The bound on like hashes was too high for small nodes and too low for large ones](690-crowds-by-the-node.md)
-- [691: A read token stopped training from many connections](691-readers-on-many-connections.md)
-- [692: `status` with a read token called a sound node down](692-status-beside-other-readers.md)
-- [693: Open: a train token can stop a shard's expiry](693-open-offers-that-stop-expiry.md)
-- [700: A second attempt finished a part of the first, which had died](700-a-second-attempt-finished-a-dead-part.md)
-- [701: A restore that could not be dropped held up push after push](701-a-restore-that-could-not-be-dropped.md)
-- [710: The pages of `changes` stayed tiny after an outage](710-pages-stayed-tiny-after-an-outage.md)
-- [711: `--lasting` excused groups that had lost no sound voter](711-an-excuse-for-the-wrong-group.md)
-- [712: `--lasting` ran no `recover` after one of two voters had crashed in memory mode](712-one-of-two-voters-in-memory-mode.md)
-- [720: A replica without room erased the pushes that the others had lost](720-a-full-replica-erased-what-the-others-had-lost.md)
-- [721: Former members deleted a push that none knew to be committed](721-a-push-that-no-former-member-knows-of.md)
-- [722: Former members deleted a replica that they could not read](722-an-unreadable-former-replica.md)
-- [723: Busy former members deleted a replica of the present catalog](723-a-catalog-replica-on-both-sides.md)
-- [730: A node that is both smaller and somewhat slow can hold workers under a fifth of their pace](730-a-smaller-and-slower-node.md)
-- [731: Open at first: slow pushes of workers with tokens keep the others' pulls waiting](731-slow-pushes-keep-pulls-waiting.md)
-- [732: A follower can stay behind while the load fills its leader's room for entries](732-an-equal-follower-stays-behind.md)
-- [733: A malformed map had a leader propose its tables without end](733-a-map-that-forgot-its-own-claim.md)
-- [734: A drain ended before the map knew, and the node was called back](734-a-drain-ended-before-the-map-knew.md)
-- [735: A test of read tokens raced with the catalog's own entry](735-a-test-raced-with-the-catalog.md)
-- [736: A test read a node's memory a tick too early](736-a-test-read-a-gauge-too-early.md)
-- [740: Former members were dismissed for a push that was too old to check](740-a-forgotten-push-counted-as-held.md)
-- [741: A replica without room took an echo for an answer](741-an-echo-was-taken-for-an-answer.md)
-- [755: A rate that a schedule of 0.2.0 had left in a table counted twice](755-a-rate-that-0-2-0-has-changed.md)
-- [756: An optimizer's state did not tell the rate that it was made with](756-the-full-rate-in-the-state.md)
-- [757: A copy of an attached optimizer was not attached](757-a-copy-was-not-attached.md)
-- [758: Hooks still clipped the stand-in's gradient unseen](758-hooks-that-wrote-unseen.md)
-- [759: `prefetch` missed writes to a window, and to a batch of the user's own class](759-windows-and-attributes.md)
-- [760: Tests by hand could take random bytes for a table's name](760-a-table-name-among-random-bytes.md)
-- [770: Slow pushes of workers with tokens kept the others waiting](770-slow-requests-give-way.md)
-- [771: Rows expired while a push waited that the leader had not noted](771-pushes-declined-before-their-table.md)
-- [772: A page with a crowd was counted as 1 MiB](772-pages-with-crowds.md)
-- [773: Open: no protocol tells an idle offer from a push that waits](773-open-no-protocol-tells-offers-apart.md)
-- [785: A follower stayed behind because its window was sized by the wrong entries](785-a-window-sized-by-the-wrong-entries.md)
-- [786: A leader waited for a small follower that was slow as well](786-waiting-for-a-follower-that-is-slow-too.md)
-- [787: One burst of parts over 4 KiB left a small node behind](787-a-burst-of-larger-parts.md)
-- [800: `--lasting` let any group need `recover` once one had two voters](800-an-excuse-for-each-group.md)
-- [801: `status` missed a link that loses only large packets](801-status-missed-lost-large-packets.md)
-- [802: Mended for few shards: one node could send nothing large, another rebooted, and their shards refused](802-a-tail-in-fragments.md)
-- [803: A disk hung while its node loaded, another node rebooted, and their shards refused](803-a-tail-from-a-node-that-loads.md)
-- [815: Writers that found no room refused a restore](815-writers-without-room-refused-a-restore.md)
-- [816: New rows were promised memory that the process had already taken](816-rows-were-promised-what-buffers-had-taken.md)
-- [817: Tables that took turns put checkpoints off for good in memory mode](817-checkpoints-put-off-for-good.md)
-- [818: What was tried against the memory limit and the disk](818-attacks-on-memory-and-disk.md)
-- [830: Five tests had races or waits of their own](830-races-of-the-tests-own.md)
-- [840: `memory-pressure` broke P12 on a machine that was short of CPU](840-memory-pressure-on-a-starved-machine.md)
-- [841: Slow syncs repeat the push that got no answer for 60 s](841-the-push-that-waited-a-minute.md)
 - [850: An upgrade from a real 0.2.0](850-an-upgrade-from-a-real-0.2.0.md)
-- [851: A drain gave up waiting for the maps](851-a-drain-gave-up-waiting.md)
-- [860: The tests of crowds compared two CPU times](860-tests-of-crowds-compared-times.md)
-- [861: A burst of parts that needed no offers waited in the node's memory](861-a-burst-waited-in-the-nodes-memory.md)
-- [862: Open at first: a node that is both smaller and further away can stay behind under heavy load](862-open-a-smaller-node-further-away.md)
-- [868: A read token stopped training with pulls of real rows](868-readers-ahead-at-the-rows.md)
-- [869: Open at first: a read token's huge pulls slow training](869-open-huge-pulls-of-readers.md)
-- [870: A job of over 4,096 workers could stop expiry](870-a-large-job-stopped-expiry.md)
-- [876: A worker that had not heard of a rate of 0.2.0 put its factor on top](876-a-shard-refuses-a-factor-on-an-old-rate.md)
-- [877: A rate that nobody had changed passed for one of 0.2.0 after an import](877-an-imported-rate-passed-for-an-old-one.md)
-- [878: A copy of an optimizer took an old state's lowered rate for the full one](878-an-old-state-loaded-into-a-copy.md)
-- [879: A hook that dropped the gradient was passed over](879-a-hook-that-dropped-the-gradient.md)
-- [880: Open at first: a hook that clips through raw memory is not noticed](880-open-a-hook-that-writes-to-raw-memory.md)
-- [881: A rate of -0 from 0.2.0 passed for the user's](881-a-rate-of-minus-zero.md)
-- [886: `status` asked for memory while an old replica barred a repair](886-status-hid-a-replica-that-barred-a-repair.md)
-- [887: Open: pushes that nobody can check](887-pushes-that-nobody-can-check.md)
-- [888: Open: former members with a longer log can halt a sound shard](888-former-members-with-a-longer-log.md)
-- [896: Large buffers that nobody summed took a small node past its limit](896-large-buffers-that-nobody-summed.md)
-- [897: Open at first: tables that take turns faster than the disk, in memory mode](897-tables-faster-than-the-disk.md)
-- [906: With many shards, not even statuses got through a wrong MTU](906-small-packets-for-small-notes.md)
-- [907: A start read every shard's last entries at once, without a bound](907-a-bound-on-what-a-start-reads.md)
-- [908: `--lasting` blamed a group that it should have excused](908-two-false-alarms-of-the-simulator.md)
-- [909: A leader kept handing over to a node that got entries but no votes](909-a-handover-that-keeps-failing.md)
-- [916: An old map called a drained node back](916-an-old-map-called-a-drained-node-back.md)
-- [917: Two drains that never ended](917-drains-that-never-ended.md)
-- [926: Unreadable replicas served the old history though the new one had invited their nodes](926-an-invitation-retired-no-unreadable-replica.md)
 - [927: The whole change to the core since 0.2.0, read by somebody new](927-the-whole-core-read-anew.md)
-- [940: A copy took the place of a former member's checkpoint](940-a-copy-replaced-a-former-members-checkpoint.md)
-- [941: Pushes in a former member's checkpoint halted nothing](941-a-checkpoints-pushes-halted-nothing.md)
-- [942: A map of former members with a higher version halted the catalog](942-a-longer-map-halted-the-catalog.md)
-- [943: The record of a removed replica stayed for good](943-the-record-of-a-removed-replica-stayed.md)
-- [950: Beside a node that was up and not heard, `status` did not name `recover`](950-a-node-that-is-up-and-not-heard.md)
-- [951: The catalog was handed to a very slow node again and again](951-the-catalog-was-handed-to-a-slow-node.md)
-- [952: Open at first: a cut-off worker's backlog crawls when room is short](952-open-large-offers-through-a-relay.md)
-- [953: A leader with a very slow disk kept its shard](953-a-slow-leader-kept-its-shard.md)
-- [958: `prefetch` missed tensors in slots, and in attributes that are containers](958-slots-and-containers-of-a-batch.md)
-- [959: Readers' large pulls shut out other readers' small ones](959-large-readers-shut-out-small-ones.md)
-- [966: A replica that retired passed on entries that were never committed](966-a-retiring-replica-fed-a-copy.md)
-- [967: Large messages that arrived slowly added up past the memory limit](967-slow-messages-added-up.md)
-- [968: In memory mode, new tables that took turns faster than the disk put checkpoints off](968-an-overdue-checkpoint-leaves-new-tables-out.md)
-- [974: `recover` and an empty node waited for each other](974-recover-waited-for-an-empty-node.md)
-- [975: `init` slipped between two calls of a large cluster](975-init-slipped-between-two-calls.md)
-- [980: The simulator's operator missed a node without room](980-the-simulators-operator-missed-a-full-node.md)
-- [998: In memory mode a record without any push stayed for good](998-a-record-without-pushes-stayed.md)
-- [999: Open: one of two voters loses its disk](999-open-one-of-two-voters-loses-its-disk.md)
-- [1010: Pushes in a former member's damaged log halted nothing](1010-pushes-in-a-damaged-log-halted-nothing.md)
-- [1011: A late piece named an entry as committed that never was](1011-a-late-piece-named-an-uncommitted-entry.md)
-- [1012: The simulator took a record in doubt for a stray replica](1012-a-record-in-doubt-passed-for-a-stray.md)
-- [1013: Former members with a higher index were not dismissed](1013-former-members-with-a-higher-index-stayed.md)
-- [1025: A pause passed for a lasting leader](1025-a-pause-passed-for-a-lasting-leader.md)
-- [1026: A follower that never heard the question held up every push](1026-a-deaf-follower-held-up-every-push.md)
-- [1027: Open: a relay that loses answers passes for a way to the leader](1027-open-a-relay-that-loses-answers.md)
-- [1028: Open: old peaks excuse a slowed leader](1028-open-old-peaks-excuse-a-slowed-leader.md)
-- [1040: An offer shrank while it waited, so its worker got one push a turn](1040-an-offer-shrank-while-it-waited.md)
-- [1041: A small follower's distance passed for slowness](1041-distance-passed-for-slowness.md)
-- [1042: Open: under overload a push waits behind its worker's backlog](1042-open-a-push-waits-behind-its-workers-backlog.md)
-- [1043: Open: large deletions take a full node of 64 MiB past its limit](1043-open-large-deletions-on-a-full-small-node.md)
-- [1044: A copy without room needs no flag of its own](1044-a-copy-without-room-is-reported.md)
-- [1055: In memory mode, tables that were made ahead of their turns put checkpoints off](1055-tables-that-were-empty-at-the-beginning.md)
-- [1056: Open: in memory mode, tables that have a few rows before their turns](1056-open-tables-with-rows-before-their-turns.md)
-- [1057: A hook that clipped through raw memory left the rows unclipped](1057-a-hook-that-took-raw-memory.md)
-- [1058: A read token's huge pulls slowed training](1058-huge-pulls-are-spaced-out.md)
-- [1070: `recover` left a restored table staged, so that it was dropped](1070-a-restored-table-was-staged-again.md)
 - [1071: The rest of the change since 0.2.0, read by somebody new](1071-the-rest-of-the-rust-read-anew.md)
 - [1090: All planted bugs are run, and six were missed](1090-all-planted-bugs-are-run.md)
-- [1100: A module's gradients were lost when two devices began a pass at once](1100-two-devices-two-passes.md)
-- [1101: A push from before a restore landed in the restored table](1101-an-unsent-push-crossed-a-restore.md)
-- [1102: On a GPU, a step within `backward()` had no batch number](1102-a-step-in-a-hook-had-no-number.md)
-- [1103: A pass within a pass pushed by itself if it ended on another thread](1103-an-inner-pass-ended-elsewhere.md)
 - [1104: The whole change to the Python side since 0.2.0, read by somebody new](1104-the-python-side-read-anew.md)
-- [1120: Open: logs that are full by turns send replicas from one copy into the next](1120-open-logs-that-are-full-by-turns.md)
-- [1130: `recover` of the catalog took a learning rate back](1130-recover-took-a-rate-back.md)
-- [1131: What was left of a replaced table kept its name](1131-a-remnant-kept-the-name.md)
-- [1132: `recover` began beside a majority that only the operator reached](1132-a-majority-that-only-the-operator-reached.md)
-- [1133: `recover` was refused for ever, for nodes that its plan did not know to give up](1133-recover-was-refused-for-ever.md)
-- [1134: Open: `recover` can keep the earlier of two learning rates](1134-open-the-earlier-of-two-rates.md)
-- [1140: One parcel of a copy took the log far past its limit](1140-one-parcel-overran-the-log.md)
-- [1141: A learner that could not reach one of two voters was never promoted](1141-a-learner-waited-for-a-proof-for-ever.md)
-- [1142: Open: of four voters one loses its disk, and another reboots](1142-open-one-of-four-lost-and-one-rebooted.md)
-- [1143: A promotion that could not be committed kept a rebooted voter out](1143-a-promotion-that-could-not-be-committed.md)
-- [1144: Open: two voters that cannot reach each other do not get over a reboot](1144-open-a-reboot-beside-a-cut-link.md)
-- [1155: After a restore and a resume, `flush` reported a batch that had been pushed again](1155-a-resume-after-a-restore-left-a-failure.md)
-- [1170: Large deletions took a full node past its limit in four ways](1170-large-deletions-on-a-full-node.md)
-- [1171: Waits at the gate outlasted their connections, and large deletions stood still](1171-waits-that-outlasted-their-connections.md)
-- [1195: Open: two choked nodes pass a shard between them](1195-open-two-choked-nodes-pass-a-shard-between-them.md)
-- [1196: Three stories had been eased by the fixes that made them pass](1196-three-stories-had-been-eased.md)
 - [1220: The last checks, and what all the fixes cost](1220-the-last-checks.md)
-- [1221: Open: a forced `recover` of a shard that still serves can lose its last pushes](1221-open-a-forced-recover-of-a-serving-shard.md)
-- [1222: Open: with a tiny log, replicas lag by turns](1222-open-replicas-lag-by-turns.md)
-- [1223: Open: a sound node is given up across one cut lane](1223-open-a-sound-node-is-given-up-across-a-cut.md)
-- [1224: Open: five failing seeds that were not studied](1224-open-five-seeds-that-were-not-studied.md)

@@ -34,6 +34,9 @@ struct Args {
     /// Begin no more seeds once one has failed with a message that starts like this
     #[arg(long, requires = "seeds")]
     stop_at: Option<String>,
+    /// Print each seed's fingerprint. A change that keeps them all has kept the behaviour
+    #[arg(long, requires = "seeds")]
+    fingerprints: bool,
     /// Aim all faults at old disks and changes of members
     #[arg(long)]
     turnover: bool,
@@ -88,6 +91,7 @@ struct Summary {
     passed: u64,
     simulated: Duration,
     coverage: Coverage,
+    fingerprints: BTreeMap<u64, u64>,
     /// By kind, and then by seed.
     failures: BTreeMap<String, BTreeMap<u64, Failure>>,
 }
@@ -129,6 +133,7 @@ fn sweep(seeds: u64, args: &Args) -> bool {
             match outcome {
                 Ok(success) => {
                     summary.passed += 1;
+                    summary.fingerprints.extend(args.fingerprints.then_some((seed, success.fingerprint)));
                     summary.simulated += success.simulated;
                     for (name, count) in success.coverage {
                         *summary.coverage.entry(name).or_default() += count;
@@ -151,6 +156,7 @@ fn sweep(seeds: u64, args: &Args) -> bool {
         }
     });
 
+    summary.fingerprints.iter().for_each(|(seed, it)| println!("seed {seed}: fingerprint {it:016x}"));
     summary.coverage.iter().for_each(|(name, count)| println!("{count:>12}  {name}"));
     for (kind, failures) in &summary.failures {
         let Some((seed, soonest)) = failures.iter().min_by_key(|(_, failure)| failure.at) else { continue };

@@ -4,12 +4,16 @@
 //! calls give the same run. Every oracle is an assertion: a broken promise is a panic.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embedps_protocol::codec::{self, Message};
 use embedps_protocol::peer::Lane;
 use embedps_protocol::{Address, Response, ShardId};
+use embedps_replica::Output;
+use embedps_replica::disk::LogOp;
 use embedps_table::mix;
 
 use crate::dice::{Dice, ms};
@@ -130,9 +134,24 @@ impl World {
         self.now
     }
 
-    /// Of the time of every message so far, and of its bytes if the plan uses the codec.
+    /// Of the nodes' outputs so far, of the time of every message, and of its bytes if the plan uses the codec.
     pub(crate) fn fingerprint(&self) -> u64 {
         self.fingerprint
+    }
+
+    /// Covers the order of all outputs, and the size of each write, which no message need show.
+    pub(crate) fn add_to_fingerprint(&mut self, output: &Output) {
+        let mut hasher = DefaultHasher::new();
+        discriminant(output).hash(&mut hasher);
+        match output {
+            Output::Log(LogOp::Write { ticket, records }) => {
+                (ticket.0, codec::encoded_bytes(records)).hash(&mut hasher)
+            }
+            Output::Checkpoint(shard, op) => (shard.0, discriminant(op)).hash(&mut hasher),
+            Output::Rows(shard, job) => (shard.0, discriminant(job)).hash(&mut hasher),
+            _ => {}
+        }
+        self.fingerprint = mix(self.fingerprint ^ hasher.finish());
     }
 
     /// What the node has sent and received so far, with bare acknowledgements, if the plan uses the codec.

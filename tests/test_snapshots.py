@@ -396,6 +396,30 @@ def test_positions_that_differ_fit_only_their_own_cluster(
         assert counts(table) == {1, 2}
 
 
+def test_a_restore_takes_back_only_the_named_tables_and_their_writers(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    with embedps.connect(cluster.address, PATIENCE_S, writer=name) as client:
+        a, b, c = tables = [client.table(f"{name}-{it}", 4) for it in "abc"]
+        step = dict.fromkeys(tables, (IDS, -np.ones((len(IDS), 4), np.float32)))
+        client.push_many(step, batch=0)
+        client.snapshot(tmp_path, 7, tables=tables).result(PATIENCE_S)
+        client.push_many(step, batch=1).result(PATIENCE_S)
+
+        for wrong, complaint in ([a.name, "typo"], f'no table "typo".*{c.name}'), ([], "is empty"):
+            with pytest.raises(embedps.SnapshotError, match=f"nothing was restored.*{complaint}"):
+                client.restore(tmp_path, tables=wrong)
+        assert counts(*tables) == {2}
+
+        assert client.restore(tmp_path, tables=[b]) == 7
+        assert [counts(table) for table in tables] == [{2}, {1}, {2}]
+        assert client.writers()[name] == {a.name: 2, b.name: 1, c.name: 2}
+
+        count(b).result(PATIENCE_S)
+        cluster.run("restore", str(tmp_path), "--table", a.name, "--table", c.name)
+        assert [counts(table) for table in tables] == [{1}, {2}, {1}]
+
+
 def flip(file: Path) -> None:
     data = bytearray(file.read_bytes())
     data[len(data) // 2] ^= 1

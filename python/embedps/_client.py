@@ -320,7 +320,9 @@ class Client:
         """
         return snapshot(self._connection, path, metadata, tables, part, as_seconds(timeout))
 
-    def restore(self, path: Location, timeout: float = PATIENCE_S) -> Any:
+    def restore(
+        self, path: Location, timeout: float = PATIENCE_S, *, tables: Iterable[Table | str] | None = None
+    ) -> Any:
         """Puts back the tables of a snapshot and their writers' positions, all at once. Returns its metadata.
 
         Rows made since are gone, and other tables stay. This client's `Table` objects go on with the restored
@@ -332,11 +334,12 @@ class Client:
 
         Args:
             timeout: How long a shard may fail to serve, not how long the whole may take.
+            tables: Only these go back, with their writers' positions. The default is all that it holds.
 
         Raises:
-            SnapshotError: The snapshot is unfinished or damaged, or could not be loaded.
+            SnapshotError: The snapshot is unfinished or damaged, lacks a named table, or could not be loaded.
         """
-        return restore(self._connection, path, as_seconds(timeout))
+        return restore(self._connection, path, as_seconds(timeout), tables)
 
     def stats(self) -> dict[str, Any]:
         """Returns how this client has fared since it connected, ready for `json.dumps`.

@@ -70,21 +70,23 @@ def _see_through(transfer: _native.Transfer, location: str) -> None:
         )
 
 
-def restore(connection: Connection, path: Location, timeout: float, spared: Iterable[str] = ()) -> Any:
-    location = os.fspath(path)
+def restore(
+    connection: Connection, path: Location, timeout: float, tables: Iterable[Table | str] | None = None
+) -> Any:
+    location, names = os.fspath(path), None if tables is None else names_of(tables)
     native, left_s = connection.in_order(timeout)
     # Pushes that are still under way would be refused.
     native.settle(left_s)
-    transfer = native.restore(location, list(spared), min(timeout, MAX_PATIENCE_S))
+    transfer = native.restore(location, names, min(timeout, MAX_PATIENCE_S))
     try:
         restored = transfer.restored()
     except BaseException:
         transfer.cancel()
         raise
     assert restored is not None
-    metadata, tables, warnings = restored
+    metadata, placed, warnings = restored
     for warning in warnings:
         print(f"embedps: WARNING: {warning}", file=sys.stderr, flush=True)
-    for table in tables:
+    for table in placed:
         renew(connection, table)
     return json.loads(metadata)

@@ -55,6 +55,9 @@ pub(crate) struct Snapshot {
 pub(crate) struct Restore {
     #[command(flatten)]
     transfer: Transfer,
+    /// Restore only this table; repeat it for several [default: all that the snapshot holds]
+    #[arg(long = "table", value_name = "NAME")]
+    tables: Option<Vec<String>>,
 }
 
 #[derive(Args)]
@@ -91,7 +94,7 @@ pub(crate) async fn snapshot(Snapshot { share, transfer, tables, metadata }: Sna
     transfer.run(share.part, async |job| embedps_export::snapshot(job, names, notes, on_cut).await).await
 }
 
-pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
+pub(crate) async fn restore(Restore { transfer, tables }: Restore) -> Outcome {
     let report = |Restored { metadata, tables, rows, warnings }| {
         warnings.iter().for_each(|warning| tell(&format!("WARNING: {warning}")));
         tell(&format!("Restored {rows} rows in {} tables.", tables.len()));
@@ -100,7 +103,7 @@ pub(crate) async fn restore(Restore { transfer }: Restore) -> Outcome {
     let mut has_begun = false;
     let work = async |job: &Job| {
         has_begun = true;
-        embedps_export::restore(job, &[]).await.map(report)
+        embedps_export::restore(job, tables.as_deref()).await.map(report)
     };
     let outcome = transfer.run(Part::WHOLE, work).await;
     outcome.map_err(|error| if has_begun { error } else { format!("{NOTHING_RESTORED}: {error}").into() })

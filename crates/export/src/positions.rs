@@ -45,8 +45,8 @@ impl ShardPositions {
         all
     }
 
-    pub(crate) fn leave_out(&mut self, tables: &[String]) {
-        self.0.iter_mut().for_each(|alike| alike.positions.retain(|table, _| !tables.contains(table)));
+    pub(crate) fn keep_tables(&mut self, tables: &BTreeSet<&str>) {
+        self.0.iter_mut().for_each(|alike| alike.positions.retain(|table, _| tables.contains(&**table)));
     }
 
     fn insert(&mut self, new: Alike) {

@@ -17,7 +17,7 @@ use crate::Job;
 use crate::columns::Widths;
 use crate::folder::Folder;
 use crate::import::{Source, load};
-use crate::manifest::{Listed, Manifest};
+use crate::manifest::{Described, Listed, Manifest};
 use crate::notes::Notes;
 use crate::positions::{Disputes, ShardPositions};
 use crate::snapshot::Snapshot;
@@ -41,20 +41,19 @@ pub struct Restored {
     pub warnings: Vec<String>,
 }
 
-/// Replaces the tables that the snapshot holds, but for the `spared` ones. The job's client must have no other work, and its
-/// part is ignored.
-pub async fn restore(job: &Job<'_>, spared: &[String]) -> Result<Restored> {
+/// Replaces the named tables, or all that the snapshot holds. The job's client must have no other work, and its part is ignored.
+pub async fn restore(job: &Job<'_>, names: Option<&[String]>) -> Result<Restored> {
     let folder = Folder::open(job.location).context(NOTHING_RESTORED)?;
     let parts = read_parts(&folder).await.context(NOTHING_RESTORED)?;
+    let Snapshot { notes, tables, .. } = &parts[0].about;
+    let tables = choose_tables(tables, names).context(NOTHING_RESTORED)?;
     let mut positions = ShardPositions::merge(parts.iter().map(|part| &part.about.writers));
-    positions.leave_out(spared);
+    positions.keep_tables(&tables.iter().map(|it| &*it.table).collect());
     let mut disputes = Disputes::new();
     if !parts[0].source.starts_with(&format!("{}/", job.client.map().cluster)) {
         disputes = positions.keep_only_agreed();
     }
-    let Snapshot { notes, tables, .. } = &parts[0].about;
-    let tables = tables.iter().filter(|it| !spared.contains(&it.table));
-    let tables = tables.map(|it| (it.table.clone(), it.definition, it.rate())).collect();
+    let tables = tables.iter().map(|it| (it.table.clone(), it.definition, it.rate())).collect();
     let mut staged =
         job.admin.stage(job.client.map(), tables, job.patience).await.context(NOTHING_RESTORED)?;
 
@@ -103,6 +102,16 @@ async fn read_parts(folder: &Folder) -> Result<Vec<Manifest<Snapshot>>> {
     );
     ensure!(!first.about.tables.is_empty(), "the snapshot has no table");
     Ok(parts)
+}
+
+fn choose_tables<'a>(held: &'a [Described], names: Option<&[String]>) -> Result<Vec<&'a Described>> {
+    let Some(names) = names else { return Ok(held.iter().collect()) };
+    ensure!(!names.is_empty(), "the list of tables is empty; leave it out to restore all");
+    if let Some(name) = names.iter().find(|name| held.iter().all(|it| it.table != **name)) {
+        let held: Vec<_> = held.iter().map(|it| format!("{:?}", it.table)).collect();
+        bail!("the snapshot has no table {name:?}; it holds {}", embedps_client::abridge(&held));
+    }
+    Ok(held.iter().filter(|it| names.contains(&it.table)).collect())
 }
 
 fn files_of<'a>(parts: &'a [Manifest<Snapshot>], table: &'a str) -> impl Iterator<Item = &'a Listed> {

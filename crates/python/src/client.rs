@@ -270,8 +270,8 @@ impl Client {
         Transfer::snapshot(client, self.config.clone(), target, names, notes, seconds(timeout))
     }
 
-    fn restore(&self, location: String, spared: Vec<String>, timeout: f64) -> PyResult<Transfer> {
-        Transfer::restore(self.config.clone(), location, spared, seconds(timeout))
+    fn restore(&self, location: String, names: Option<Vec<String>>, timeout: f64) -> PyResult<Transfer> {
+        Transfer::restore(self.config.clone(), location, names, seconds(timeout))
     }
 
     /// What the pushes that are unanswered wait for.

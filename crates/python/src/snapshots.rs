@@ -50,7 +50,7 @@ impl Transfer {
     pub(crate) fn restore(
         config: Config,
         location: String,
-        spared: Vec<String>,
+        names: Option<Vec<String>>,
         patience: Duration,
     ) -> PyResult<Self> {
         Self::spawn(async move |_| {
@@ -59,7 +59,7 @@ impl Transfer {
             let client = Client::connect(config, patience).await.context(NOTHING_RESTORED)?;
             let job =
                 Job { client: &client, admin: &admin, location: &location, part: Part::WHOLE, patience };
-            let restored = embedps_export::restore(&job, &spared).await;
+            let restored = embedps_export::restore(&job, names.as_deref()).await;
             let _ = client.close(Duration::ZERO).await;
             restored.map(Some)
         })

@@ -131,7 +131,7 @@ def load(
     def restore(doubtful: set[str]) -> None:
         spared = sorted(doubtful.intersection(client.tables(timeout)))
         if len(spared) < len(tables):
-            _snapshots.restore(client._connection, folder, timeout, spared)
+            _snapshots.restore(client._connection, folder, timeout, {*tables} - {*spared})
         if spared:
             print(
                 f"embedps: WARNING: the tables {spared} were not restored. A checkpoint of 0.2.0 holds other "

@@ -260,6 +260,7 @@ impl World {
 
     fn carry_out(&mut self, pid: Pid, output: Output) {
         describe::output(&output);
+        self.add_to_fingerprint(&output);
         let node = pid.node;
         match output {
             Output::Response(OPERATOR, response) => self.respond(node, Host::Operator, response),

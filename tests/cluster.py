@@ -200,6 +200,12 @@ class Cluster:
         # For every process that belongs to the cluster, workers too.
         self.environment = {**os.environ, "EMBEDPS_ADDRESS": self.address, "EMBEDPS_TOKEN": token or ""}
 
+    @property
+    def secret(self) -> str:
+        """The one that it was given, or else the default one that its nodes have made."""
+        default = Path(self.environment["XDG_STATE_HOME"], "embedps/secret")
+        return self.environment["EMBEDPS_TOKEN"] or default.read_text().strip()
+
     def start(self) -> None:
         for node in self.nodes:
             node.start()

@@ -20,6 +20,13 @@ RUNNING: list[Cluster] = []
 # Tests must not reach a cluster of the developer's own.
 for variable in ("ADDRESS", "TOKEN", "TOKEN_FILE", "TLS_CA", "TLS_CERT", "TLS_KEY"):
     os.environ.pop(f"EMBEDPS_{variable}", None)
+# Nor may they read or create the developer's default secret.
+_STATE = tempfile.TemporaryDirectory(prefix="embedps-test-")
+os.environ["XDG_STATE_HOME"] = _STATE.name
+
+
+def pytest_unconfigure() -> None:
+    _STATE.cleanup()
 
 
 def _clusters() -> Iterator[StartCluster]:

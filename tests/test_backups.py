@@ -537,7 +537,7 @@ def test_a_writer_that_only_some_shards_have_forgotten_stays_stopped(
             count(torn.table("t", 1), batch=batch)
             torn.snapshot(tmp_path / "first", "torn", part=(batch, 2)).result(PATIENCE_S)
     new.run("restore", str(tmp_path / "first"))
-    with Raw(new.nodes[0], "", AS_OWNER) as raw:
+    with Raw(new.nodes[0], new.secret, AS_OWNER) as raw:
         # `WriterOp::Forget`, for shard 0 alone.
         assert raw.ask(frame(var(25, 0, 3) + text("torn") + var(2**60))).kind != REFUSED
     new.run("snapshot", str(tmp_path / "second"))

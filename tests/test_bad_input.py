@@ -223,12 +223,15 @@ def test_a_client_never_talks_to_another_cluster_at_the_same_address(start_clust
 
 
 def shake_hands(node: Node) -> socket.socket:
-    """Opens a client's connection, as crates/net/src/handshake.rs describes it, with an empty secret."""
+    """Opens a client's connection, as crates/net/src/handshake.rs describes it."""
+    secret = node.cluster.secret.encode()
     connection, ours = node.dial(), bytes(32)
     connection.sendall(b"embedps\0" + struct.pack("<I", WIRE_VERSION) + ours + b"\0")
     theirs = connection.makefile("rb").read(44)[12:]
-    connection.sendall(hmac.digest(b"", b"caller" + ours + theirs + b"\0", "sha256"))
-    assert connection.makefile("rb").read(32) == hmac.digest(b"", b"node" + ours + theirs + b"\0", "sha256")
+    connection.sendall(hmac.digest(secret, b"caller" + ours + theirs + b"\0", "sha256"))
+    assert connection.makefile("rb").read(32) == hmac.digest(
+        secret, b"node" + ours + theirs + b"\0", "sha256"
+    )
     return connection
 
 

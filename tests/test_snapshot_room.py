@@ -325,7 +325,7 @@ def test_a_restore_is_not_refused_for_the_writers_of_earlier_ones(
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as worker:
         count(worker.table("t", 1), batch=0)
         worker.snapshot(tmp_path).result(PATIENCE_S)
-    with cluster.connect() as client, Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+    with cluster.connect() as client, Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as raw:
         client.forget_writer(name)
         for request in range(1 if way == "control" else 172):
             # `WriterOp::Raise`, as a restore sends it.
@@ -345,7 +345,7 @@ def test_a_restore_is_not_refused_for_the_writers_of_other_tables(
     with embedps.connect(cluster.address, PATIENCE_S, writer=name) as worker:
         count(worker.table("t", 1), batch=0)
         worker.snapshot(tmp_path).result(PATIENCE_S)
-    with cluster.connect() as client, Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+    with cluster.connect() as client, Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as raw:
         client.forget_writer(name)
         client.table("other", 1)
         other = raw.table_id("other")
@@ -362,7 +362,7 @@ def test_the_writers_that_a_restore_has_no_room_for_are_stopped_until_they_are_f
     start_cluster: StartCluster, tmp_path: Path, capfd: pytest.CaptureFixture[str], lack: str
 ) -> None:
     def add_writers(cluster: Cluster, table: str, requests: int) -> None:
-        with cluster.connect() as client, Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+        with cluster.connect() as client, Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as raw:
             client.table(table, 1)
             at = var(0, 1, raw.table_id(table), 1)
             for request in range(requests):

@@ -103,7 +103,7 @@ def test_of_creations_that_arrive_together_only_those_that_fit_are_made(start_cl
     """Counts may take 256 MiB of each node, and each of these tables takes 64."""
     cluster = start_cluster(serve_arguments=["--memory-limit", "1GiB"])
     cluster.wait_settled()
-    with Raw(cluster.catalog_leader(), "", AS_OWNER) as owner:
+    with Raw(cluster.catalog_leader(), cluster.secret, AS_OWNER) as owner:
         owner.socket.sendall(b"".join(create_table(f"t{nth}", 1, 2**22) for nth in range(10)))
         kinds = [owner.receive().kind for _ in range(10)]
     assert kinds == [TABLE] * 4 + [REFUSED] * 6, "tables are made that do not fit"
@@ -211,7 +211,7 @@ def test_a_restore_may_bring_more_tables_than_can_be_created(start_cluster: Star
     # One column, SGD with a rate of 0, and nothing else. The present rate follows.
     table = var(1) + bytes(16 + 4)
     begin = var(7, 0, 4100) + b"".join(text(f"t{nth}") + table for nth in range(4100))
-    with Raw(cluster.nodes[0], "", AS_OWNER) as owner:
+    with Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as owner:
         assert owner.ask(frame(var(RESTORE, 1, 0) + begin)).kind == DONE
         assert owner.ask(create_table("meanwhile")).kind == REFUSED
         assert owner.ask(frame(var(RESTORE, 1, 1, 7))).kind == DONE

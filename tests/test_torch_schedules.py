@@ -250,7 +250,7 @@ def test_factors_are_replayed_from_the_log_and_are_the_same_on_all_replicas(
 
 def set_rate_as_0_2_0_did(cluster: Cluster, name: str, lr: float) -> None:
     """For a table that has just been created, whose version is its ID."""
-    with Raw(cluster.nodes[0], "", AS_OWNER) as raw:
+    with Raw(cluster.nodes[0], cluster.secret, AS_OWNER) as raw:
         table = raw.table_id(name)
         assert raw.ask(frame(var(15, table, table) + struct.pack("<f", lr))).kind == DONE
 

@@ -19,6 +19,7 @@ Environment:
   EMBEDPS_ADDRESS     The default of --address
   EMBEDPS_TOKEN       The cluster's secret, or for a client a token from `embedps token`
   EMBEDPS_TOKEN_FILE  A file that holds it instead; it may list several, and is read again when it changes
+                      Without either, nodes admit only their own user, by ~/.local/state/embedps/secret
   EMBEDPS_TLS_CA      Turns TLS on: a PEM file with the authorities that sign the nodes' certificates
   EMBEDPS_TLS_CERT    For a node under TLS: a PEM file with its certificate
   EMBEDPS_TLS_KEY     For a node under TLS: a PEM file with its private key
@@ -188,7 +189,7 @@ pub(crate) struct Serve {
     /// Serve a status page, /metrics, /healthz and /readyz here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     pub(crate) http: Option<Address>,
-    /// Listen beyond loopback even without $EMBEDPS_TOKEN
+    /// Without $EMBEDPS_TOKEN, admit anybody and not only this user, and listen beyond loopback too
     #[arg(long)]
     pub(crate) insecure: bool,
     /// Exit when standard input closes; this ties a local cluster's nodes to their parent

@@ -18,6 +18,12 @@ pub(crate) fn run(args: args::Serve) -> Outcome {
             kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
         });
     }
+    let mut sources = Sources::from_env();
+    if args.insecure && sources.default_file.take().is_some() {
+        tracing::warn!(
+            "with --insecure and no secret, anyone who reaches this node can read and drop every table"
+        );
+    }
     Ok(embedps_node::serve(Options {
         listen: args.listen,
         advertise: args.advertise,
@@ -29,7 +35,7 @@ pub(crate) fn run(args: args::Serve) -> Outcome {
         set_frugal: crate::allocator::set_frugal,
         log_limit_bytes: args.log_limit,
         http: args.http,
-        credentials: Credentials::for_node(Sources::from_env())?,
+        credentials: Credentials::for_node(sources)?,
         insecure: args.insecure,
     })?)
 }

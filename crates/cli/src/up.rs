@@ -20,7 +20,16 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
     let settings = args.shape.settings(args.nodes);
     settings.check(args.nodes)?;
     // The nodes inherit the environment, so what they would refuse is best found here.
-    let credentials = Credentials::for_node(Sources::from_env())?;
+    let sources = Sources::from_env();
+    let scheme = if sources.tls_ca.is_some() { "https" } else { "http" };
+    let credentials = Credentials::for_node(sources)?;
+    // Whoever has set a secret asks for the key, as on any cluster, since this output may go to a log.
+    let key = if credentials.has_given_secret() {
+        String::new()
+    } else {
+        format!("#key={}", credentials.page_key()?)
+    };
+    let page = args.http.as_ref().map(|address| format!("{scheme}://{address}/{key}"));
     let nodes = args.nodes as usize;
     let first_port = match args.port {
         Some(0) => None,
@@ -42,7 +51,7 @@ pub(crate) async fn run(this: Vec<OsString>, args: args::Up) -> Outcome {
         ..Launch::new(this, nodes)
     })?;
     tokio::select! {
-        outcome = form_and_watch(&mut cluster, settings, credentials) => return outcome,
+        outcome = form_and_watch(&mut cluster, settings, credentials, page) => return outcome,
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}
         _ = hangup.recv() => {}
@@ -68,7 +77,12 @@ async fn stop(cluster: &mut LocalCluster) -> Outcome {
     Ok(())
 }
 
-async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings, credentials: Credentials) -> Outcome {
+async fn form_and_watch(
+    cluster: &mut LocalCluster,
+    settings: Settings,
+    credentials: Credentials,
+    page: Option<String>,
+) -> Outcome {
     let addresses = cluster.addresses().to_vec();
     let admin = Admin::new(addresses.clone(), credentials);
     let status = match admin.init(addresses.len() as u32, settings, START_TIMEOUT, |_| {}).await {
@@ -92,6 +106,7 @@ async fn form_and_watch(cluster: &mut LocalCluster, settings: Settings, credenti
         let (pid, folder) = (cluster.pid(node).unwrap_or(0), cluster.folder(node));
         text += &format!("  {address}  pid {pid}  {}\n", folder.display());
     }
+    text.extend(page.map(|page| format!("Its status page is {page}\n")));
     let list = addresses.iter().map(Address::as_str).collect::<Vec<_>>().join(",");
     show(format_args!("{text}\nexport EMBEDPS_ADDRESS={list}\n\nCtrl-C stops it.\n"))?;
 

@@ -88,25 +88,25 @@ impl Backlog {
 
 /// Looks the address up, and tries each result until it has proved a secret to the node that is meant. It gives
 /// up by itself, within seconds.
-///
-/// If it is turned away, it looks whether the files behind the credentials have changed.
 pub async fn connect(
     address: &Address,
     callee: Callee,
     purpose: Purpose,
     credentials: &Credentials,
 ) -> Result<Connection, Error> {
-    let held = credentials.held();
-    let result = try_each_address(address, callee, purpose, &held).await;
-    if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
-        let shared = credentials.clone();
-        let _ = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
-        let newer = credentials.held();
-        if !Arc::ptr_eq(&held, &newer) {
-            return try_each_address(address, callee, purpose, &newer).await;
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
+    for candidate in lookup_host(address.as_str()).await? {
+        let reached = call(address, candidate, purpose, credentials).await;
+        match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
+            Ok(connection) => return Ok(connection),
+            // What a node has said tells more than that another address leads nowhere.
+            Err(error) if matches!(failure, Error::Io(_) | Error::Closed | Error::TimedOut) => {
+                failure = error
+            }
+            Err(_) => {}
         }
     }
-    result
+    Err(failure)
 }
 
 /// Finds out who is at each address of each seed, and hangs up. What has not ended within `patience` is left out.
@@ -135,44 +135,43 @@ pub async fn meet_by_address(
         };
         stream::iter(std::iter::repeat(seed).zip(candidates))
     };
-    let held = &credentials.held();
     let greet = |(seed, candidate): (Address, Result<SocketAddr, Error>)| async move {
         let address = candidate.as_ref().ok().copied();
-        let reached = async { Ok(try_each_secret(&seed, candidate?, purpose, held).await?.identity) }.await;
+        let reached = async { Ok(call(&seed, candidate?, purpose, credentials).await?.identity) }.await;
         (seed, address, reached)
     };
     let candidates = stream::iter(seeds).map(look_up).buffer_unordered(PARALLEL_MEETINGS).flatten();
     candidates.map(greet).buffer_unordered(PARALLEL_MEETINGS).take_until(sleep(patience)).collect().await
 }
 
-async fn try_each_address(
+/// If it is turned away, it looks whether the files behind the credentials have changed.
+async fn call(
     address: &Address,
-    callee: Callee,
+    candidate: SocketAddr,
     purpose: Purpose,
-    held: &Held,
+    credentials: &Credentials,
 ) -> Result<Connection, Error> {
-    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the host has no address").into();
-    for candidate in lookup_host(address.as_str()).await? {
-        let reached = try_each_secret(address, candidate, purpose, held).await;
-        match reached.and_then(|link| callee.check(address, &link.identity).map(|()| link)) {
-            Ok(connection) => return Ok(connection),
-            // What a node has said tells more than that another address leads nowhere.
-            Err(error) if matches!(failure, Error::Io(_) | Error::Closed | Error::TimedOut) => {
-                failure = error
-            }
-            Err(_) => {}
+    let held = credentials.held();
+    let result = try_each_secret(address, candidate, purpose, credentials, &held).await;
+    if result.as_ref().is_err_and(Error::is_permanent) && credentials.has_files() {
+        let shared = credentials.clone();
+        let _ = timeout(RELOAD_TIMEOUT, spawn_blocking(move || shared.reload())).await;
+        let newer = credentials.held();
+        if !Arc::ptr_eq(&held, &newer) {
+            return try_each_secret(address, candidate, purpose, credentials, &newer).await;
         }
     }
-    Err(failure)
+    result
 }
 
 async fn try_each_secret(
     address: &Address,
     candidate: SocketAddr,
     purpose: Purpose,
+    credentials: &Credentials,
     held: &Held,
 ) -> Result<Connection, Error> {
-    for secret in held.secrets() {
+    for secret in &credentials.secrets_for(held, candidate.ip()) {
         let mut stream = dial(candidate, purpose).await?;
         tune(&stream, if purpose == Purpose::Client { CLIENT_DEAD_AFTER } else { DEAD_AFTER })?;
         let socket = stream.as_raw_fd();

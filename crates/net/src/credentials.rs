@@ -6,6 +6,7 @@
 //! secret valid that has been taken out of its file, as long as another one is left.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -94,7 +95,7 @@ impl Credentials {
 
     fn open(sources: Sources, is_node: bool) -> Result<Self, SettingError> {
         let certificates = sources.read_certificates(is_node)?;
-        let secrets = sources.parse_secrets(&sources.read_secrets()?)?;
+        let secrets = sources.parse_secrets(&sources.read_secrets(is_node)?)?;
         let held = watch::Sender::new(Arc::new(Held::new(secrets, certificates)?));
         Ok(Self(Arc::new(Shared {
             sources,
@@ -137,7 +138,7 @@ impl Credentials {
     }
 
     fn read_secrets(&self, held: &mut Vec<Secret>) -> Result<(), SettingError> {
-        let (sources, text) = (&self.0.sources, self.0.sources.read_secrets()?);
+        let (sources, text) = (&self.0.sources, self.0.sources.read_secrets(self.0.is_node)?);
         // First, so that a fault in another line does not keep a secret that has been withdrawn.
         let listed: Vec<_> = lines(&text).map(Secret::new).collect();
         if held.iter().any(|secret| listed.contains(secret)) {
@@ -187,7 +188,8 @@ impl Credentials {
 
     /// Whether there is anything to read again.
     pub fn has_files(&self) -> bool {
-        self.0.sources.token_file.is_some() || self.0.sources.tls_ca.is_some()
+        let sources = &self.0.sources;
+        sources.token_file.is_some() || sources.default_in_use().is_some() || sources.tls_ca.is_some()
     }
 
     /// Does a connection's work, but only for as long as the secret behind its pass is held.
@@ -207,6 +209,23 @@ impl Credentials {
     /// Whether there is no secret, so that anybody can prove it.
     pub fn is_open(&self) -> bool {
         self.held().secrets() == [Secret::default()]
+    }
+
+    /// Whether the user has given a secret. The default one is no use to other machines, which do not have it.
+    pub fn has_given_secret(&self) -> bool {
+        self.0.sources.has_given_secret()
+    }
+
+    /// What a caller tries at that address, the likeliest first.
+    ///
+    /// A client that was given no secret may be meant for nodes that have none, because they were started with
+    /// `--insecure`. Only such nodes listen beyond loopback.
+    pub(crate) fn secrets_for(&self, held: &Held, address: IpAddr) -> Vec<Secret> {
+        let mut secrets = held.secrets.clone();
+        if !self.0.is_node && !self.has_given_secret() && !secrets.contains(&Secret::default()) {
+            secrets.insert(if address.is_loopback() { secrets.len() } else { 0 }, Secret::default());
+        }
+        secrets
     }
 
     /// What to warn of, if a secret is so short that it can be guessed.
@@ -229,10 +248,9 @@ impl Credentials {
     pub fn tokens(&self, role: Role) -> Result<Vec<String>, SettingError> {
         self.require_owner()?;
         if self.is_open() {
-            return Err(self
-                .0
-                .sources
-                .bad_secrets("it is not set; tokens are made from the cluster's secret"));
+            return Err(self.0.sources.bad_secrets(
+                "there is none; tokens are made from the cluster's secret, so set EMBEDPS_TOKEN to that",
+            ));
         }
         Ok(self.held().secrets().iter().filter_map(|secret| secret.token(role)).collect())
     }

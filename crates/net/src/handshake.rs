@@ -132,7 +132,7 @@ async fn write(stream: &mut impl Stream, bytes: &[u8]) -> Result<(), Error> {
     Ok(stream.flush().await?)
 }
 
-fn nonce() -> [u8; NONCE_BYTES] {
+pub(crate) fn nonce() -> [u8; NONCE_BYTES] {
     let mut nonce = [0; NONCE_BYTES];
     getrandom::fill(&mut nonce).expect("the kernel provides random numbers");
     nonce

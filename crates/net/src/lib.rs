@@ -9,6 +9,7 @@
 
 mod connection;
 mod credentials;
+mod default_secret;
 mod handshake;
 mod identity;
 mod life;
@@ -62,7 +63,8 @@ pub enum Error {
     WrongVersion { theirs: u32 },
     #[error(
         "the two sides have different secrets; set EMBEDPS_TOKEN or EMBEDPS_TOKEN_FILE to the \
-         cluster's secret, or to a token made from it"
+         cluster's secret, or to a token made from it. A node that was given no secret admits only the user \
+         who started it"
     )]
     WrongSecret,
     #[error("its name leads to another node, {0}; if that lasts, check DNS and that node's --advertise")]

@@ -2,9 +2,10 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{env, fmt, fs};
 
+use crate::default_secret;
 use crate::secret::Secret;
 
 /// A file that is read half written, or a long secret that some tool has wrapped, must not yield an easy one.
@@ -19,6 +20,8 @@ pub struct Sources {
     pub token: Option<OsString>,
     /// A file that holds them instead.
     pub token_file: Option<PathBuf>,
+    /// Holds the user's default secret, which counts if neither of those is given. A node creates it.
+    pub default_file: Option<PathBuf>,
     /// The authorities that sign the nodes' certificates, in PEM. It turns TLS on.
     pub tls_ca: Option<PathBuf>,
     /// A node's certificate and any intermediate ones, in PEM.
@@ -71,13 +74,16 @@ impl Sources {
     pub fn from_env() -> Self {
         let text = |variable| env::var_os(variable).filter(|value| !value.is_empty());
         let path = |variable| text(variable).map(PathBuf::from);
-        Self {
+        let given = Self {
             token: text(Self::TOKEN),
             token_file: path(Self::TOKEN_FILE),
+            default_file: None,
             tls_ca: path(Self::TLS_CA),
             tls_cert: path(Self::TLS_CERT),
             tls_key: path(Self::TLS_KEY),
-        }
+        };
+        // A home on a network filesystem may hang, so it is left alone unless it is needed.
+        Self { default_file: (!given.has_given_secret()).then(default_secret::path), ..given }
     }
 
     /// Only a node opens the private key, so a client may share its environment.
@@ -95,13 +101,39 @@ impl Sources {
         Ok(Certificates { authorities, identity })
     }
 
+    /// Whether the user has given a secret or a token.
+    pub(crate) fn has_given_secret(&self) -> bool {
+        self.token_file.is_some()
+            || self.token.as_ref().is_some_and(|it| !it.as_encoded_bytes().trim_ascii().is_empty())
+    }
+
+    pub(crate) fn default_in_use(&self) -> Option<&Path> {
+        self.default_file.as_deref().filter(|_| !self.has_given_secret())
+    }
+
     /// Blames whichever setting gives the secrets.
     pub(crate) fn bad_secrets(&self, why: impl fmt::Display) -> SettingError {
+        if let Some(path) = self.default_in_use() {
+            return SettingError::new("the default secret", format!("{}: {why}", path.display()));
+        }
         SettingError::new(if self.token_file.is_some() { Self::TOKEN_FILE } else { Self::TOKEN }, why)
     }
 
     /// The text of whichever setting gives the secrets.
-    pub(crate) fn read_secrets(&self) -> Result<Vec<u8>, SettingError> {
+    pub(crate) fn read_secrets(&self, is_node: bool) -> Result<Vec<u8>, SettingError> {
+        if let Some(path) = self.default_in_use() {
+            let text = if is_node {
+                default_secret::read_or_create(path).map(Some)
+            } else {
+                default_secret::read(path)
+            };
+            return match text.map_err(|error| self.bad_secrets(error))? {
+                Some(text) if lines(&text).next().is_none() => {
+                    Err(self.bad_secrets("it holds no secret; remove it to have the nodes make a new one"))
+                }
+                text => Ok(text.unwrap_or_default()),
+            };
+        }
         let file = read(Self::TOKEN_FILE, &self.token_file)?;
         if file.is_some() && self.token.is_some() {
             return Err(self.bad_secrets(format!("{} is set too; unset one of them", Self::TOKEN)));

@@ -93,7 +93,7 @@ pub struct Options {
     pub http: Option<Address>,
     /// What every connection must prove, and the certificates. See [`Credentials::for_node`].
     pub credentials: Credentials,
-    /// Allows listening beyond loopback with an empty secret.
+    /// Allows listening beyond loopback without a secret.
     pub insecure: bool,
 }
 
@@ -104,8 +104,8 @@ pub enum Error {
     #[error("cannot listen on {address}: {source}")]
     Listen { address: Address, source: io::Error },
     #[error(
-        "anyone who can reach {0} could read and change every table; set EMBEDPS_TOKEN to a secret on all \
-         nodes and clients, or pass --insecure"
+        "a node needs a secret to listen on {0}, beyond loopback; set EMBEDPS_TOKEN to the same secret on all \
+         nodes and clients, or pass --insecure to admit anybody"
     )]
     Unprotected(Address),
     #[error("{0}")]
@@ -151,7 +151,7 @@ async fn run(options: Options, threads: usize, budget: Budget, memory: Gauge) ->
     // A bad address must fail before the folder is stamped with it. Until the store is open, though,
     // callers are better off refused than kept waiting.
     let port = sockets::Port::bind(&options.listen).await?;
-    if !port.is_loopback() && options.credentials.is_open() && !options.insecure {
+    if !port.is_loopback() && !options.credentials.has_given_secret() && !options.insecure {
         return Err(Error::Unprotected(options.listen));
     }
     if let Some(weakness) = options.credentials.weakness() {

@@ -88,7 +88,7 @@ fn a_lost_majority_refuses_until_the_loss_is_accepted() {
 #[tokio::test]
 async fn the_map_shows_the_new_histories_when_recover_returns() {
     let mut cluster = Cluster::start(3, "");
-    let admin = Admin::new(cluster.nodes.addresses().to_vec(), Credentials::default());
+    let admin = Admin::new(cluster.nodes.addresses().to_vec(), Credentials::from_env().unwrap());
     let histories = async || {
         let map = admin.survey().await.unwrap().map;
         Vec::from_iter(map.placements().map(|(_, placement)| placement.members.history.id))

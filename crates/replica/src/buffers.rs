@@ -9,6 +9,26 @@ use embedps_protocol::codec::MAX_MESSAGE_BYTES;
 use embedps_protocol::{ShardId, Time};
 
 use crate::Limits;
+use crate::reserve::Reserve;
+
+/// The memory for requests and entries that are too large for one replica's share.
+pub(crate) struct Buffers {
+    pub(crate) pull_reserve: Reserve,
+    pub(crate) push_reserve: Reserve,
+    pub(crate) large_appends: LargeAppends,
+    pub(crate) read_backs: ReadBacks,
+}
+
+impl Buffers {
+    pub(crate) fn new(limits: &Limits) -> Self {
+        Self {
+            pull_reserve: Reserve::new(limits.reserve_bytes),
+            push_reserve: Reserve::new(limits.reserve_bytes),
+            large_appends: LargeAppends::default(),
+            read_backs: ReadBacks::default(),
+        }
+    }
+}
 
 /// What followers hold in appends that are larger than their whole backlog.
 #[derive(Default)]

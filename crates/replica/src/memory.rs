@@ -35,6 +35,9 @@ pub(crate) struct Memory {
     process_free_bytes: Option<u64>,
     /// What old rows took at that look.
     seen_cut_bytes: u64,
+    pub(crate) out_of_memory: bool,
+    /// Whether the process is near its memory limit by the kernel's measure, whatever the node has counted.
+    pub(crate) process_is_full: bool,
     pub(crate) cut_room: CutRoom,
     /// The key of the last restore that has crowded this node, or another that has said so.
     pub(crate) unfit_restore: Option<u64>,

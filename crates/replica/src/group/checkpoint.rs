@@ -61,9 +61,9 @@ impl Replica {
         self.begin_draft(cx, !is_overdue);
         // Only `recover` reads it, without a log. A stop disowns every checkpoint that began before the last entry.
         if is_overdue && !self.durable {
-            let ticket = cx.ticket();
+            let ticket = cx.out.ticket();
             self.checkpoints.leave_out_empty_tables(ticket);
-            cx.rows(self.shard, RowJob::ListFilled { ticket });
+            cx.out.rows(self.shard, RowJob::ListFilled { ticket });
         }
         self.continue_checkpoint(cx);
     }
@@ -122,22 +122,22 @@ impl Replica {
             state: self.state.encode(),
             cluster: cx.map.as_ref().map(|map| map.cluster),
         };
-        cx.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
+        cx.out.checkpoint(self.shard, CheckpointOp::Begin(head.clone()));
         self.checkpoints.begin(cx.now, head, paced);
         self.abandon_bloated_checkpoint(cx);
     }
 
     pub(super) fn continue_checkpoint(&mut self, cx: &mut Context) {
         let synced = self.is_meta_synced(cx).then_some(self.log().synced);
-        match self.checkpoints.poll(cx.checkpoint_credit_bytes > 0, synced, || cx.ticket()) {
+        match self.checkpoints.poll(cx.disk.checkpoint_credit_bytes > 0, synced, || cx.out.ticket()) {
             Some(CheckpointStep::Cut { ticket, from }) => {
                 let max_bytes = cx.limits.piece_bytes;
-                cx.rows(self.shard, RowJob::Cut { ticket, from, stamp: self.applied, max_bytes });
+                cx.out.rows(self.shard, RowJob::Cut { ticket, from, stamp: self.applied, max_bytes });
             }
             // It replaces the one before. That is this replica's older one, or was left by a replica whose place a
             // majority or the operator has given to this one, and that this one no longer spares.
             Some(CheckpointStep::Finish { ticket }) => {
-                cx.checkpoint(self.shard, CheckpointOp::Finish { ticket })
+                cx.out.checkpoint(self.shard, CheckpointOp::Finish { ticket })
             }
             None => {}
         }
@@ -151,9 +151,9 @@ impl Replica {
         if self.checkpoints.draft_index().is_some_and(|index| piece.stamp > index) {
             cx.cover("checkpoint taken under writes");
         }
-        let ticket = cx.ticket();
-        cx.checkpoint_credit_bytes -= self.checkpoints.add(ticket, &piece);
-        cx.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
+        let ticket = cx.out.ticket();
+        cx.disk.checkpoint_credit_bytes -= self.checkpoints.add(ticket, &piece);
+        cx.out.checkpoint(self.shard, CheckpointOp::Add { ticket, piece });
     }
 
     pub(crate) fn handle_written(&mut self, cx: &mut Context, ticket: Ticket, ok: bool) {
@@ -165,7 +165,7 @@ impl Replica {
             self.checkpoints.fail(cx.now + cx.limits.checkpoint_backoff);
         } else if self.checkpoints.handle_written(ticket) {
             tracing::debug!(shard = %self.shard, index = self.checkpoints.covered(), "checkpoint finished");
-            cx.counters.checkpoints += 1;
+            cx.out.counters.checkpoints += 1;
         }
     }
 
@@ -184,14 +184,14 @@ impl Replica {
     /// Gives up the one that is being written, unless it has all its pieces.
     pub(super) fn abandon_uncut_checkpoint(&mut self, cx: &mut Context) {
         if self.checkpoints.abandon_if_uncut() {
-            cx.checkpoint(self.shard, CheckpointOp::Abandon);
+            cx.out.checkpoint(self.shard, CheckpointOp::Abandon);
         }
     }
 
     /// The rows or the log are about to be replaced, so no checkpoint so far belongs to them.
     pub(super) fn disown_checkpoints(&mut self, cx: &mut Context) {
         if self.checkpoints.disown() {
-            cx.checkpoint(self.shard, CheckpointOp::Abandon);
+            cx.out.checkpoint(self.shard, CheckpointOp::Abandon);
         }
     }
 }

@@ -218,7 +218,7 @@ impl Replica {
             self.end_leadership(cx);
             if let Some(term) = leads {
                 tracing::debug!(shard = %self.shard, term, "elected");
-                cx.counters.elections_won += 1;
+                cx.out.counters.elections_won += 1;
                 self.election_timer.note_leader(term);
                 self.leader = Some(Leader::new(term, self.log().last().index, cx.now));
             }
@@ -347,7 +347,7 @@ impl Replica {
             round_trip: voters.round_trip(self.last_leader),
             sync_time: self.sync_time(cx),
         };
-        let wait = self.election_timer.wait(&cx.limits, situation, || cx.rng.random());
+        let wait = self.election_timer.wait(&cx.env.limits, situation, || cx.rng.random());
         let may_stand = self.may_stand(cx);
         let Some(silent_ticks) = self.engine.count_silent_tick() else { return };
         if may_stand && silent_ticks as f64 >= wait.div_duration_f64(cx.limits.tick) {
@@ -406,7 +406,8 @@ impl Replica {
         let stalled = self.applied < self.meta.commit || self.log().synced < self.log().last().index;
         (stalled && waiting_bytes > cx.backlog_bytes())
             || self.lacks_room(cx)
-            || (self.journal.is_open() && (cx.log_full || cx.log_offset >= cx.log_overrun_at))
+            || (self.journal.is_open()
+                && (cx.disk.log_full || cx.disk.log_offset() >= cx.disk.log_overrun_at))
     }
 
     pub(crate) fn leader_hint(&self, cx: &Context) -> Option<LeaderHint> {

@@ -58,7 +58,7 @@ impl Replica {
         let is_whole = self.is_whole();
         if is_whole && self.secure(cx) {
             tracing::info!(shard = %self.shard, index = self.applied, "the copy is complete");
-            cx.counters.copies += 1;
+            cx.out.counters.copies += 1;
             self.stage = Stage::Whole;
         } else if is_whole || !self.is_checkpointing() {
             self.fetch(cx);
@@ -161,7 +161,7 @@ impl Replica {
         }
         for entry in parcel.entries {
             // The source does not know how much room this log has. The rest is fetched again, or comes from the leader.
-            if self.journal.is_open() && cx.log_offset >= cx.log_overrun_at {
+            if self.journal.is_open() && cx.disk.log_offset() >= cx.disk.log_overrun_at {
                 cx.cover("parcel cut short by the log's bound");
                 break;
             }
@@ -230,10 +230,10 @@ impl Replica {
             if fetch.rows_from == Cursor::END || !level {
                 self.send(cx, copier, Body::Parcel { nonce: fetch.nonce, parcel: Some(Box::new(parcel)) });
             } else {
-                let ticket = cx.ticket();
+                let ticket = cx.out.ticket();
                 let max_bytes = self.source.size_piece(cx.now, &cx.limits, copier, cx.threads_per_shard());
                 self.source.begin_cut(ticket, copier, fetch.nonce, parcel);
-                cx.rows(
+                cx.out.rows(
                     self.shard,
                     RowJob::Cut { ticket, from: fetch.rows_from, stamp: self.applied, max_bytes },
                 );

@@ -26,7 +26,8 @@ impl Replica {
                     self.thaw(cx, ended, Cursor::END);
                 }
                 let room = cx.memory.cut_room.clone();
-                cx.rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
+                cx.out
+                    .rows(self.shard, RowJob::Freeze { index: position.index, tables: tables.clone(), room });
                 self.row_work.note_changed_rows();
             }
             CutStep::Take { .. } => {}
@@ -86,7 +87,7 @@ impl Replica {
     }
 
     fn thaw(&mut self, cx: &mut Context, index: u64, to: Cursor) {
-        cx.rows(self.shard, RowJob::Thaw { index, to });
+        cx.out.rows(self.shard, RowJob::Thaw { index, to });
         self.row_work.note_changed_rows();
     }
 }

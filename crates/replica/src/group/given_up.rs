@@ -88,7 +88,7 @@ impl GivenUp {
     /// Whether the shard's record could come back and help to save a push. If histories are `ending`, only they count.
     pub(crate) fn may_save(&self, cx: &Context, shard: ShardId, ending: &[HistoryId]) -> bool {
         self.active(shard).is_some_and(|meta| ending.is_empty() || ending.contains(&meta.members.history.id))
-            || self.retirements.get(&shard).is_some_and(|write| !cx.is_synced(*write))
+            || self.retirements.get(&shard).is_some_and(|write| !cx.disk.is_synced(*write))
     }
 
     /// The shard's record, if it would come back with its rows and enter its group.
@@ -125,7 +125,8 @@ pub(crate) fn clear_useless_records(cx: &mut Context) {
         let may_have_pushes = !is_in_memory(cx, *shard) || cx.given_up.unreadable.contains(shard);
         let is_in_doubt = |members| may_have_pushes && cx.given_up.is_in_doubt(*shard, members);
         listed.is_some_and(|it| go_on_without(cx, it, meta) && !is_in_doubt(it))
-            || (cx.log_offset - offset >= cx.limits.log_bytes && !cx.given_up.unreadable.contains(shard))
+            || (cx.disk.log_offset() - offset >= cx.limits.log_bytes
+                && !cx.given_up.unreadable.contains(shard))
     };
     let records = cx.given_up.records.iter();
     let useless: Vec<_> =
@@ -160,7 +161,8 @@ impl Replica {
         );
         cx.cover("damaged replica given up");
         if self.durable && !matches!(self.stage, Stage::Invited { .. }) {
-            let offset = if self.journal.is_open() { cx.log_offset - self.pinned_log_bytes(cx) } else { 0 };
+            let offset =
+                if self.journal.is_open() { cx.disk.log_offset() - self.pinned_log_bytes(cx) } else { 0 };
             // One that `recover` has made of a checkpoint has no record yet, and its forerunner may have.
             cx.given_up.records.entry(self.shard).or_insert_with(|| (self.meta.clone(), offset));
             cx.log(LogOp::Park { shard: self.shard });

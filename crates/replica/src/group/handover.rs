@@ -114,7 +114,7 @@ impl Replica {
 
     /// Complains of a slow leader, if this replica could help to elect another.
     pub(super) fn watch_leader(&mut self, cx: &mut Context) {
-        let can_vote = self.is_eligible(cx) && cx.disk_wait() < cx.limits.slow_span;
+        let can_vote = self.is_eligible(cx) && cx.disk.wait(cx) < cx.limits.slow_span;
         let Some(leader) = self.followed().filter(|_| can_vote) else { return };
         let mut voters = self.voters(cx);
         // One that has been left behind has no work, and so looks quick. The others would only take turns for its sake.

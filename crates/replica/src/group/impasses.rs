@@ -23,7 +23,7 @@ impl Replica {
         let leader = self.engine.leader();
         let needs_no_leader = can_write && members.is_majority(|id| Some(id) != leader && writes(id));
         // A handover lapses after an election timeout. A shard's heir is held to a far smaller margin anyway.
-        let votes_in_time = self.shard != ShardId::CATALOG || 2 * cx.sync_time < cx.election_timeout();
+        let votes_in_time = self.shard != ShardId::CATALOG || 2 * cx.disk.sync_time() < cx.election_timeout();
         Prospects {
             can_write,
             wants_lead: can_write
@@ -51,7 +51,7 @@ impl Replica {
 
     /// Whether this replica should let the others stand first.
     pub(super) fn is_poor_candidate(&self, cx: &Context) -> bool {
-        self.retreat.declines_lead(cx.now) || self.durable && cx.log_full
+        self.retreat.declines_lead(cx.now) || self.durable && cx.disk.log_full
     }
 
     pub(super) fn impasse(&self, cx: &Context) -> Option<Impasse> {
@@ -95,7 +95,7 @@ impl Replica {
             |impasse, reached| Obstacle { impasse, reached, allowance: Duration::ZERO, is_avoidable };
         [
             (self.durable && cx.disk_trouble()).then(|| obstacle(Impasse::Disk, (0, 0))),
-            (self.durable && cx.log_full).then(|| obstacle(Impasse::Log, (0, 0))),
+            (self.durable && cx.disk.log_full).then(|| obstacle(Impasse::Log, (0, 0))),
             self.oldest_work(cx).map(|reached| Obstacle {
                 allowance: self.allowance(cx, voters),
                 ..obstacle(Impasse::Entries, reached)
@@ -115,7 +115,7 @@ impl Replica {
         let index = leader.oldest_index().unwrap_or(u64::MAX).min(self.applied + 1);
         if index > self.log().last().index && self.is_in_office() && !leader.has_requests() {
             // Only offers can be left. They take turns at the reserve with those of the node's other shards.
-            return (!leader.is_idle()).then(|| (index, cx.push_reserve.repayments()));
+            return (!leader.is_idle()).then(|| (index, cx.buffers.push_reserve.repayments()));
         }
         let members = &self.state.members;
         let matched = members.voters.iter().map(|voter| self.engine.matched(voter.id));

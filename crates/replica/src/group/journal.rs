@@ -29,7 +29,7 @@ impl Replica {
     }
 
     pub(super) fn is_meta_synced(&self, cx: &Context) -> bool {
-        cx.is_synced(self.journal.last_meta_write())
+        cx.disk.is_synced(self.journal.last_meta_write())
     }
 
     /// Adds the entry to the log, in place of any from its index on. Those are uncommitted, since a later leader lacks them.
@@ -52,7 +52,7 @@ impl Replica {
         // without knowing that the first is committed.
         let commit = self.meta.commit.min(index);
         let is_change = matches!(entry.command, Command::Members { .. });
-        let offset = cx.log_offset;
+        let offset = cx.disk.log_offset();
         let write = cx.write(Record::Entry(self.shard, entry));
         self.journal.wrote_entry(write, index, offset, &cx.limits);
         if is_change {
@@ -124,7 +124,9 @@ impl Replica {
 
     /// Sends the message once all that this replica has written so far is durable, and its rows keep up.
     pub(super) fn send_after_sync(&mut self, cx: &mut Context, to: ReplicaId, body: Body) {
-        if cx.is_synced(self.journal.last_write()) && !self.journal.holds_messages() && !self.has_backlog(cx)
+        if cx.disk.is_synced(self.journal.last_write())
+            && !self.journal.holds_messages()
+            && !self.has_backlog(cx)
         {
             self.release(cx, to, body);
         } else {
@@ -141,13 +143,13 @@ impl Replica {
 
     pub(super) fn take_synced(&mut self, cx: &mut Context) {
         self.former_life = self.former_life.filter(|_| !self.is_meta_synced(cx));
-        while let Some(end) = self.journal.pop_synced(|write| cx.is_synced(write)) {
+        while let Some(end) = self.journal.pop_synced(|write| cx.disk.is_synced(write)) {
             let log = self.engine.log_mut();
             log.synced = log.synced.max(end);
         }
         self.commit_early(cx);
         while !self.has_backlog(cx)
-            && let Some((to, body)) = self.journal.pop_released(|write| cx.is_synced(write))
+            && let Some((to, body)) = self.journal.pop_released(|write| cx.disk.is_synced(write))
         {
             self.release(cx, to, body);
         }
@@ -176,7 +178,7 @@ impl Replica {
 
     /// Saves the commit index beside the new entries of a turn.
     pub(crate) fn save_commit(&mut self, cx: &mut Context) {
-        if self.journal.is_commit_unsaved() && cx.has_writes() {
+        if self.journal.is_commit_unsaved() && cx.disk.has_writes() {
             self.write_meta(cx);
         }
     }
@@ -195,10 +197,10 @@ impl Replica {
     pub(super) fn read_back(&mut self, cx: &mut Context, from: u64, max_bytes: usize) {
         let to = self.log().cached_from() - 1;
         if !self.journal.is_reading() && from <= to {
-            if !cx.read_backs.begin(&cx.limits, self.shard) {
+            if !cx.buffers.read_backs.begin(&cx.env.limits, self.shard) {
                 return self.log().wanted.set(Some(from));
             }
-            let ticket = cx.ticket();
+            let ticket = cx.out.ticket();
             self.journal.begin_reading(ticket);
             self.last_read = Read::Entries { from, to, max_bytes };
             cx.log(LogOp::Read { shard: self.shard, ticket, from, to, max_bytes });
@@ -234,7 +236,7 @@ impl Replica {
         entries: Result<Vec<Entry>, Damaged>,
     ) {
         if self.journal.finish_reading(ticket) {
-            cx.read_backs.finish(entries.iter().flatten().map(Entry::cost_bytes).sum());
+            cx.buffers.read_backs.finish(entries.iter().flatten().map(Entry::cost_bytes).sum());
             match entries {
                 Ok(entries) => {
                     cx.cover("entries read back from the disk");
@@ -273,7 +275,7 @@ impl Replica {
         if !self.journal.is_open() || index >= self.log().last().index {
             return 0;
         }
-        self.journal.offset_after(index).map_or(0, |offset| cx.log_offset - offset)
+        self.journal.offset_after(index).map_or(0, |offset| cx.disk.log_offset() - offset)
     }
 
     /// How much of the node's log this replica keeps on the disk.

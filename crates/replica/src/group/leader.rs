@@ -203,17 +203,19 @@ impl Replica {
         let claims = if let Proposal::Push { claims, .. } = &proposal { Some(&**claims) } else { None };
         let (tag, waiter) = (proposal.tag(), proposal.waiter());
         let taken = self.check_leading(cx, claims, proposal.saves()).and_then(|()| {
-            let fits_in_log = !(self.durable && cx.log_full) || proposal.is_an_operators();
+            let fits_in_log = !(self.durable && cx.disk.log_full) || proposal.is_an_operators();
             let (leader, request) =
                 (self.leader_mut(), (proposal.pusher(), proposal.cost_bytes(), (asker, proposal)));
-            if fits_in_log && leader.inbox.take_in(cx.now, request, inbox_bounds(cx), &cx.push_reserve) {
+            if fits_in_log
+                && leader.inbox.take_in(cx.now, request, inbox_bounds(cx), &cx.buffers.push_reserve)
+            {
                 return Ok(());
             }
             cx.cover("push declined as busy");
             Err(Decline::Busy)
         });
         if let Err(decline) = taken {
-            cx.counters.declined_pushes += u64::from(tag.is_some());
+            cx.out.counters.declined_pushes += u64::from(tag.is_some());
             self.put_off(cx, asker, waiter, Err(decline));
         }
     }
@@ -386,7 +388,7 @@ impl Replica {
                     });
                 }
                 Err(decline) => {
-                    cx.counters.declined_pushes += u64::from(tag.is_some());
+                    cx.out.counters.declined_pushes += u64::from(tag.is_some());
                     self.put_off(cx, asker, waiter, Err(decline));
                 }
             }
@@ -396,8 +398,9 @@ impl Replica {
             cx.cover("an offer is asked for again");
             self.respond(cx, asker, Ok(Answer::OfferAgain));
         }
-        while !(self.durable && cx.log_full)
-            && let Some(offer) = self.leader_mut().inbox.grant(cx.now, inbox_bounds(cx), &cx.push_reserve)
+        while !(self.durable && cx.disk.log_full)
+            && let Some(offer) =
+                self.leader_mut().inbox.grant(cx.now, inbox_bounds(cx), &cx.buffers.push_reserve)
         {
             cx.cover("an offer is granted");
             let credit_bytes = self.standing_grant(cx, offer.bytes);
@@ -423,7 +426,7 @@ impl Replica {
     }
 
     pub(super) fn sync_time(&self, cx: &Context) -> Duration {
-        if self.durable { cx.sync_time } else { Duration::ZERO }
+        if self.durable { cx.disk.sync_time() } else { Duration::ZERO }
     }
 
     pub(super) fn pipe_bounds(&self, cx: &Context) -> PipeBounds {

@@ -146,10 +146,10 @@ impl Replica {
             if !has_room {
                 return;
             }
-            let ticket = cx.ticket();
+            let ticket = cx.out.ticket();
             load.reading = Some(ticket);
             self.last_read = Read::Piece(load.next_number);
-            cx.checkpoint(self.shard, CheckpointOp::Read { ticket, number: load.next_number });
+            cx.out.checkpoint(self.shard, CheckpointOp::Read { ticket, number: load.next_number });
         }
     }
 
@@ -177,10 +177,10 @@ impl Replica {
 
     /// Hands the rows a piece, from the checkpoint or from a copy's source.
     pub(super) fn install(&mut self, cx: &mut Context, piece: Piece) {
-        let ticket = cx.ticket();
+        let ticket = cx.out.ticket();
         self.take_room(cx, piece.memory_bytes());
         self.stage.intake_mut().expect("it is loading or copying").install(ticket, &piece);
-        cx.rows(self.shard, RowJob::Install { ticket, piece });
+        cx.out.rows(self.shard, RowJob::Install { ticket, piece });
     }
 
     pub(super) fn handle_installed(&mut self, cx: &mut Context, ticket: Ticket, sound: bool) {

@@ -82,10 +82,10 @@ impl Replica {
             return self.respond(cx, pull.asker, Err(Decline::NoCut(fate)));
         }
         let Some(room) = self.room_or_decline(cx, pull.asker, pull.cost_bytes() + row_bytes) else { return };
-        cx.counters.pulls += 1;
-        cx.counters.pulled_rows += rows as u64;
+        cx.out.counters.pulls += 1;
+        cx.out.counters.pulled_rows += rows as u64;
         self.client_rows += rows as u64;
-        let ticket = cx.ticket();
+        let ticket = cx.out.ticket();
         self.pulls.begin_gathering(ticket, pull.asker, room);
         let job = match pull.wanted {
             Wanted::Keys(keys) => RowJob::Gather { ticket, keys },
@@ -94,18 +94,18 @@ impl Replica {
             }
             Wanted::Changes(mut query) => {
                 let limit_bytes = self.change_readers.handle_query(cx.now, cx.change_bytes());
-                cx.rows(self.shard, RowJob::LimitChanges(limit_bytes));
+                cx.out.rows(self.shard, RowJob::LimitChanges(limit_bytes));
                 query.max_bytes = changes::page_bytes(&query, &cx.limits);
                 let claim = cx.sign(self.shard, self.claim_at(self.applied_position()));
                 RowJob::Changes { ticket, claim, query }
             }
         };
-        cx.rows(self.shard, job);
+        cx.out.rows(self.shard, job);
     }
 
     fn room_or_decline(&self, cx: &mut Context, asker: Asker, bytes: usize) -> Option<Room> {
         let bound_bytes = cx.queue_bound(cx.limits.pending_pull_bytes);
-        let room = self.pulls.find_room(asker.route, bytes, bound_bytes, &cx.pull_reserve);
+        let room = self.pulls.find_room(asker.route, bytes, bound_bytes, &cx.buffers.pull_reserve);
         if room.is_none() {
             cx.cover("pull declined as busy");
             self.decline_pull(cx, asker, Decline::Busy);
@@ -137,13 +137,13 @@ impl Replica {
     /// At each tick.
     pub(super) fn limit_changes(&mut self, cx: &mut Context) {
         if let Some(limit_bytes) = self.change_readers.poll_limit(cx.now, cx.change_bytes()) {
-            cx.rows(self.shard, RowJob::LimitChanges(limit_bytes));
+            cx.out.rows(self.shard, RowJob::LimitChanges(limit_bytes));
             self.row_work.note_changed_rows();
         }
     }
 
     pub(super) fn decline_pull(&self, cx: &mut Context, asker: Asker, decline: Decline) {
-        cx.counters.declined_pulls += 1;
+        cx.out.counters.declined_pulls += 1;
         self.respond(cx, asker, Err(decline));
     }
 

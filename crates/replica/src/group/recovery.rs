@@ -54,7 +54,7 @@ impl Replica {
         {
             tracing::debug!(shard = %self.shard, ?floor, "recovered");
             *started_at = floor.max(*started_at);
-            cx.counters.full_recoveries += 1;
+            cx.out.counters.full_recoveries += 1;
             self.meta.trust = Trust::Current;
             self.save_meta(cx);
             return self.stand_if_wanted(cx);
@@ -91,7 +91,7 @@ impl Replica {
             self.engine.step_down(term + 1);
             self.absorb(cx, Vec::new());
         }
-        if cx.disk_trouble() && !cx.is_synced(self.journal.last_write()) {
+        if cx.disk_trouble() && !cx.disk.is_synced(self.journal.last_write()) {
             return self.tell_from_memory(cx, from, nonce);
         }
         self.send_after_sync(cx, from, Body::Tell { nonce, testimony: self.testimony(from) });
@@ -106,7 +106,7 @@ impl Replica {
     fn tell_from_memory(&mut self, cx: &mut Context, to: ReplicaId, nonce: u64) {
         cx.cover("witness answers from memory");
         let life = MarkedLife { shard: self.shard, replica: to, life: self.meta.lives.of(to) };
-        cx.mark_life(life, self.journal.last_meta_write());
+        cx.disk.mark_life(&mut cx.out, life, self.journal.last_meta_write());
         self.early_commit = EarlyCommit::new(cx.links.rounds.next());
         let mut testimony = self.testimony(to);
         if let Some(synced) = self.log().position(self.log().synced) {

@@ -44,7 +44,7 @@ impl Replica {
             _ if self.durable && cx.disk_trouble() => "its disk does not finish writes",
             None if self.followed().is_none() => "it knows no leader",
             None => return None,
-            Some(_) if self.durable && cx.log_full => "its log is full",
+            Some(_) if self.durable && cx.disk.log_full => "its log is full",
             Some(_) if !self.is_in_office() => "it leads, but takes no pushes yet",
             Some(_) if self.has_too_few_replicas(cx) => {
                 "it saves nothing until a majority of its replicas are rebuilt"

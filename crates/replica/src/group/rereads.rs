@@ -82,14 +82,14 @@ impl Rereads {
 /// At each tick.
 pub(crate) fn repeat_failed_reads(cx: &mut Context) {
     // As after a start, all that the replica wrote must be synced.
-    let failed = cx.rereads.failed.iter().filter(|(_, it)| cx.is_synced(it.last_write));
+    let failed = cx.rereads.failed.iter().filter(|(_, it)| cx.disk.is_synced(it.last_write));
     let due = failed.filter(|(_, it)| matches!(it.attempt, Attempt::DueAt(at) if at <= cx.now));
     for (shard, failed) in due.map(|(shard, it)| (*shard, *it)).collect::<Vec<_>>() {
-        let ticket = cx.ticket();
+        let ticket = cx.out.ticket();
         cx.rereads.failed.insert(shard, Failed { attempt: Attempt::UnderWay(ticket), ..failed });
         match failed.read {
-            Read::Head => cx.checkpoint(shard, CheckpointOp::ReadHead { ticket }),
-            Read::Piece(number) => cx.checkpoint(shard, CheckpointOp::Read { ticket, number }),
+            Read::Head => cx.out.checkpoint(shard, CheckpointOp::ReadHead { ticket }),
+            Read::Piece(number) => cx.out.checkpoint(shard, CheckpointOp::Read { ticket, number }),
             Read::Entries { from, to, max_bytes } => {
                 cx.log(LogOp::Read { shard, ticket, from, to, max_bytes })
             }

@@ -52,9 +52,10 @@ impl Weight {
     /// The rows must have been handed all the entries that come before the batch.
     fn ask(&mut self, cx: &mut Context, shard: ShardId, batch: &Bytes) {
         if *self == Self::Unknown {
-            let ticket = cx.ticket();
+            let ticket = cx.out.ticket();
             cx.cover("batch weighed");
-            cx.rows(shard, RowJob::Weigh { ticket, batch: batch.clone(), node_bytes: cx.limits.row_bytes });
+            cx.out
+                .rows(shard, RowJob::Weigh { ticket, batch: batch.clone(), node_bytes: cx.limits.row_bytes });
             *self = Self::Asked(ticket);
         }
     }
@@ -102,7 +103,7 @@ impl Replica {
         }
         if fit.is_none() && matches!(next.weight, Weight::Known(_)) && self.open_want().is_none() {
             cx.cover("push wants more than its shard's share");
-            self.leader_mut().want = Some((Want { id: cx.ticket().0, after: last_index, bytes }, None));
+            self.leader_mut().want = Some((Want { id: cx.out.ticket().0, after: last_index, bytes }, None));
             self.state.members.others(self.meta.id).for_each(|member| cx.links.hurry(&member.node));
         }
         fit
@@ -165,7 +166,7 @@ impl Replica {
 
     pub(super) fn has_full_voter(&self, cx: &Context) -> bool {
         let mut voters = self.state.members.voters.iter().filter_map(|voter| self.peers.get(voter.id));
-        cx.out_of_memory
+        cx.memory.out_of_memory
             || voters.any(|it| it.out_of_memory && it.heard_within(cx.limits.out_of_memory_lifetime, cx.now))
     }
 
@@ -262,7 +263,7 @@ impl Replica {
     /// Says whether the node can hold these entries until they are synced and applied.
     pub(super) fn take_room_for_append(&self, cx: &mut Context, entries: &[Entry]) -> bool {
         let bytes = entries.iter().filter(|it| !self.log().holds(it.position)).map(Entry::cost_bytes).sum();
-        bytes <= cx.backlog_bytes() || cx.large_appends.take(&cx.limits, bytes)
+        bytes <= cx.backlog_bytes() || cx.buffers.large_appends.take(&cx.env.limits, bytes)
     }
 
     /// A part must fit the buffers of the smallest voter, whether that is up or not.

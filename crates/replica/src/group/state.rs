@@ -141,12 +141,12 @@ impl Replica {
             }
             Command::Sweep(sweep) if sweep.age_s < self.state.kept_until_s => {
                 self.state.age_s = sweep.age_s;
-                cx.rows(self.shard, RowJob::Age(sweep.age_s));
+                cx.out.rows(self.shard, RowJob::Age(sweep.age_s));
             }
             Command::Sweep(sweep) => {
                 self.state.age_s = sweep.age_s;
                 let ticket = self.begin_applying(cx, entry);
-                cx.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
+                cx.out.rows(self.shard, RowJob::Sweep { ticket, index, sweep: *sweep });
             }
             Command::Push(tag) => return self.apply_push(cx, entry, tag, Intent::Apply),
             Command::Write(tag, writer) => return self.apply_write(cx, entry, tag, writer),
@@ -198,7 +198,7 @@ impl Replica {
     ) -> Outcome {
         if !entry.payload.is_empty() {
             let (ticket, kept) = (self.begin_applying(cx, entry), entry.payload.clone());
-            cx.rows(self.shard, RowJob::Apply { ticket, index: entry.position.index, batch: kept });
+            cx.out.rows(self.shard, RowJob::Apply { ticket, index: entry.position.index, batch: kept });
         }
         self.apply_push(cx, entry, tag, Intent::Refuse(refusal))
     }
@@ -227,16 +227,16 @@ impl Replica {
         let index = entry.position.index;
         match self.state.sessions.judge(index, tag, intent) {
             Verdict::Apply => {
-                cx.counters.pushes += 1;
+                cx.out.counters.pushes += 1;
                 self.state.updates += 1;
                 let rows = batch::sections(&entry.payload)
                     .flatten()
                     .map(|section| section.ids.len() as u64)
                     .sum::<u64>();
-                cx.counters.pushed_rows += rows;
+                cx.out.counters.pushed_rows += rows;
                 self.client_rows += if self.leader.is_some() { rows } else { 0 };
                 let ticket = self.begin_applying(cx, entry);
-                cx.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
+                cx.out.rows(self.shard, RowJob::Apply { ticket, index, batch: entry.payload.clone() });
                 Outcome::Saved
             }
             Verdict::AppliedBefore => {
@@ -269,7 +269,7 @@ impl Replica {
         self.state.writers.follow_tables(&self.state.tables);
         self.row_work.note_changed_tables();
         let ticket = self.begin_applying(cx, entry);
-        cx.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
+        cx.out.rows(self.shard, RowJob::ChangeTables { ticket, changes: changes.clone() });
         // Only `recover` brings one back. From an earlier state, pieces of it would pass for those of a dropped table.
         if comes_back {
             self.abandon_uncut_checkpoint(cx);
@@ -311,7 +311,7 @@ impl Replica {
         changes.iter().for_each(|change| self.state.former_nodes.follow(&map.nodes, change));
         Arc::make_mut(map).apply(&delta);
         self.state.updates += 1;
-        cx.deltas.push(delta);
+        cx.out.deltas.push(delta);
         let created =
             if let [Change::CreateTable(name, _)] = changes { map.tables.named(name) } else { None };
         created.map_or(Answer::Done, |table| Answer::Table {
@@ -321,7 +321,7 @@ impl Replica {
     }
 
     fn begin_applying(&mut self, cx: &mut Context, entry: &Entry) -> Ticket {
-        let ticket = cx.ticket();
+        let ticket = cx.out.ticket();
         self.row_work.begin_applying(ticket, entry.cost_bytes());
         ticket
     }
@@ -331,9 +331,9 @@ impl Replica {
         let seed = cx.map.as_ref().map_or(0, |map| map.seed);
         (self.cuts, self.next_weight, self.short_of_room_since) = Default::default();
         self.last_visible = self.applied;
-        cx.rows(self.shard, RowJob::Reset { seed, whole });
-        cx.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
-        cx.rows(self.shard, RowJob::Age(self.state.age_s));
+        cx.out.rows(self.shard, RowJob::Reset { seed, whole });
+        cx.out.rows(self.shard, RowJob::Tables(self.state.tables.clone()));
+        cx.out.rows(self.shard, RowJob::Age(self.state.age_s));
         self.row_work.note_changed_tables();
         self.row_work.note_changed_rows();
     }
@@ -355,9 +355,9 @@ impl Replica {
 
     pub(super) fn measure_rows(&mut self, cx: &mut Context) {
         if let Some(ticket) =
-            self.row_work.measure(self.applied, || list_bytes(&self.state.tables.tables), || cx.ticket())
+            self.row_work.measure(self.applied, || list_bytes(&self.state.tables.tables), || cx.out.ticket())
         {
-            cx.rows(self.shard, RowJob::Measure { ticket, node_bytes: cx.limits.row_bytes });
+            cx.out.rows(self.shard, RowJob::Measure { ticket, node_bytes: cx.limits.row_bytes });
         }
     }
 
@@ -366,9 +366,9 @@ impl Replica {
         if matches!(self.stage, Stage::Joined { .. }) {
             let state =
                 self.state.encode_agreed().iter().fold(0, |hash, byte| mix(hash ^ u64::from(*byte) ^ 0x100));
-            let ticket = cx.ticket();
+            let ticket = cx.out.ticket();
             self.row_work.begin_digest(ticket, self.applied, state);
-            cx.rows(self.shard, RowJob::Digest { ticket, from });
+            cx.out.rows(self.shard, RowJob::Digest { ticket, from });
         }
     }
 

@@ -84,9 +84,9 @@ impl Replica {
 
     /// How many of the entries may go into the log, whose room the witness does not know. The rest are asked for again.
     fn count_fitting(&self, cx: &Context, entries: &[Entry]) -> usize {
-        let mut offset = cx.log_offset;
+        let mut offset = cx.disk.log_offset();
         let fits = |entry: &&Entry| {
-            let has_room = !self.journal.is_open() || offset < cx.log_overrun_at;
+            let has_room = !self.journal.is_open() || offset < cx.disk.log_overrun_at;
             offset += if self.log().holds(entry.position) { 0 } else { entry.cost_bytes() as u64 };
             has_room
         };

@@ -74,7 +74,7 @@ impl Replica {
                 return Err(Decline::Gap);
             }
             _ => {
-                cx.counters.repeated_pushes += 1;
+                cx.out.counters.repeated_pushes += 1;
                 return Ok((Command::Repeat(tag), Bytes::new()));
             }
         }
@@ -94,7 +94,7 @@ impl Replica {
             Ok(()) => Ok((writer.map_or(Command::Push(tag), |writer| Command::Write(tag, writer)), batch)),
             Err(refusal) => {
                 cx.cover("push refused");
-                cx.counters.refused_pushes += 1;
+                cx.out.counters.refused_pushes += 1;
                 Ok((Command::Refuse(tag, refusal), self.keep_rows(cx, &batch)))
             }
         }
@@ -140,7 +140,7 @@ impl Replica {
 
     /// At each tick. See [`crate::push::Aging`].
     pub(super) fn age(&mut self, cx: &mut Context) {
-        if !self.is_in_office() || (self.durable && cx.log_full) || self.has_too_few_replicas(cx) {
+        if !self.is_in_office() || (self.durable && cx.disk.log_full) || self.has_too_few_replicas(cx) {
             return;
         }
         if self.tables_at_end().tables.iter().all(|it| it.spec.expire_after_s.is_none()) {

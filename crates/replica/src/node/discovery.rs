@@ -136,7 +136,7 @@ impl Node {
             }
         }
         if let Some(ours) = ours.filter(|ours| is_starting_up && seeds.are_mostly_foreign(*ours)) {
-            cx.outputs.push(Output::Fatal(format!(
+            cx.out.outputs.push(Output::Fatal(format!(
                 "this data folder belongs to cluster {ours}, but --join leads to another cluster; check --data \
                  and --join"
             )));
@@ -183,7 +183,8 @@ impl Node {
         discovery.announcements += 1;
         discovery.announced_bytes = memory_bytes;
         let seeds_are_due = discovery.announcements.is_multiple_of(SEED_ANNOUNCEMENTS);
-        cx.outputs
+        cx.out
+            .outputs
             .extend(discovery.seeds.to_meet(seeds_are_due, cx.map.is_none()).cloned().map(Output::Meet));
         let Some(map) = &cx.map else {
             discovery.lobby.announce(cx, &discovery.seeds);

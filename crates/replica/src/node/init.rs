@@ -53,7 +53,7 @@ impl Node {
     pub(super) fn continue_init(&mut self) {
         let lobby = &mut self.discovery.lobby;
         lobby.handle_synced(&mut self.cx);
-        if let Some((map, _)) = lobby.first_map.take_if(|(_, write)| self.cx.is_synced(*write)) {
+        if let Some((map, _)) = lobby.first_map.take_if(|(_, write)| self.cx.disk.is_synced(*write)) {
             self.adopt_map(map.clone());
             map.nodes.keys().for_each(|node| self.cx.send(node, Note::Map(MapUpdate::Whole(map.clone()))));
         }

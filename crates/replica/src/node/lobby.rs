@@ -129,7 +129,7 @@ impl Lobby {
     }
 
     pub(super) fn handle_synced(&mut self, cx: &mut Context) {
-        if self.pledge_write.take_if(|ticket| cx.is_synced(*ticket)).is_some()
+        if self.pledge_write.take_if(|ticket| cx.disk.is_synced(*ticket)).is_some()
             && let Some(host) = self.owed_answer.take()
         {
             self.greet(cx, &host, false);

@@ -101,7 +101,7 @@ impl Node {
     /// Takes over what this node's replica of the catalog has applied.
     pub(super) fn follow_catalog(&mut self) {
         let tables_version = self.cx.map.as_ref().map(|map| map.tables.version);
-        let deltas = std::mem::take(&mut self.cx.deltas);
+        let deltas = std::mem::take(&mut self.cx.out.deltas);
         let Some(newest) = self.replicas.get(&ShardId::CATALOG).and_then(Replica::map).cloned() else {
             return;
         };
@@ -128,7 +128,7 @@ impl Node {
         let before = self.cx.map_version();
         for delta in deltas {
             if let Some(MapBasis { last_update, voters, .. }) = self.map_basis()
-                && let Some(map) = self.cx.map.as_mut().filter(|map| map.lineage.last() == delta.from)
+                && let Some(map) = self.cx.env.map.as_mut().filter(|map| map.lineage.last() == delta.from)
                 && let is_idle = delta.changes.iter().all(|change| may_be_given_up(map, change))
                 && Arc::make_mut(map).apply(&delta)
             {
@@ -169,7 +169,7 @@ impl Node {
                 map.cluster
             );
         }
-        self.cx.map = Some(map.clone());
+        self.cx.env.map = Some(map.clone());
         (self.maps.deltas, self.maps.delta_bytes, self.maps.last_update) = Default::default();
         self.map_changed();
         if is_first {
@@ -205,7 +205,7 @@ impl Node {
     /// Unless earlier maps still wait for the disk. Call it again after each sync.
     pub(super) fn write_map(&mut self) {
         let (maps, cx) = (&mut self.maps, &mut self.cx);
-        if let Some(map) = cx.map.clone().filter(|_| maps.is_unwritten && cx.is_synced(maps.writes[0])) {
+        if let Some(map) = cx.map.clone().filter(|_| maps.is_unwritten && cx.disk.is_synced(maps.writes[0])) {
             (maps.writes[0], maps.is_unwritten) = (cx.write(Record::Map(map)), false);
             maps.writes.rotate_left(1);
         }

@@ -34,7 +34,7 @@ use self::relics::Inquiries;
 use self::reports::Reports;
 use self::roll_call::RollCall;
 use self::steward::Steward;
-use crate::context::Context;
+use crate::context::{Context, Env, Outbox};
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
 use crate::group::{Fate, Read, Replica, Sender, map_in, retire_record, tables_in};
 use crate::link::{Ages, CpuTimes, Outgoing};
@@ -91,7 +91,7 @@ impl Node {
         found.map = found.map.take().or_else(|| map_in(found.checkpoints.get(&ShardId::CATALOG)?));
         let has_checkpoints = !found.checkpoints.is_empty() || !found.unreadable.is_empty();
         let mut cx = Context::new(&config, seed, &found, now);
-        (cx.map, cx.given_up.traces) = (found.map, found.traces);
+        (cx.env.map, cx.given_up.traces) = (found.map, found.traces);
         if is_salvaged && let Some(map) = cx.map.clone() {
             tracing::warn!(cluster = %map.cluster, "the log is lost; taking the map from the catalog's checkpoint");
             cx.cover("map taken from a checkpoint");
@@ -144,7 +144,7 @@ impl Node {
             self.hear_claim(&frame);
             self.ask_for_newer_map(&frame);
             self.end_arrival(!frame.has_just_started && frame.map_version == self.cx.map_version());
-            self.cx.delays.hear(self.cx.now, &self.cx.limits, &frame.from, frame.delay);
+            self.cx.delays.hear(self.cx.now, &self.cx.env.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);
             let sender = Sender { node: &frame.from, out_of_memory, map_version, echo };
@@ -323,14 +323,14 @@ impl Node {
 
     /// Sets the keys with which it signs and checks clients' claims. They follow the cluster's secrets.
     pub fn set_claim_keys(&mut self, keys: ClaimKeys) {
-        self.cx.claim_keys = keys;
+        self.cx.env.claim_keys = keys;
     }
 
     /// From now on the node declines requests, and hands over the groups that it leads. In memory mode it then
     /// writes its replicas to the disk.
     pub fn begin_stop(&mut self, now: Time) {
         self.set_time(now);
-        if !std::mem::replace(&mut self.cx.stopping, true) {
+        if !std::mem::replace(&mut self.cx.env.stopping, true) {
             self.hand_over_by = Some(now + HANDOVER_PATIENCE);
         }
         self.next_tick = now;
@@ -353,7 +353,7 @@ impl Node {
         if self.hand_over_by.take_if(is_over).is_none() {
             return false;
         }
-        cx.saving = true;
+        cx.env.saving = true;
         self.touched.extend(self.replicas.iter().filter(|(_, it)| !it.is_durable()).map(|(shard, _)| *shard));
         true
     }
@@ -362,7 +362,7 @@ impl Node {
     pub fn next_tick(&self) -> Time {
         self.cx
             .links
-            .deadline(self.cx.now, self.cx.has_writes())
+            .deadline(self.cx.now, self.cx.disk.has_writes())
             .map_or(self.next_tick, |deadline| deadline.min(self.next_tick))
     }
 
@@ -382,34 +382,35 @@ impl Node {
                 self.end_turn();
             } else if self.cx.begin_turn() {
                 self.replicas.values_mut().for_each(|replica| replica.save_commit(&mut self.cx));
-                self.cx.flush_writes();
+                self.cx.disk.flush(&self.cx.env, &mut self.cx.out);
             } else {
                 break;
             }
         }
         self.cx.links.take_ready().into_iter().for_each(|frame| self.emit_frame(frame));
-        self.cx.outputs.drain(..)
+        self.cx.out.outputs.drain(..)
     }
 
     /// Does all that the inputs have made possible, and hands the notes for other nodes to their links.
     fn settle(&mut self) {
         loop {
             while let Some(shard) = (self.touched.pop_first())
-                .or_else(|| self.cx.read_backs.call_next(self.cx.now, &self.cx.limits))
+                .or_else(|| self.cx.buffers.read_backs.call_next(self.cx.now, &self.cx.env.limits))
             {
                 self.advance(shard);
             }
-            let own: Vec<_> = self.cx.notes.extract_if(.., |(to, _)| *to == self.cx.address).collect();
+            let own: Vec<_> =
+                self.cx.out.notes.extract_if(.., |(to, _)| *to == self.cx.env.address).collect();
             if own.is_empty() && !self.end_handovers() {
                 break;
             }
             for (node, note) in own {
-                let (out_of_memory, map_version) = (self.cx.out_of_memory, self.cx.map_version());
+                let (out_of_memory, map_version) = (self.cx.memory.out_of_memory, self.cx.map_version());
                 let sender = Sender { node: &node, out_of_memory, map_version, echo: None };
                 self.handle_note(&sender, note);
             }
         }
-        self.cx.links.post(self.cx.notes.drain(..));
+        self.cx.links.post(self.cx.out.notes.drain(..));
     }
 
     fn end_turn(&mut self) {
@@ -420,8 +421,8 @@ impl Node {
         }
         self.settle();
         self.replicas.values_mut().for_each(|replica| replica.send_statuses(&mut self.cx));
-        let Context { notes, links, address, .. } = &mut self.cx;
-        links.post(notes.extract_if(.., |(to, _)| to != address));
+        let Context { out, links, env, .. } = &mut self.cx;
+        links.post(out.notes.extract_if(.., |(to, _)| *to != env.address));
         links.send();
         self.favour_quick_peers();
         self.settle();
@@ -429,7 +430,7 @@ impl Node {
 
     /// Behind a narrow uplink, whoever is sent entries last stays behind, and wins no election. That must not be the only quick peer.
     fn favour_quick_peers(&mut self) {
-        let Context { links, delays, limits, now, .. } = &mut self.cx;
+        let Context { links, delays, env: Env { limits, now, .. }, .. } = &mut self.cx;
         if delays.own().recent > limits.slow_margin {
             links.put_last(|node| delays.of(*now, node).is_some_and(|it| it.usual > limits.slow_margin));
         }
@@ -447,22 +448,22 @@ impl Node {
 
     fn measure_delay(&mut self, tick_lateness: Duration) {
         let cx = &mut self.cx;
-        let disk = cx.disk_wait();
+        let disk = cx.disk.wait(cx);
         let own = Ages { local: disk.max(std::mem::take(&mut self.request_wait)), disk, ..Ages::default() };
         let ages = self.replicas.values_mut().map(|replica| replica.unfinished_work(cx)).fold(own, Ages::max);
-        cx.delays.tick(cx.now, &cx.limits, tick_lateness, ages, self.cpu_times);
+        cx.delays.tick(cx.now, &cx.env.limits, tick_lateness, ages, self.cpu_times);
     }
 
     fn tick(&mut self) {
-        self.cx.ticks += 1;
+        self.cx.env.ticks += 1;
         self.cx.links.tick(self.cx.ticks);
         self.end_arrival(false);
         for (shard, replica) in &mut self.replicas {
             replica.tick(&mut self.cx);
             self.touched.insert(*shard);
         }
-        let Context { bundles, outputs, now, .. } = &mut self.cx;
-        outputs.extend(bundles.tick(*now).map(|(to, response)| Output::Response(to, response)));
+        let Outbox { bundles, outputs, .. } = &mut self.cx.out;
+        outputs.extend(bundles.tick(self.cx.env.now).map(|(to, response)| Output::Response(to, response)));
         self.keep_within_bounds();
         self.wait_for_stragglers();
         self.tell_of_hold_ups();
@@ -522,20 +523,20 @@ impl Node {
 
     fn delete_checkpoint(&mut self, shard: ShardId) {
         self.checkpoints.remove(&shard);
-        self.cx.checkpoint(shard, CheckpointOp::Delete);
+        self.cx.out.checkpoint(shard, CheckpointOp::Delete);
     }
 
     fn emit_frame(&mut self, Outgoing { to, lane, header: link, notes }: Outgoing) {
         let cx = &mut self.cx;
         let (from, cluster) = (cx.address.clone(), cx.map.as_ref().map(|map| map.cluster));
         let (map_version, delay) = (cx.map_version(), cx.delays.stamp(cx.now, &to));
-        let (out_of_memory, has_just_started) = (cx.out_of_memory, cx.arrival.is_recent());
+        let (out_of_memory, has_just_started) = (cx.memory.out_of_memory, cx.arrival.is_recent());
         let frame = Frame { from, cluster, map_version, out_of_memory, has_just_started, delay, link, notes };
-        cx.outputs.push(Output::Frame(to, lane, frame));
+        cx.out.outputs.push(Output::Frame(to, lane, frame));
     }
 
     fn set_time(&mut self, now: Time) {
-        self.cx.now = self.cx.now.max(now);
+        self.cx.env.now = self.cx.now.max(now);
     }
 
     /// The shard's replica, which will be advanced at the next poll.
@@ -572,7 +573,7 @@ impl Node {
 
     /// How often each rare path has been taken.
     pub fn coverage(&self) -> &BTreeMap<&'static str, u64> {
-        &self.cx.coverage
+        &self.cx.out.coverage
     }
 
     /// The node as of its last input.
@@ -591,7 +592,7 @@ impl Node {
             later_tables: self.later_tables().cloned(),
             row_bytes: self.memory_bytes() + self.cut_bytes(),
             memory_limit_bytes: cx.limits.row_bytes,
-            out_of_memory: cx.out_of_memory,
+            out_of_memory: cx.memory.out_of_memory,
             log_bytes: self.log_bytes(),
             disk_trouble: cx.disk_trouble() || self.cannot_free_log(),
             copy_lacks_room: self.replicas.values().any(Replica::lacks_room_for_copy),
@@ -601,7 +602,7 @@ impl Node {
                 .filter(|shard| !self.replicas.get(shard).is_some_and(Replica::is_whole))
                 .collect(),
             keeps_unjudged: replicas.clone().any(Replica::is_unjudged) || self.keeps_unjudged_relic(),
-            counters: cx.counters.clone(),
+            counters: cx.out.counters.clone(),
             replicas: replicas.map(|replica| replica.report(cx)).collect(),
             relics: self.checkpoints.keys().filter_map(|shard| self.relic(*shard)).collect(),
             shortfall: self.steward.as_ref().and_then(Steward::shortfall),

@@ -48,9 +48,9 @@ impl Node {
         let RelayedRequest { process, connection, id, op } = request;
         let map = self.cx.map.clone().filter(|map| map.nodes.contains_key(from));
         let (Some(map), Some(_)) = (map, op.relayable_to()) else { return };
-        if !self.cx.relays.contains_key(&process) {
-            self.cx.relays.retain(|_, node| node != from);
-            self.cx.relays.insert(process, from.clone());
+        if !self.cx.out.relays.contains_key(&process) {
+            self.cx.out.relays.retain(|_, node| node != from);
+            self.cx.out.relays.insert(process, from.clone());
         }
         let asker = Asker { connection: ConnectionId(connection), id, route: Route::Relay { process } };
         if let Some(result) = self.route(&map, asker, op, None) {

@@ -53,8 +53,8 @@ impl Node {
         self.set_time(now);
         let asker = Asker { connection: from, id: request.id, route };
         if request.relay && matches!(request.op, Op::Push { .. } | Op::OpenSession { .. }) {
-            let released = self.cx.bundles.add(now, from, request.id);
-            self.cx.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
+            let released = self.cx.out.bundles.add(now, from, request.id);
+            self.cx.out.outputs.extend(released.into_iter().map(|response| Output::Response(from, response)));
         }
         if let Op::Recover(order) = &request.op {
             self.join_on_order(order);
@@ -169,7 +169,9 @@ impl Node {
             }
             Op::CloseSession { shard, session } => command(shard, Command::CloseSession(session)),
             Op::StartDigest { shard, from } => command(shard, Command::Digest(from)),
-            Op::CreateTable { name, .. } if self.cx.out_of_memory && map.tables.named(&name).is_none() => {
+            Op::CreateTable { name, .. }
+                if self.cx.memory.out_of_memory && map.tables.named(&name).is_none() =>
+            {
                 return Some(Ok(Answer::Refused(Refusal::OutOfMemory)));
             }
             Op::CreateTable { name, spec } => {

@@ -333,7 +333,7 @@ impl Node {
             if !changes.is_empty() {
                 catalog.change_map(cx, changes);
             }
-            if !steward.progress.is_empty() && !cx.log_full {
+            if !steward.progress.is_empty() && !cx.disk.log_full {
                 catalog.record(cx, std::mem::take(&mut steward.progress).into_iter().collect());
             }
         }

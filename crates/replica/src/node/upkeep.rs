@@ -59,9 +59,9 @@ impl Node {
         if self.cx.memory.is_process_tight(&self.cx.limits) {
             self.cx.memory.cut_room.limit(0);
         }
-        self.cx.process_is_full = is_full;
+        self.cx.memory.process_is_full = is_full;
         // Many pushes can come before the next tick.
-        if is_full && !std::mem::replace(&mut self.cx.out_of_memory, true) {
+        if is_full && !std::mem::replace(&mut self.cx.memory.out_of_memory, true) {
             tracing::error!(
                 memory_bytes = self.memory_bytes(),
                 "at the memory limit with buffers and all else, and refusing pushes; raise --memory-limit"
@@ -161,9 +161,9 @@ impl Node {
             && let Some(fullest) = replicas.max_by_key(|replica| replica.entries_on_disk())
         {
             let room_bytes = (fullest.pinned_log_bytes(cx) / entries).saturating_mul(cx.limits.log_entries);
-            self.small_entries = Some(SmallEntries { room_bytes, log_offset: cx.log_offset });
+            self.small_entries = Some(SmallEntries { room_bytes, log_offset: cx.disk.log_offset() });
         }
-        let start_offset = cx.log_offset.saturating_sub(self.log_bytes());
+        let start_offset = cx.disk.log_offset().saturating_sub(self.log_bytes());
         self.small_entries.take_if(|small| small.log_offset <= start_offset);
         self.small_entries.as_ref().map_or(u64::MAX, |small| small.room_bytes).min(bound_bytes)
     }
@@ -172,8 +172,11 @@ impl Node {
     fn measure_directories(&mut self) -> (u64, u64) {
         let (log_bytes, cx) = (self.log_bytes(), &mut self.cx);
         let bound_bytes = cx.limits.log_directory_bytes;
-        let bytes =
-            cx.directories.measure(cx.log_offset.saturating_sub(log_bytes), cx.log_offset, bound_bytes);
+        let bytes = cx.disk.directories.measure(
+            cx.disk.log_offset().saturating_sub(log_bytes),
+            cx.disk.log_offset(),
+            bound_bytes,
+        );
         let room_bytes = log_bytes as f64 * bound_bytes as f64 / bytes as f64;
         (bytes, if bytes > bound_bytes / 8 { room_bytes as u64 } else { u64::MAX })
     }
@@ -183,11 +186,11 @@ impl Node {
     }
 
     pub(super) fn keep_within_bounds(&mut self) {
-        self.cx.replicas = self.replicas.len();
+        self.cx.env.replicas = self.replicas.len();
         clear_useless_records(&mut self.cx);
         repeat_failed_reads(&mut self.cx);
         if !self.cx.stopping && self.replicas.values().any(Replica::is_durable) {
-            self.cx.probe_disk();
+            self.cx.disk.probe(&self.cx.env, &mut self.cx.out);
         }
         let bound_bytes = self.log_bound_bytes();
         let (directory_bytes, room_bytes) = self.measure_directories();
@@ -196,9 +199,9 @@ impl Node {
         let memory_bytes = self.memory_bytes();
         let staged_bytes = self.replicas.values().map(Replica::staged_bytes).sum();
         let out_of_memory = memory_bytes.saturating_sub(staged_bytes) >= limits.row_bytes
-            || self.cx.process_is_full
+            || self.cx.memory.process_is_full
             || self.replicas.values().any(|replica| replica.lacks_room(&self.cx));
-        if out_of_memory != self.cx.out_of_memory {
+        if out_of_memory != self.cx.memory.out_of_memory {
             if out_of_memory {
                 tracing::error!(
                     memory_bytes,
@@ -220,20 +223,20 @@ impl Node {
             replica.trim(&mut self.cx, keep_cache_bytes, keep_log_bytes);
         }
         self.count_large_entries();
-        self.cx.out_of_memory = out_of_memory;
+        self.cx.memory.out_of_memory = out_of_memory;
         self.give_room(memory_bytes, staged_bytes);
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.
         let uncommitted_bytes: u64 = self.replicas.values().map(Replica::uncommitted_log_bytes).sum();
         let free_bytes = bound_bytes.saturating_sub(self.log_bytes().saturating_sub(uncommitted_bytes));
-        self.cx.log_full = free_bytes == 0
+        self.cx.disk.log_full = free_bytes == 0
             || directory_bytes.saturating_sub(uncommitted_bytes) / 2 > self.cx.limits.log_directory_bytes;
-        self.has_filled_log = self.cx.log_full
+        self.has_filled_log = self.cx.disk.log_full
             || (self.has_filled_log && self.replicas.values().any(Replica::has_failed_checkpoint));
         // Without the slack, a small log would drop appends that the next tick's trimming has room for.
-        self.cx.log_overrun_at =
-            self.cx.log_offset.saturating_add(free_bytes).saturating_add(bound_bytes / 4);
-        if self.cx.log_full {
+        self.cx.disk.log_overrun_at =
+            self.cx.disk.log_offset().saturating_add(free_bytes).saturating_add(bound_bytes / 4);
+        if self.cx.disk.log_full {
             self.cx.cover("log at its bound");
         }
         self.carry_uncommitted_forward(span_bytes / 2 + uncommitted_bytes);
@@ -246,14 +249,14 @@ impl Node {
 
     /// See [`crate::buffers`].
     fn count_large_entries(&mut self) {
-        if self.cx.read_backs.is_stuck(self.cx.now, &self.cx.limits) {
+        if self.cx.buffers.read_backs.is_stuck(self.cx.now, &self.cx.limits) {
             self.replicas.values_mut().for_each(Replica::let_go_of_read_backs);
         }
         let (cx, replicas) = (&mut self.cx, self.replicas.values());
         let reads = replicas.clone().filter(|replica| replica.is_reading_back()).count();
-        cx.read_backs.tick(reads, replicas.clone().map(Replica::read_back_bytes).sum());
+        cx.buffers.read_backs.tick(reads, replicas.clone().map(Replica::read_back_bytes).sum());
         let backlogs = replicas.map(Replica::followed_bytes).filter(|bytes| *bytes > cx.backlog_bytes());
-        cx.large_appends.held_bytes = backlogs.sum();
+        cx.buffers.large_appends.held_bytes = backlogs.sum();
     }
 
     /// In memory mode, a replica that lacks one evicted entry copies its whole shard. So as few shards as possible
@@ -286,10 +289,10 @@ impl Node {
     /// spans `span_bytes`. In a burst they would take the core and the disk from the workers.
     fn pace_checkpoints(&mut self, span_bytes: u64) {
         let (cx, replicas) = (&self.cx, self.replicas.values());
-        let logged_bytes = cx.log_offset - self.log_offset_at_tick;
+        let logged_bytes = cx.disk.log_offset() - self.log_offset_at_tick;
         // Nothing is logged in a tick in which all pushes wait for the disk.
-        let is_in_use = logged_bytes > cx.limits.piece_bytes as u64 / 4 || cx.disk_wait() > cx.limits.tick;
-        let strain = if is_in_use { cx.sync_time.div_duration_f64(cx.limits.tick / 3) } else { 0.0 };
+        let is_in_use = logged_bytes > cx.limits.piece_bytes as u64 / 4 || cx.disk.wait(cx) > cx.limits.tick;
+        let strain = if is_in_use { cx.disk.sync_time().div_duration_f64(cx.limits.tick / 3) } else { 0.0 };
         let debts = replicas.map(|replica| Debt {
             log_bytes: replica.uncovered_log_bytes(cx),
             row_bytes: replica.unwritten_row_bytes(),
@@ -300,12 +303,12 @@ impl Node {
         let by_time = (share * self.row_bytes() as f64).max(cx.limits.piece_bytes as f64 / 4.0);
         let earned_bytes = if strain > 1.0 { by_log } else { by_log.max(by_time) } as i64;
         // Credit is not saved up, or it would pay for a burst after all.
-        self.cx.checkpoint_credit_bytes = if cx.log_full || cx.saving {
+        self.cx.disk.checkpoint_credit_bytes = if cx.disk.log_full || cx.saving {
             i64::MAX
         } else {
-            cx.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
+            cx.disk.checkpoint_credit_bytes.min(earned_bytes) + earned_bytes
         };
-        self.log_offset_at_tick = self.cx.log_offset;
+        self.log_offset_at_tick = self.cx.disk.log_offset();
     }
 
     /// Checkpoints go one after the other, the most useful first, unless their shards are so small that

@@ -1,0 +1,127 @@
+//! What every part of a node may read, and only the node changes: the time, its limits and its map.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embedps_protocol::{
+    Address, Claim, ClaimKeys, ClusterId, ClusterMap, Membership, Placement, Settings, ShardId, SignedClaim,
+    Time,
+};
+
+use crate::Limits;
+
+/// Its pulls, its entries that are not yet applied, and the newest applied ones that others may lack.
+const QUEUES_PER_REPLICA: usize = 3;
+/// Nodes beyond this many make the period of announcements longer.
+const ANNOUNCERS_PER_PERIOD: usize = 32;
+/// It stays short enough for the default grace to hold several.
+const MAX_ANNOUNCE_STRETCH: usize = 10;
+/// After this many announcements without a word, a node counts as down.
+const SILENT_ANNOUNCEMENTS: u32 = 4;
+
+pub(crate) struct Env {
+    pub(crate) now: Time,
+    pub(crate) ticks: u64,
+    pub(crate) address: Address,
+    pub(crate) limits: Limits,
+    pub(crate) map: Option<Arc<ClusterMap>>,
+    pub(crate) claim_keys: ClaimKeys,
+    pub(crate) stopping: bool,
+    /// The stop has got as far as writing the replicas that are in memory to the disk.
+    pub(crate) saving: bool,
+    /// How many replicas share [`Limits::queue_bytes`].
+    pub(crate) replicas: usize,
+}
+
+impl Env {
+    pub(crate) fn new(address: Address, limits: Limits, now: Time) -> Self {
+        let claim_keys = ClaimKeys::default();
+        Self {
+            now,
+            ticks: 0,
+            address,
+            limits,
+            map: None,
+            claim_keys,
+            stopping: false,
+            saving: false,
+            replicas: 0,
+        }
+    }
+
+    pub(crate) fn settings(&self) -> Option<&Settings> {
+        self.map.as_ref().map(|map| &map.settings)
+    }
+
+    pub(crate) fn placement(&self, shard: ShardId) -> Option<&Placement> {
+        self.map.as_ref()?.placement(shard)
+    }
+
+    pub(crate) fn map_version(&self) -> u64 {
+        self.map.as_ref().map_or(0, |map| map.version)
+    }
+
+    pub(crate) fn sign(&self, shard: ShardId, claim: Claim) -> SignedClaim {
+        self.claim_keys.sign(self.cluster(), shard, claim)
+    }
+
+    pub(crate) fn is_genuine(&self, shard: ShardId, claim: &SignedClaim) -> bool {
+        self.claim_keys.accept(self.cluster(), shard, claim)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.map.as_ref().map_or(ClusterId(0), |map| map.cluster)
+    }
+
+    /// Silence for this long means that a replica is not there.
+    pub(crate) fn election_timeout(&self) -> Duration {
+        self.limits.election_timeout()
+    }
+
+    /// The bound of one of a replica's queues. Each gets an equal share of the node's bound, rather than
+    /// taking from a common pool, so that an overloaded shard cannot starve its neighbours.
+    pub(crate) fn queue_bound(&self, at_most_bytes: usize) -> usize {
+        at_most_bytes.min(self.limits.queue_bytes / (QUEUES_PER_REPLICA * self.replicas.max(1))).max(1)
+    }
+
+    /// The entries that a follower keeps waiting for its disk and its rows. It drops appends beyond that.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.queue_bound(2 * self.limits.flight_bytes)
+    }
+
+    /// The entries under way to a follower. They must fit its backlog, since each drop idles it for two turns.
+    pub(crate) fn replication_bytes(&self) -> usize {
+        self.limits.replication_bytes.min(self.backlog_bytes())
+    }
+
+    /// What one replica may keep for the readers of its changes.
+    pub(crate) fn change_bytes(&self) -> usize {
+        self.limits.change_bytes / self.replicas.max(1)
+    }
+
+    /// The threads that each shard can count on. One of the replicas may be the catalog's, which needs none.
+    pub(crate) fn threads_per_shard(&self) -> usize {
+        (self.limits.threads / self.replicas.saturating_sub(1).max(1)).max(1)
+    }
+
+    /// The period of each node's announcements in a cluster of this size. It grows with the cluster, so that
+    /// the catalog's leader, which has shards to serve too, is not buried in them.
+    pub(crate) fn announce_period(&self, nodes: usize) -> Duration {
+        self.limits.announce * nodes.div_ceil(ANNOUNCERS_PER_PERIOD).clamp(1, MAX_ANNOUNCE_STRETCH) as u32
+    }
+
+    /// For how long a node may be silent in a cluster of this size, before it counts as down.
+    pub(crate) fn down_after(&self, nodes: usize) -> Duration {
+        self.announce_period(nodes) * SILENT_ANNOUNCEMENTS
+    }
+
+    /// Of the replicas that a group should have.
+    pub(crate) fn majority(&self) -> usize {
+        self.settings().map_or(1, Settings::majority)
+    }
+
+    /// Whether enough replicas hold the group that a copy outside it may be deleted. Each voter has all its rows.
+    pub(crate) fn is_held_by_majority(&self, members: &Membership) -> bool {
+        members.voters.len() >= self.majority()
+    }
+}

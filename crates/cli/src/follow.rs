@@ -24,6 +24,9 @@ pub(crate) struct Follow {
     /// Any nodes of the cluster that gets the rows
     #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
     to: Vec<Address>,
+    /// Replace the rows of this table at --to, though it is no follower's copy; repeat it for several
+    #[arg(long, value_name = "TABLE")]
+    overwrite: Vec<String>,
     /// A file with a token for --from; a read token is enough [default: $EMBEDPS_TOKEN]
     #[arg(long, value_name = "FILE")]
     from_token_file: Option<PathBuf>,
@@ -45,7 +48,8 @@ pub(crate) struct Follow {
 }
 
 pub(crate) async fn run(args: Follow) -> Outcome {
-    let Follow { tables, from, to, from_token_file, to_token_file, wire, storage, interval, http } = args;
+    let Follow { tables, from, to, overwrite, from_token_file, to_token_file, wire, storage, interval, http } =
+        args;
     let (from, to) = (config(from, from_token_file), config(to, to_token_file));
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let metrics = Metrics::default();
@@ -55,9 +59,10 @@ pub(crate) async fn run(args: Follow) -> Outcome {
         let metrics = metrics.clone();
         embedps_node::serve_metrics(listener, move || metrics.text())?;
     }
+    let options = Options { from, to, tables, overwrite, interval, wire, storage };
     // It may be ended at any moment, so there is nothing to finish.
     tokio::select! {
-        Err(error) = embedps_follow::follow(Options { from, to, tables, interval, wire, storage }, &metrics) => Err(error.into()),
+        Err(error) = embedps_follow::follow(options, &metrics) => Err(error.into()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }

@@ -12,7 +12,10 @@ use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::{ROUND_BYTES, page_bytes};
+/// About the most that is read from all shards of a table at once.
+pub(crate) const ROUND_BYTES: u32 = 64 << 20;
+/// However many shards there are, each may send this much.
+const MIN_PAGE_BYTES: u32 = 64 << 10;
 
 const LARGE_ROUNDS: usize = 2;
 /// Each asks a few of the destination's shards at once, with a connection for each.
@@ -71,4 +74,8 @@ impl Budget {
         place.0 = None;
         Some(Allowance { page_bytes: page_bytes(shards), _turn: Some(turn.into()) })
     }
+}
+
+pub(crate) fn page_bytes(shards: u32) -> u32 {
+    (ROUND_BYTES / shards.max(1)).max(MIN_PAGE_BYTES)
 }

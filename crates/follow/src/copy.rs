@@ -20,13 +20,13 @@ use embedps_table::{Changes, Table, mix};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::budget::{Allowance, Place};
-use crate::follower::Ends;
+use crate::budget::{Allowance, Place, ROUND_BYTES};
+use crate::ends::{Ends, PATIENCE};
+use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::{Basis, Meter};
-use crate::record::{self, Record};
-use crate::writer::{histories, save};
-use crate::{Error, PATIENCE, ROUND_BYTES};
+use crate::record::{self, Record, histories};
+use crate::writer::save;
 
 /// A record is saved this often even if nothing changes, which is how an idle follower learns that it is fenced.
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -109,9 +109,11 @@ impl<'a> Copy<'a> {
             bookmark: None,
             has_leftovers: true,
             origin,
+            copy: Some(table.as_ref().map_or(0, record::tag)),
         };
         // Whoever can see the copy must be able to see whose it is, or it might take it for an original.
-        let first = Record { origin, ..found[0].filter(|it| it.source == blank.source).unwrap_or(blank) };
+        let first = found[0].filter(|it| it.source == blank.source).unwrap_or(blank);
+        let first = Record { origin, copy: blank.copy, ..first };
         if found[0] != Some(first) {
             save(client, &records, &ids[..1], Edit::Weights(&first.encode()), meter).await?;
         }
@@ -123,7 +125,8 @@ impl<'a> Copy<'a> {
         let basis = Basis::new(table.id, &destination);
         let blank = Record { fingerprint: fingerprint(ends, &original, &table, &destination), ..blank };
         let mut usable = record::usable(&found, blank);
-        let seal = usable.pop().expect("it was pulled last");
+        let copy = Some(record::tag(&table));
+        let seal = Record { copy, ..usable.pop().expect("it was pulled last") };
         if found.last() != Some(&Some(seal)) {
             save(client, &records, &[seal_id], Edit::Weights(&seal.encode()), meter).await?;
         }
@@ -137,7 +140,7 @@ impl<'a> Copy<'a> {
             page_bytes: FIRST_PAGE_BYTES,
             level_at: meter.level_at(basis),
         };
-        let (shards, blank) = (usable.iter().map(shard).collect(), Record { origin, ..usable[0] });
+        let (shards, blank) = (usable.iter().map(shard).collect(), Record { origin, copy, ..usable[0] });
         let (reads, search, saved_at, place) = (JoinSet::new(), None, Instant::now(), Place::default());
         Ok(Self {
             ends,

@@ -16,8 +16,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{self, error::TryRecvError};
 use tokio::task::JoinSet;
 
-use crate::follower::Ends;
-use crate::{Error, PATIENCE};
+use crate::ends::{Ends, PATIENCE};
+use crate::error::Error;
 
 /// How often to look whether more of the copy's IDs have been listed.
 pub(crate) const LISTING_PERIOD: Duration = Duration::from_millis(10);

@@ -14,7 +14,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use crate::writer::histories;
+use crate::record::histories;
 
 /// Between two complaints about one table.
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(5);

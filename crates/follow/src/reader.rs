@@ -13,7 +13,7 @@ use embedps_table::{Changes, Table, TableId, Wire};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::page_bytes;
+use crate::budget::page_bytes;
 use crate::paging::Paging;
 
 /// Each takes a connection to every voter of its shard.

@@ -4,7 +4,7 @@
 //! Each table has one more, its *seal*, without which no bookmark counts. A full cluster saves no record, but lets that be deleted.
 
 use embedps_protocol::{ClusterId, ClusterMap, SignedClaim};
-use embedps_table::{Bookmark, Init, Optimizer, TableSpec, mix};
+use embedps_table::{Bookmark, Init, Optimizer, Table, TableSpec, mix};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const TABLE: &str = "_follow";
@@ -27,9 +27,16 @@ pub(crate) struct Record {
     pub(crate) has_leftovers: bool,
     /// If the source's table is itself a copy, the cluster at the head of that chain. Records of 0.2.0 end in zeros, so have none.
     pub(crate) origin: Option<ClusterId>,
+    /// The [tag] of the copy, or 0 before that is created. Records of releases before 0.3.0 have none.
+    pub(crate) copy: Option<u32>,
 }
 
 impl Record {
+    /// A record outlives its copy, and must not vouch for a later table of that name. One without a tag cannot tell.
+    pub(crate) fn is_of(&self, table: &Table) -> bool {
+        self.copy.is_none_or(|copy| copy == tag(table))
+    }
+
     pub(crate) fn id(table: &str, shard: u32) -> u64 {
         mix(name_hash(table) ^ u64::from(shard))
     }
@@ -52,6 +59,16 @@ impl Record {
         let bytes: Vec<_> = row.iter().flat_map(|float| (*float as u16).to_le_bytes()).collect();
         postcard::from_bytes::<Self>(&bytes).ok().filter(|record| record.generation != 0)
     }
+}
+
+/// Tells a table from others of its name, and outlasts a restore over it. A whole ID would not fit in a record. Never 0.
+pub(crate) fn tag(table: &Table) -> u32 {
+    mix(table.origin.0) as u32 | 1
+}
+
+/// It changes with each `recover` of a shard.
+pub(crate) fn histories(map: &ClusterMap) -> u64 {
+    map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.members.history.id.0))
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
@@ -83,8 +100,17 @@ mod tests {
         let bookmark =
             postcard::from_bytes(&postcard::to_stdvec(&(most, most, Some(u32::MAX))).unwrap()).ok();
         let (source, seen) = (ClusterId(most), Some(seen));
-        let origin = Some(source);
-        Record { generation: most, source, fingerprint: most, seen, bookmark, has_leftovers: false, origin }
+        let (origin, copy) = (Some(source), Some(u32::MAX));
+        Record {
+            generation: most,
+            source,
+            fingerprint: most,
+            seen,
+            bookmark,
+            has_leftovers: false,
+            origin,
+            copy,
+        }
     }
 
     #[test]
@@ -92,6 +118,21 @@ mod tests {
         assert!(largest().bookmark.is_some());
         assert_eq!(Record::decode(&largest().encode()), Some(largest()));
         assert_eq!(Record::decode(&[0.0; FLOATS]), None);
+    }
+
+    #[test]
+    fn a_record_of_an_earlier_release_vouches_for_its_table() {
+        let Record { generation, source, fingerprint, seen, bookmark, has_leftovers, origin, .. } = largest();
+        let table = Table::new(embedps_table::TableId(1), "t".into(), SPEC);
+        let oldest = (generation, source, fingerprint, seen, bookmark, has_leftovers);
+        for bytes in [postcard::to_stdvec(&oldest), postcard::to_stdvec(&(oldest, origin))] {
+            let mut bytes = bytes.unwrap();
+            bytes.resize(2 * FLOATS, 0);
+            let row: Vec<f32> =
+                bytes.as_chunks().0.iter().map(|pair| u16::from_le_bytes(*pair).into()).collect();
+            assert!(Record::decode(&row).is_some_and(|it| it.is_of(&table) && it.bookmark == bookmark));
+        }
+        assert!(!largest().is_of(&table));
     }
 
     #[test]

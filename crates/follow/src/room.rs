@@ -14,12 +14,12 @@ use embedps_table::Changes;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
-use crate::follower::Ends;
+use crate::ends::{Ends, PATIENCE};
+use crate::error::Error;
 use crate::leftovers::{LISTING_PERIOD, Search};
 use crate::metrics::Meter;
 use crate::record::{self, Record};
 use crate::writer::save;
-use crate::{Error, PATIENCE};
 
 /// One pass over the copy. `client` must be the table's writer.
 pub(crate) async fn make_room(

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embedps_client::{Client, Edit};
-use embedps_protocol::{ClusterMap, ShardId};
-use embedps_table::{Table, mix};
+use embedps_protocol::ShardId;
+use embedps_table::Table;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::follower::Ends;
+use crate::ends::{Ends, PATIENCE, connect};
+use crate::error::Error;
 use crate::metrics::Meter;
-use crate::record::name_hash;
-use crate::{Error, PATIENCE, connect};
+use crate::record::{histories, name_hash};
 
 /// What a writer's name leaves for a table's.
 const MAX_TABLE_BYTES: usize = 200;
@@ -119,11 +119,6 @@ pub(crate) async fn save(
         failures.extend(ack.report().filter(|report| !report.is_saved()).cloned());
     }
     Ok(if failures.is_empty() { result } else { Err(embedps_client::Error::Push(failures)) }?)
-}
-
-/// It changes with each `recover` of a shard.
-pub(crate) fn histories(map: &ClusterMap) -> u64 {
-    map.shards.iter().fold(0, |hash, shard| mix(mix(hash) ^ shard.members.history.id.0))
 }
 
 /// A shard that has been recovered serves before the map says so, while `recover` still runs. So this waits until every shard agrees with the map.

@@ -1,0 +1,242 @@
+//! The two clusters, and which table at the destination may hold the copy of one at the source.
+//!
+//! A follower overwrites and deletes rows. So it takes only a table that is empty, that a follower has recorded as its copy,
+//! or that the user has given up by name. And it never takes the table of which its source is a copy.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use embedps_admin::Admin;
+use embedps_client::{Client, Config, Keys};
+use embedps_protocol::{ClusterId, MAX_STALENESS, ShardId};
+use embedps_table::batch::Page;
+use embedps_table::{Cursor, Optimizer, Storage, Table, TableId, TableSpec, Wire};
+use tokio::time::sleep;
+
+use crate::budget::Budget;
+use crate::error::Error;
+use crate::record::{self, Record};
+
+/// How long a follower waits for either cluster before it complains, and tries again.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
+
+/// What to follow, and how.
+pub struct Options {
+    /// The source. A read token is enough.
+    pub from: Config,
+    /// The destination. A train token is enough.
+    pub to: Config,
+    /// If there are none, all that the source has now or later.
+    pub tables: Vec<String>,
+    /// Tables at the destination whose rows may be replaced, though no follower has written them.
+    pub overwrite: Vec<String>,
+    /// How often each shard is asked.
+    pub interval: Duration,
+    /// The form in which rows leave the source.
+    pub wire: Wire,
+    /// That of the copies, if not their originals'.
+    pub storage: Option<Storage>,
+}
+
+/// The two clusters.
+pub(crate) struct Ends {
+    pub(crate) options: Options,
+    pub(crate) source: Client,
+    /// All tables' writers share it.
+    pub(crate) destination: Client,
+    pub(crate) budget: Budget,
+    /// The [origins](Table::origin) of the tables that it has taken as copies. They stay so if a `recover` loses their records.
+    pub(crate) adopted: Mutex<BTreeSet<TableId>>,
+    pub(crate) source_admin: Arc<Admin>,
+    pub(crate) destination_admin: Arc<Admin>,
+}
+
+impl Ends {
+    /// The tables to begin with. One that is missing or has an unfit copy is the sign of a mistake, unless it has been
+    /// followed from this source before: then it must not keep the others from being followed.
+    pub(crate) async fn check(&self) -> Result<Vec<String>, Error> {
+        let destination = &self.destination;
+        let unfit = |why: String| Err(Error::Unfit(why));
+        if self.source.map().cluster == destination.map().cluster {
+            return unfit("--from and --to are the same cluster".into());
+        }
+        let named = &self.options.tables;
+        let mut names =
+            if named.is_empty() { listed(self.source.tables(PATIENCE).await?) } else { named.clone() };
+        names.sort();
+        names.dedup();
+        let mut unfit_copies = Vec::new();
+        for name in &names {
+            if name == record::TABLE {
+                return unfit(format!(
+                    "table {name:?} holds the places of followers, and cannot be followed"
+                ));
+            }
+            let checked = async {
+                let original = self.source.open_table(name, PATIENCE).await?;
+                self.check_direction(destination, &original).await?;
+                self.find_copy(destination, &original).await
+            };
+            match checked.await {
+                Ok(_) => {}
+                Err(
+                    error @ (Error::UnfitCopy { .. }
+                    | Error::Occupied(_)
+                    | Error::Client(embedps_client::Error::NoSuchTable(_))),
+                ) => {
+                    if first_record(destination, name)
+                        .await?
+                        .is_none_or(|it| it.source != self.source.map().cluster)
+                    {
+                        return Err(error);
+                    }
+                    unfit_copies.extend(Some(error).filter(Error::is_unfit_copy));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if unfit_copies.len() == names.len()
+            && let Some(error) = unfit_copies.pop()
+        {
+            return Err(error);
+        }
+        destination.create_table(record::TABLE, record::SPEC, PATIENCE).await?;
+        Ok(names)
+    }
+
+    /// The source's table, the [origin](Record::origin) for its copy, and that copy if there is one.
+    pub(crate) async fn open(
+        &self,
+        client: &Client,
+        name: &str,
+    ) -> Result<(Table, Option<ClusterId>, Option<Table>), Error> {
+        // Pushes of a task that was ended must not land after anything that this one reads.
+        client.settle(PATIENCE).await?;
+        let original = self.source.open_table(name, PATIENCE).await?;
+        // A record that was acknowledged to another client may take this long to show, at either end.
+        sleep(MAX_STALENESS).await;
+        // This is what allows it to overwrite and delete rows at the destination.
+        let origin = self.check_direction(client, &original).await?;
+        let copy = self.find_copy(client, &original).await?;
+        self.adopted.lock().expect("nothing panics under it").extend(copy.as_ref().map(|it| it.origin));
+        Ok((original, origin, copy))
+    }
+
+    /// Fails if `original` is itself a copy of the destination's table. A copy's first record is older than the copy, so
+    /// this sees it if `original` was opened [`MAX_STALENESS`](embedps_protocol::MAX_STALENESS) ago.
+    ///
+    /// Returns the [origin](Record::origin) for a copy of it.
+    async fn check_direction(
+        &self,
+        destination: &Client,
+        original: &Table,
+    ) -> Result<Option<ClusterId>, Error> {
+        let record = first_record(&self.source, &original.name).await?;
+        let Some(Record { source, origin, .. }) = record else { return Ok(None) };
+        let origin = origin.unwrap_or(source);
+        if [source, origin].contains(&destination.map().cluster) {
+            return Err(Error::Swapped(original.name.clone()));
+        }
+        Ok(Some(origin))
+    }
+
+    /// A new copy has no optimizer state, and keeps every row that it is given.
+    pub(crate) async fn create_copy(&self, destination: &Client, original: &Table) -> Result<Table, Error> {
+        let TableSpec { dim, init, seed, wire, storage, .. } = original.spec;
+        let (storage, frozen) = (self.options.storage.unwrap_or(storage), Optimizer::Sgd { lr: 0.0 });
+        let spec = TableSpec { wire, storage, ..TableSpec::new(dim, frozen, init, seed) };
+        Ok(destination.create_table(&original.name, spec, PATIENCE).await?)
+    }
+
+    /// The table that is to hold this one's rows, if there is one already.
+    async fn find_copy(&self, destination: &Client, original: &Table) -> Result<Option<Table>, Error> {
+        let (name, TableSpec { dim, init, seed, wire, storage, .. }) = (&original.name, original.spec);
+        let copy = match destination.open_table(name, PATIENCE).await {
+            Err(embedps_client::Error::NoSuchTable(_)) => return Ok(None),
+            other => other?,
+        };
+        // First, since the advice on a flaw is to drop the table.
+        if !self.may_overwrite(destination, &copy).await? {
+            return Err(Error::Occupied(name.clone()));
+        }
+        let flaw = if copy.spec.dim != dim {
+            "has another dim"
+        } else if copy.spec.init != init || (copy.spec.seed != seed && init != embedps_table::Init::Zeros) {
+            "has another init or seed, so that IDs without a row would read differently"
+        } else if copy.spec.expire_after_s.is_some() {
+            "lets rows expire by itself"
+        } else if self.options.storage.is_some_and(|storage| storage != copy.spec.storage) {
+            "has another storage than --storage"
+        } else if ![Storage::Float32, self.options.storage.unwrap_or(storage)].contains(&copy.spec.storage) {
+            "would round the rows, since its storage has fewer bits than at --from and --storage does not ask for that"
+        } else if ![Wire::Float32, wire, self.options.wire].contains(&copy.spec.wire) {
+            "would round the rows that are pulled, since it has another wire than at --from and --wire does not ask for that"
+        } else {
+            return Ok(Some(copy));
+        };
+        Err(Error::UnfitCopy { table: name.clone(), flaw })
+    }
+
+    async fn may_overwrite(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
+        let is_adopted = self.adopted.lock().expect("nothing panics under it").contains(&table.origin);
+        if is_adopted
+            || self.options.overwrite.contains(&table.name)
+            || self.is_recorded_copy(destination, table).await?
+            || !self.has_rows(destination, table).await?
+        {
+            return Ok(true);
+        }
+        // The rows may be those of a follower that has just begun, whose record did not show yet.
+        sleep(MAX_STALENESS).await;
+        destination.tables(PATIENCE).await?;
+        self.is_recorded_copy(destination, table).await
+    }
+
+    /// Any record will do, since a shard of the destination may have lost its own.
+    async fn is_recorded_copy(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
+        let found = records(destination, &table.name, self.source.map().settings.shards).await?;
+        Ok(found.iter().any(|record| record.is_of(table)))
+    }
+
+    async fn has_rows(&self, destination: &Client, table: &Table) -> Result<bool, Error> {
+        let (_turn, map) = (self.budget.starts.acquire().await, destination.map());
+        for shard in 0..map.settings.shards {
+            let mut scan = self.destination_admin.scan(map.clone(), ShardId(shard), PATIENCE).await?;
+            let mut next_hash = Some(0);
+            while let Some(hash) = next_hash {
+                let bytes = scan.page(Cursor { table: table.id, hash }).await?;
+                let page = Page::parse(&bytes)?;
+                if !page.rows.ids.is_empty() {
+                    return Ok(true);
+                }
+                next_hash = page.next_hash;
+            }
+        }
+        Ok(false)
+    }
+}
+
+async fn first_record(client: &Client, name: &str) -> Result<Option<Record>, Error> {
+    Ok(records(client, name, 1).await?.pop())
+}
+
+/// What a follower into this cluster has saved of the table, for the first shards of its source.
+async fn records(client: &Client, name: &str, shards: u32) -> Result<Vec<Record>, Error> {
+    let map = client.map();
+    let Some(table) = map.tables.named(record::TABLE).filter(|it| it.spec == record::SPEC) else {
+        return Ok(Vec::new());
+    };
+    let ids: Vec<_> = (0..shards).map(|shard| Record::id(name, shard)).collect();
+    let rows = client.pull_many(&[Keys { table, ids: &ids }], PATIENCE).await?.to_vec(0);
+    Ok(rows.chunks(record::FLOATS).filter_map(Record::decode).collect())
+}
+
+pub(crate) fn listed(tables: Vec<Table>) -> Vec<String> {
+    tables.into_iter().map(|table| table.name).filter(|name| name != record::TABLE).collect()
+}
+
+pub(crate) async fn connect(option: &str, config: &Config) -> Result<Client, Error> {
+    let connected = Client::connect(config.clone(), PATIENCE).await;
+    connected.map_err(|error| Error::Unfit(format!("{option}: {error}")))
+}

@@ -1,0 +1,62 @@
+//! What ends a follower, or makes it try again.
+
+use embedps_client::Outcome;
+use embedps_protocol::Refusal;
+
+use crate::record;
+
+/// Why a follower has ended, or must try again.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(
+        "this follower is fenced, because another has been started for a table of its own, or an `embedps recover` \
+         at --to has made a shard forget this one; start it again only if no other follower runs"
+    )]
+    Fenced,
+    #[error(
+        "table {0:?} at --from is a copy of that at --to, which would lose its optimizer's state. If the two are not \
+         swapped, drop table {records:?} at --from first",
+        records = record::TABLE
+    )]
+    Swapped(String),
+    #[error(
+        "table {0:?} at --to has rows, and is not recorded as a follower's copy. Check that --from and --to are not \
+         swapped. To replace its rows with those at --from, and delete all others, add --overwrite {0:?}"
+    )]
+    Occupied(String),
+    #[error("{0}")]
+    Unfit(String),
+    #[error("table {table:?} at --to {flaw}; drop it there, and it is made anew")]
+    UnfitCopy { table: String, flaw: &'static str },
+    #[error(
+        "{0} now leads to another cluster than at this follower's start; if that was made anew, start the follower again"
+    )]
+    OtherCluster(&'static str),
+    #[error(transparent)]
+    Client(embedps_client::Error),
+    #[error(transparent)]
+    Admin(#[from] embedps_admin::Error),
+    #[error("a node sent rows that do not fit the request")]
+    Malformed(#[from] embedps_table::batch::Malformed),
+}
+
+impl From<embedps_client::Error> for Error {
+    fn from(error: embedps_client::Error) -> Self {
+        if error.is_fenced() { Self::Fenced } else { Self::Client(error) }
+    }
+}
+
+impl Error {
+    /// Whether one table at the destination cannot be used until somebody acts, though others may.
+    pub(crate) fn is_unfit_copy(&self) -> bool {
+        matches!(self, Self::UnfitCopy { .. } | Self::Occupied(_))
+    }
+
+    /// Whether the destination has refused a push for lack of memory.
+    pub(crate) fn is_lack_of_room(&self) -> bool {
+        let Self::Client(embedps_client::Error::Push(reports)) = self else { return false };
+        let mut outcomes = reports.iter().flat_map(|report| &report.shards);
+        outcomes.any(|(_, outcome)| *outcome == Outcome::Refused(Refusal::OutOfMemory))
+    }
+}

@@ -1,6 +1,7 @@
 """The servers' optimizers against outside implementations, and the changing of the learning rate."""
 
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -118,6 +119,39 @@ def test_ftrl_follows_its_paper_and_leaves_exact_zeros(
     np.testing.assert_allclose(table.pull(IDS), weights(), atol=2e-5)
     assert np.array_equal(table.pull(IDS) == 0, weights() == 0) and 0.1 < (weights() == 0).mean() < 0.9
     cluster.verify()
+
+
+@pytest.mark.parametrize("storage", ["float32", "float16"])
+@pytest.mark.parametrize("way", ["init", "assign", "load", "from Adagrad", "from another FTRL", "set_lr"])
+def test_ftrl_takes_its_next_step_from_the_weights_that_a_row_has(
+    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path, way: str, storage: Any
+) -> None:
+    optimizer = embedps.FTRL(0.3, beta=0.5, l1=0.1, l2=0.2)
+    table = client.table(name, DIM, optimizer=optimizer, init=embedps.Normal(), storage=storage)
+    if way != "init":
+        list(train(table))
+    if way == "assign":
+        table.assign(IDS, table.pull(IDS)).result()
+    elif way == "load":
+        table.load(np.linspace(-3, 3, ROWS * DIM).reshape(ROWS, DIM))
+    elif way == "set_lr":
+        table.set_lr(0.01)
+    elif way != "init":
+        old = create(client, f"{name}-old", embedps.Adagrad(0.1) if "Adagrad" in way else embedps.FTRL(2.0))
+        list(train(old))
+        cluster.run("export", old.name, str(tmp_path))
+        cluster.run("import", str(tmp_path), "--table", name)
+    # Its acknowledgement makes this client's pulls see the import.
+    table.delete(np.arange(ROWS, 1000)).result()
+
+    before = table.pull(IDS)
+    table.push(IDS, np.full((ROWS, DIM), 1e-6, np.float32)).result()
+    assert abs(before).mean() > 0.1
+    np.testing.assert_allclose(
+        table.pull(IDS), before, rtol=1e-5 if storage == "float32" else 2e-3, atol=1e-5
+    )
+    table.push(IDS, np.sign(before)).result()
+    assert (table.pull(IDS) * np.sign(before)).sum() < abs(before).sum() - 0.1, "it no longer trains"
 
 
 def test_a_new_rate_reaches_other_workers_and_the_first_definition_still_opens_the_table(

@@ -64,7 +64,7 @@ class Adam(Optimizer):
 class FTRL(Optimizer):
     """FTRL-Proximal (McMahan et al., 2013), with `lr` for its alpha. `l1` makes weights exactly zero.
 
-    It derives the weights from its state, `z` and `n`, so it forgets most of an initial or assigned value.
+    Its state is `z` and `n`. Training goes on from initial and assigned weights, and after `set_lr`.
     """
 
     beta: float = 1.0

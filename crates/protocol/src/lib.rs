@@ -42,7 +42,7 @@ pub use time::Time;
 pub use writer::{Batch, WriterOp, WriterPage, WriterState, WriterTag, check_writer_name, fingerprint};
 
 /// The version of the messages in this crate. Two sides that differ in it refuse each other.
-pub const WIRE_VERSION: u32 = 8;
+pub const WIRE_VERSION: u32 = 9;
 
 /// No read is further than this behind the acknowledged pushes.
 pub const MAX_STALENESS: std::time::Duration = std::time::Duration::from_millis(200);

@@ -12,7 +12,7 @@ use embedps_protocol::Address;
 use crate::checksum::checksum;
 use crate::error::Action;
 use crate::files::{Disk, private_file, random};
-use crate::{FORMAT_VERSION, FileError, OLD_FORMAT_VERSION, OpenError};
+use crate::{FORMAT_VERSION, FileError, OLDEST_FORMAT_VERSION, OpenError};
 
 const IDENTITY: &str = "identity";
 
@@ -90,7 +90,7 @@ fn parse(text: &str, folder: &Path, address: &Address) -> Option<Result<u64, Ope
     }
     let field = |name| text.lines().find_map(|line| line.strip_prefix(name));
     let version = field("format ")?;
-    if !matches!(version.parse(), Ok(OLD_FORMAT_VERSION | FORMAT_VERSION)) {
+    if !matches!(version.parse(), Ok(OLDEST_FORMAT_VERSION..=FORMAT_VERSION)) {
         return Some(Err(OpenError::OtherVersion { folder: folder.into(), version: version.into() }));
     }
     let owner = Address::from(field("address ")?);

@@ -41,10 +41,10 @@ use crate::folder::Lock;
 use crate::mark::Mark;
 use crate::outbox::Outbox;
 
-/// The version of the files in a data folder. A folder of another version is refused, except for the old one.
-const FORMAT_VERSION: u32 = 6;
-/// That of release 0.2.0, whose files are still read.
-const OLD_FORMAT_VERSION: u32 = 5;
+/// The version of the files in a data folder. A folder of another version is refused, except for the old ones.
+const FORMAT_VERSION: u32 = 7;
+/// That of release 0.2.0, whose files are still read, as are all later ones.
+const OLDEST_FORMAT_VERSION: u32 = 5;
 
 /// What the store tells its owner, from its own threads.
 #[derive(Clone, Debug)]

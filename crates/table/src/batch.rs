@@ -7,18 +7,21 @@
 //! ```
 //!
 //! Gradients with a [factor for the learning rate](Section::rate_factor) have an action of their own, and
-//! the factor follows their values as one more `f32`.
+//! the factor follows their values as one more `f32`. One more bit of their action says that they
+//! [go on from the weights](Section::refits_state).
 //!
 //! The keys of a pull are a batch whose sections have `dim` 0. Its answer is the rows alone, in order.
 //! Those rows and gradients are in their table's [`Wire`] form, in which `dim` counts words instead of floats.
 
-use crate::{TableId, TableSet, TableSpec, Wire};
+use crate::{Optimizer, Table, TableId, TableSet, TableSpec, Wire};
 
 /// The size of the fields in front of a section's IDs.
 pub const HEADER_BYTES: usize = 16;
 
 /// The action of an [update](Action::Update) that ends in a factor for the learning rate.
 const SCHEDULED_UPDATE: u32 = 4;
+/// Added to the action of an update that [refits the state](Section::refits_state).
+const REFITS_STATE: u32 = 8;
 
 /// The bytes are not a run of whole sections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +56,9 @@ pub struct Section<'a> {
     pub values: &'a [[u8; 4]],
     /// What the table's learning rate is multiplied by for these gradients alone: where their worker's schedule stands.
     pub rate_factor: Option<f32>,
+    /// Whether FTRL's state is first made to fit the row's weights. The pushes in logs of formats 5 and 6 did not ask for that,
+    /// and must give the same bits at every replay.
+    pub refits_state: bool,
 }
 
 /// Whether a learning rate may be multiplied by this.
@@ -133,6 +139,13 @@ pub fn header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
 /// The bytes that open a section of gradients which ends in a [factor](Section::rate_factor).
 pub fn scheduled_header(table: TableId, dim: u32, count: u32) -> [u8; HEADER_BYTES] {
     header(table, dim | SCHEDULED_UPDATE << 16, count)
+}
+
+/// The bytes that open a worker's gradients for this table.
+pub fn gradient_header(table: &Table, count: u32, has_factor: bool) -> [u8; HEADER_BYTES] {
+    let flags = if matches!(table.spec.optimizer, Optimizer::Ftrl { .. }) { REFITS_STATE } else { 0 };
+    let header = if has_factor { scheduled_header } else { header };
+    header(table.id, table.spec.wire_words() | flags << 16, count)
 }
 
 /// The sections of a batch. Nothing follows an error.
@@ -230,7 +243,7 @@ impl Keeper {
         self.is_full = room_ids < Some(count);
         if let Some(kept_ids) = room_ids.map(|room_ids| room_ids.min(count)) {
             self.kept.extend(Action::Keep.header(table, 0, kept_ids as u32));
-            let has_factor = u32::from((header >> 80) as u16) == SCHEDULED_UPDATE;
+            let has_factor = u32::from((header >> 80) as u16) & !REFITS_STATE == SCHEDULED_UPDATE;
             let words = count as u64 * u64::from(dim) + u64::from(has_factor);
             (self.copy_bytes, self.skip_bytes) = (kept_ids * 8, words * 4);
         }
@@ -250,7 +263,7 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
     let (header, rest) = bytes.split_first_chunk()?;
     let header = u128::from_le_bytes(*header);
     let (table, dim, count) = (TableId(header as u64), (header >> 64) as u32, (header >> 96) as usize);
-    let (dim, code) = (dim & 0xffff, dim >> 16);
+    let (dim, code, refits_state) = (dim & 0xffff, dim >> 16 & !REFITS_STATE, dim >> 16 & REFITS_STATE != 0);
     let action = match code {
         SCHEDULED_UPDATE => Action::Update,
         _ => *[Action::Update, Action::Assign, Action::Delete, Action::Keep].get(code as usize)?,
@@ -263,10 +276,9 @@ fn split_section(bytes: &[u8]) -> Option<(Section<'_>, &[u8])> {
         }
         _ => (None, rest),
     };
-    Some((
-        Section { table, action, dim, ids: ids.as_chunks().0, values: values.as_chunks().0, rate_factor },
-        rest,
-    ))
+    let (ids, values) = (ids.as_chunks().0, values.as_chunks().0);
+    let section = Section { table, action, dim, ids, values, rate_factor, refits_state };
+    (action == Action::Update || !refits_state).then_some((section, rest))
 }
 
 #[cfg(test)]

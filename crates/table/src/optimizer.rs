@@ -22,6 +22,19 @@ impl Optimizer {
         matches!(self, Self::RowwiseAdagrad { .. } | Self::Adam { .. }).into()
     }
 
+    /// FTRL solves each weight anew from `z` and `n`, and so would forget one that was assigned, is initial, or was reached at another
+    /// rate. This gives such a weight the `z` of which it is the solution. A state that fits already keeps its bits.
+    pub(crate) fn refit_state(&self, weights: &[f32], columns: &mut [f32]) {
+        let Self::Ftrl { lr, beta, l1, l2 } = *self else { return };
+        let (sums, squares) = columns.split_at_mut(weights.len());
+        for ((w, z), n) in weights.iter().zip(sums).zip(squares) {
+            let curvature = (beta + n.sqrt()) / lr + l2;
+            // Zero is the solution of every `z` up to `l1`, and says nothing about which.
+            let fits = *w == 0.0 || *w == ftrl_weight(*z, curvature, l1);
+            *z = if fits { *z } else { -saturate(w * curvature + l1.copysign(*w)) };
+        }
+    }
+
     /// `columns` has a run like the weights for each float of their state. The learning rate is multiplied by `factor`.
     #[inline(always)]
     pub(crate) fn update(
@@ -108,8 +121,7 @@ fn update(
                 let old_root = n.sqrt();
                 *n = saturate(*n + g * g);
                 *z = saturate(*z + saturate(factor * g) - saturate((n.sqrt() - old_root) / lr) * *w);
-                let solution = saturate((l1.copysign(*z) - *z) / ((beta + n.sqrt()) / lr + l2));
-                *w = if z.abs() <= l1 { 0.0 } else { solution };
+                *w = ftrl_weight(*z, (beta + n.sqrt()) / lr + l2, l1);
             }
             return;
         }
@@ -118,6 +130,12 @@ fn update(
         let (w, g) = (&mut weights[at], g(at));
         *w = saturate(*w - rate * g);
     }
+}
+
+#[inline(always)]
+fn ftrl_weight(z: f32, curvature: f32, l1: f32) -> f32 {
+    let solution = saturate((l1.copysign(z) - z) / curvature);
+    if z.abs() <= l1 { 0.0 } else { solution }
 }
 
 /// By squaring, because `powi` may round differently from one platform to the next.
@@ -197,8 +215,10 @@ mod tests {
             weights.extend(second[..row.len()].iter().map(|square| square.abs()));
             let (mut plain, mut wide) = ((weights.clone(), state.abs()), (weights, state.abs()));
             let (weights, columns) = plain.0.split_at_mut(row.len());
+            optimizer.refit_state(weights, columns);
             update(&optimizer, weights, columns, &mut plain.1, &gradient, factor);
             let (weights, columns) = wide.0.split_at_mut(row.len());
+            vectorized(#[inline(always)] || optimizer.refit_state(weights, columns));
             vectorized(#[inline(always)] || optimizer.update(weights, columns, &mut wide.1, &gradient, factor));
             prop_assert_eq!(bits(&plain.0, plain.1), bits(&wide.0, wide.1));
             prop_assert!(wide.0.iter().chain([&wide.1]).all(|value| value.is_finite()));

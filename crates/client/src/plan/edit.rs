@@ -38,6 +38,7 @@ impl PushPlan {
                 ids: cast_slice(ids),
                 values: cast_slice(values),
                 rate_factor: None,
+                refits_state: false,
             },
         );
         if values.len() != ids.len() * width {

@@ -114,8 +114,7 @@ fn batch(
     let mut largest = 0.0;
     for (((gradients, deal), factor), distinct) in sections {
         let (table, repeats) = (gradients.table, deal.repeats(shard, distinct));
-        let header = if factor.is_some() { batch::scheduled_header } else { batch::header };
-        batch.extend(header(table.id, table.spec.wire_words(), distinct.ids.len() as u32));
+        batch.extend(batch::gradient_header(table, distinct.ids.len() as u32, factor.is_some()));
         batch.extend_from_slice(cast_slice(&distinct.ids));
         let magnitude = vectorized(
             #[inline(always)]

@@ -301,6 +301,9 @@ impl Store {
         let is_narrow = self.spec.storage == Storage::Float16;
         let weights = if is_narrow { widen_row(stored, dim, &mut scratch.weights) } else { &mut *stored };
         let gradient = regularize(&self.spec, weights, gradient, &mut scratch.regularized);
+        if section.refits_state {
+            self.spec.optimizer.refit_state(&weights[..dim], columns);
+        }
         self.spec.optimizer.update(&mut weights[..dim], columns, &mut slot.state, &gradient[..dim], factor);
         if is_narrow {
             narrow_row(&scratch.weights[..dim], stored, at.index, slot.id);
@@ -365,6 +368,7 @@ mod tests {
             ids: &ids,
             values,
             rate_factor: None,
+            refits_state: false,
         };
         table.store(0).update(&section, &positions, Moment { index: 1, age_s: 0 });
 

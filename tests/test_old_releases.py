@@ -1,0 +1,108 @@
+"""What earlier releases stored opens whole. old/make_sample.py says what their samples hold.
+
+Optimizers' state and rates cannot be pulled, so each test takes one more step, and expects the rows that the
+old release got from it.
+"""
+
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+import embedps
+from cluster import PROGRAM, ROOT, Cluster, StartCluster
+from old.make_sample import (
+    BATCHES,
+    COPIES,
+    FOLLOWED,
+    IDS,
+    TABLES,
+    TRAINED,
+    WRITER,
+    at_ports,
+    await_rows,
+    make_model,
+    pull,
+    push,
+    train,
+)
+
+
+@pytest.fixture(params=["564d07e", "656121a"])
+def sample(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
+    subprocess.run(["tar", "xf", ROOT / f"tests/old/{request.param}.tar.xz", "-C", tmp_path], check=True)
+    return tmp_path
+
+
+def open_folders(start_cluster: StartCluster, sample: Path, first_port: int, nodes: int) -> Cluster:
+    cluster = start_cluster(nodes, init_arguments=None, prepare=at_ports(first_port, sample))
+    cluster.wait_healthy()
+    return cluster
+
+
+def assert_whole(client: embedps.Client, sample: Path, *, has_writers: bool) -> None:
+    expected = np.load(sample / "expected.npz")
+    if has_writers:
+        assert client.resume(*map(client.table, TABLES)) == BATCHES + 1
+        push(client, BATCHES)
+    for key, rows in pull(client, "stored").items():
+        assert_array_equal(rows, expected[key], key)
+    push(client, BATCHES + 1, numbered=has_writers)
+    for key, rows in pull(client, "next").items():
+        # Rounding to float16 is seeded by the push's index in the log.
+        assert_allclose(rows, expected[key], rtol=0, atol=2e-3 * key.startswith("float16"), err_msg=key)
+
+
+@pytest.mark.isolated
+def test_the_folders(start_cluster: StartCluster, sample: Path) -> None:
+    cluster = open_folders(start_cluster, sample, TRAINED, 3)
+    with embedps.connect(cluster.address, writer=WRITER) as client:
+        assert_whole(client, sample, has_writers=True)
+    cluster.verify()
+
+
+def test_the_snapshot(start_cluster: StartCluster, sample: Path) -> None:
+    with embedps.connect(start_cluster(shards=2).address, writer=WRITER) as client:
+        assert client.restore(sample / "snapshot") == {"batch": BATCHES}
+        assert_whole(client, sample, has_writers=True)
+
+
+def test_the_exports(start_cluster: StartCluster, sample: Path) -> None:
+    cluster = start_cluster(shards=3)
+    for name in TABLES:
+        cluster.run("import", str(sample / "exports" / name))
+    with cluster.connect() as client:
+        assert_whole(client, sample, has_writers=False)
+
+
+def test_the_pytorch_checkpoint(start_cluster: StartCluster, sample: Path) -> None:
+    pytest.importorskip("torch")
+    expected = np.load(sample / "expected.npz")
+    with start_cluster(shards=2).connect() as client:
+        state = make_model(client)
+        assert embedps.torch.load(state, sample / "checkpoint", client) == {"step": 2}
+        assert_allclose(train(client, state), expected["outputs stored"], atol=1e-6)
+        assert_allclose(train(client, state), expected["outputs next"], atol=1e-6)
+
+
+@pytest.mark.isolated
+def test_the_followers_copies_and_records(start_cluster: StartCluster, sample: Path) -> None:
+    """By its record alone, a follower knows which way the rows may go."""
+    expected = np.load(sample / "expected.npz")
+    trained = open_folders(start_cluster, sample, TRAINED, 3)
+    copies = open_folders(start_cluster, sample, COPIES, 1)
+    swapped = trained.run("follow", "--from", copies.address, "--to", trained.address, *FOLLOWED, check=False)
+    assert swapped.returncode == 1 and "is a copy" in swapped.stderr, swapped.stderr
+    follow = [PROGRAM, "follow", "--from", trained.address, "--to", copies.address, *FOLLOWED]
+    with trained.connect() as trainer, copies.connect() as reader:
+        for name in FOLLOWED:
+            assert_array_equal(reader.table(name).pull(IDS), expected[f"{name} stored"])
+        push(trainer, BATCHES + 1, numbered=False)
+        with subprocess.Popen(follow, env=trained.environment) as follower:
+            try:
+                for name in FOLLOWED:
+                    await_rows(reader, name, trainer.table(name).pull(IDS))
+            finally:
+                follower.kill()

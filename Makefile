@@ -3,17 +3,20 @@
 PYTHON ?= python3
 # Seeds that `make test` runs in the simulator.
 SEEDS ?= 4000
-# Python tests that run at once. Each starts a cluster, so each gets a few cores.
-JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+# Python tests that run at once. Each starts a cluster, and spends most of its time waiting for timeouts.
+JOBS ?= $(shell echo $$(( (3 * $$(nproc) + 1) / 4 )))
+# Stages of `make test` that run at once.
+STAGES ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 # PyTorch takes 6 GB. With TORCH=no, `make test` does not install it, and skips the tests that need it.
 TORCH ?= yes
 
 BIN := .venv/bin
 NATIVE := python/embedps/_native.abi3.so
-PIP := $(BIN)/python -m pip --quiet --disable-pip-version-check
+CHECKED := $(CURDIR)/target/checked
+# Two runs of pip at once would spoil the environment.
+PIP := flock .venv $(BIN)/python -m pip --quiet --disable-pip-version-check
 
-.PHONY: benchmarks build demo docs wheel movielens torch test test-rust test-sim test-python planted promises lint fmt clean
-.NOTPARALLEL:
+.PHONY: benchmarks build demo docs wheel movielens torch test test-build test-rust test-sim test-python planted promises lint fmt clean
 
 # One cargo run builds the command, the simulator and Python's native module, so no crate is compiled twice.
 build: .venv/.run
@@ -40,21 +43,32 @@ benchmarks: build torch
 
 torch: .venv/.torch
 
-test: $(if $(filter yes,$(TORCH)),torch) lint test-rust test-sim test-python
+# The stages run side by side, and each prints its output when it ends.
+test:
+	@$(MAKE) --no-print-directory --jobs=$(STAGES) --keep-going --output-sync test-python test-sim test-rust lint
 
-test-rust:
-	cargo test --locked --workspace
+# The tests import a linked copy of the package, so that they leave `make build`'s native module in place.
+test-build:
+	cargo build --quiet --profile checked --locked --workspace --all-targets
+	@rm -rf $(CHECKED)/python && cp -rs $(CURDIR)/python $(CHECKED)/python
+	@ln -sf $(CHECKED)/libembedps_native.so $(CHECKED)/$(NATIVE)
 
-test-sim: build
-	target/release/embedps-sim --seeds $(SEEDS)
-	target/release/embedps-sim --seeds $(SEEDS) --turnover
-	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
-	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
-	target/release/embedps-sim --seeds $$(($(SEEDS) / 2)) --lasting
-	target/release/embedps-sim --seeds $$(($(SEEDS) / 4)) --removals
+test-rust: test-build
+	cargo test --quiet --profile checked --locked --workspace --no-fail-fast
 
-test-python: build .venv/.test
-	$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal
+# Its time is simulated, so it can give way to the tests that run in real time.
+test-sim: test-build
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $(SEEDS)
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $(SEEDS) --turnover
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --rollbacks
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --writers
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 2)) --lasting
+	nice -n 19 $(CHECKED)/embedps-sim --seeds $$(($(SEEDS) / 4)) --removals
+
+# TESTS names some of them, as for pytest.
+test-python: test-build $(if $(filter yes,$(TORCH)),torch) .venv/.test
+	EMBEDPS_PROGRAM=$(CHECKED)/embedps PYTHONPATH=$(CHECKED)/python OMP_NUM_THREADS=1 \
+		$(BIN)/pytest --numprocesses $(JOBS) --dist worksteal $(TESTS)
 
 # Plants known bugs in a scratch copy, one at a time, and requires a test to catch each. BUGS names some of them.
 planted: build torch .venv/.test

@@ -33,7 +33,7 @@ def test_ci_takes_an_expected_failure_but_no_skip_and_no_unexpected_pass(
     (tmp_path / "pytest.ini").write_text("[pytest]\naddopts = -ra\nmarkers = isolated")
     marks = f"@pytest.mark.isolated\n@{mark}" if is_isolated else f"@{mark}"
     (tmp_path / "test_it.py").write_text(f"import pytest\n{marks}\ndef test_it(): {body}")
-    environment = {**os.environ, "EMBEDPS_NO_SKIP": "1", "PYTHONPATH": str(ROOT / "tests")}
+    environment = {**os.environ, "EMBEDPS_NO_SKIP": "1", "PYTHONPATH": os.pathsep.join(sys.path)}
     command = [sys.executable, "-m", "pytest", "--quiet"]
     done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert verdict in done.stdout.splitlines()[-1], done.stdout

@@ -74,8 +74,9 @@ def test_a_clean_environment_gets_a_working_package_and_command(
     tmp_path: Path, subtests: pytest.Subtests, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     python, command = tmp_path / "venv/bin/python", tmp_path / "venv/bin/embedps"
+    monkeypatch.delenv("PYTHONPATH", raising=False)
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
-    # Other tests are using target/release. What is tested here is the packaging, so it need not be optimized.
+    # What is tested here is the packaging, so it need not be optimized.
     # It is linked as by `make wheel`, so the build fails if the code comes to need a newer glibc.
     build = {
         "CARGO_TARGET_DIR": str(ROOT / "target/wheel"),

@@ -112,9 +112,10 @@ impl Replica {
             {
                 return;
             }
-            // A new leader commits nothing until its whole log is accepted, and until then nothing can be freed.
+            // A new leader commits nothing until its whole log is accepted, so no room could be freed for the uncommitted
+            // end of that. The leaders' windows bound that end, but not what comes before it.
             RaftKind::Append
-                if message.commit.term == message.term
+                if (message.commit.term == message.term || position.index < message.commit.index)
                     && message.entries.iter().any(|e| !e.payload.is_empty())
                     && (self.is_backlogged(cx) || !self.take_room_for_append(cx, &message.entries)) =>
             {

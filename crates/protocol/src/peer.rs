@@ -182,6 +182,13 @@ pub enum Note {
         id: u64,
         offset: u64,
     },
+    /// An encoded note that holds an `Ask` or a `Tell`, on its way round a cut link.
+    Forward {
+        from: Address,
+        to: Address,
+        #[serde(skip)]
+        note: Bytes,
+    },
 }
 
 /// A part of an encoded note that holds a [`Tail`], for a link that loses large packets.
@@ -496,6 +503,8 @@ pub struct Prospects {
     pub doublings: u8,
     /// A bit for each voter that it has lately heard, in the order of the members.
     pub hears: u8,
+    /// With how many voters it has lately made no round trip.
+    pub unreached: u8,
 }
 
 /// Raft's heartbeat, or the answer to it.
@@ -647,7 +656,9 @@ impl Message for Note {
                 tail.entries.iter_mut().for_each(|entry| entry.payloads(visit));
             }
             Self::Relay(RelayedRequest { op: Op::Push { batch, .. }, .. }) => visit(batch),
-            Self::Probe { padding: bytes } | Self::Fragment(Fragment { bytes, .. }) => visit(bytes),
+            Self::Probe { padding: bytes }
+            | Self::Forward { note: bytes, .. }
+            | Self::Fragment(Fragment { bytes, .. }) => visit(bytes),
             _ => {}
         }
     }

@@ -84,6 +84,7 @@ fn notes(way: &str, frame: &Frame) {
             Note::Invite { shard, members, .. } => trace!(%shard, "{way} Invite {members:?}"),
             Note::Map(MapUpdate::Whole(map)) => trace!("{way} map {}", map.version),
             Note::Probe { .. } => trace!("{way} Probe"),
+            Note::Forward { from, to, .. } => trace!("{way} Forward from {from} to {to}"),
             Note::Fragment(it) => trace!("{way} Fragment {} at {}", it.id, it.offset),
             note => trace!("{way} {note:?}"),
         }

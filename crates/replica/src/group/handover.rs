@@ -1,6 +1,7 @@
 //! When the lead passes from a leader that is still there to another voter.
 //!
-//! The leader *hands over* to the voter that the catalog prefers, or when its node stops. It is *voted out* when its
+//! The leader *hands over* when its node stops, or to a voter that reaches more of the others, or else to the one that the
+//! catalog prefers. So beside a cut link the voter in the middle leads, and both ends get entries. It is *voted out* when its
 //! node's [delay](crate::link::Delays) holds the group up. It *gives way* when it gets nothing done ([`super::impasses`]).
 //! Each ends in an election, so none bears on safety.
 
@@ -174,17 +175,38 @@ impl Replica {
         self.absorb(cx, Vec::new());
     }
 
+    /// See [`embedps_protocol::peer::Prospects::unreached`]. Each voter counts for itself, so all compare the same numbers.
+    pub(super) fn unreached_voters(&self, cx: &Context) -> u8 {
+        let ticks =
+            cx.limits.reconnect_time.max(cx.election_timeout()).div_duration_f64(cx.limits.tick) as u64;
+        let is_reached = |id| {
+            let echoed = self.peers.get(id).and_then(|peer| peer.echoed_round);
+            id == self.meta.id || echoed.is_some_and(|round| cx.links.rounds.ticks_since(round) <= ticks)
+        };
+        self.state.members.voters.iter().filter(|voter| !is_reached(voter.id)).count() as u8
+    }
+
+    /// For each status, with the round that its frame echoes.
+    pub(super) fn note_reach(&mut self, cx: &Context, from: ReplicaId, round: Option<u64>, unreached: u8) {
+        let reaches_more = self.leader.is_some() && unreached < self.unreached_voters(cx);
+        let Some(peer) = self.peers.get_mut(from) else { return };
+        peer.echoed_round = round;
+        peer.reaches_more_since = reaches_more.then(|| peer.reaches_more_since.unwrap_or(cx.now));
+    }
+
     /// The voter that should lead instead, if one should and can.
     fn heir(&self, cx: &Context) -> Option<ReplicaId> {
         let target = self.target(cx);
         let rank = |node: &Address| target.iter().position(|wanted| wanted == node).unwrap_or(usize::MAX);
-        if rank(&cx.address) == 0 && !cx.stopping {
+        let unreached = self.unreached_voters(cx);
+        if rank(&cx.address) == 0 && unreached == 0 && !cx.stopping {
             return None;
         }
         let voters = self.voters(cx);
         let order = |voter: &&Member| {
             let rank = rank(&voter.node);
-            (rank == usize::MAX, !self.wants_lead(cx, voter.id), voters.is_slow(voter.id), rank)
+            let unreached = self.prospects_of(cx, voter.id).unreached;
+            (rank == usize::MAX, !self.wants_lead(cx, voter.id), voters.is_slow(voter.id), unreached, rank)
         };
         let best = self.fit_voters(cx).min_by_key(order)?;
         if cx.stopping {
@@ -199,8 +221,12 @@ impl Replica {
             && cx.now - peer.fit_since? >= delay
             && (is_as_good || self.is_leaving(cx, &cx.address))
             && peer.returned.is_none_or(|at| cx.now - at >= cx.limits.reconnect_time + delay / 2);
-        let better =
-            rank(&best.node) == 0 || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
+        // When a node goes or comes, the voters do not all notice at once.
+        let reaches_more =
+            peer.reaches_more_since.is_some_and(|at| cx.now - at >= cx.limits.reconnect_time + delay / 2);
+        let better = (reaches_more && rank(&best.node) < usize::MAX)
+            || (rank(&best.node) == 0 && peer.prospects.unreached <= unreached)
+            || (rank(&cx.address) == usize::MAX && rank(&best.node) < usize::MAX);
         (steady && better).then_some(best.id)
     }
 

@@ -35,6 +35,7 @@ impl Replica {
             cannot_relay: self.cannot_relay(cx),
             doublings: self.patience.doublings(),
             hears: self.heard_voters(cx),
+            unreached: self.unreached_voters(cx),
         }
     }
 

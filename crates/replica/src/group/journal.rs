@@ -171,6 +171,10 @@ impl Replica {
             Body::Raft(message) if message.kind == RaftKind::AppendResponse && self.is_meta_synced(cx) => {
                 message.commit = self.log().position(self.known_commit()).unwrap_or(message.commit);
             }
+            Body::Tell { .. } => {
+                let vias = self.peers.get_mut(to).map(|peer| std::mem::take(&mut peer.asked_via));
+                self.forward(cx, to, &body, vias.iter().flatten());
+            }
             _ => {}
         }
         self.send(cx, to, body);

@@ -190,6 +190,8 @@ pub(crate) struct Sender<'a> {
     pub(crate) map_version: u64,
     /// The round of this node's that the frame echoes.
     pub(crate) echo: Option<u64>,
+    /// The node that has [forwarded](crate::link::forwarding) the note. The frame is then that node's.
+    pub(crate) via: Option<&'a Address>,
 }
 
 impl Replica {

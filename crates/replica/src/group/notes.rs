@@ -28,7 +28,10 @@ impl Replica {
             return;
         }
         if !self.check_peer(cx, sender.node, committed, &body) {
-            self.peers.meet(from, sender.node).heard = Some(cx.now);
+            let peer = self.peers.meet(from, sender.node);
+            if sender.via.is_none() {
+                peer.heard = Some(cx.now);
+            }
             return self.turn_away(cx, from, committed, &body);
         }
         self.hear_lives(cx, lives);
@@ -40,9 +43,11 @@ impl Replica {
         }
         // Of three voters, the one that a stuck one waits for is needed to replace it too. A learner can always be replaced.
         let is_replaceable = self.meta.members.voters.len() > 3 || !self.meta.members.is_voter(from);
-        peer.out_of_memory = sender.out_of_memory;
-        peer.map_version = sender.map_version;
-        peer.hear(cx.now, cx.election_timeout(), &body, is_replaceable);
+        if sender.via.is_none() {
+            peer.out_of_memory = sender.out_of_memory;
+            peer.map_version = sender.map_version;
+            peer.hear(cx.now, cx.election_timeout(), &body, is_replaceable);
+        }
         if !self.meta.members.contains(from)
             && !matches!(body, Body::Members(_) | Body::Absent | Body::Joining)
         {
@@ -53,8 +58,8 @@ impl Replica {
             Body::Raft(message) => self.handle_raft(cx, from, message),
             Body::Compacted { term, position } => self.handle_compacted(cx, from, term, position),
             Body::Status(status) => self.handle_status(cx, from, (committed.position, sender.echo), status),
-            Body::Ask { nonce } => self.handle_ask(cx, from, nonce),
-            Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender.node), nonce, testimony),
+            Body::Ask { nonce } => self.handle_ask(cx, (from, sender.via), nonce),
+            Body::Tell { nonce, testimony } => self.handle_tell(cx, (from, sender), nonce, testimony),
             Body::WantTail { after, floor } => _ = self.wanted_tails.insert(from, (after, floor)),
             Body::Tail(tail) => self.take_tail(cx, *tail),
             Body::Fetch { nonce, committed, begun, rows_from } => {

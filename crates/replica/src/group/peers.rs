@@ -1,6 +1,6 @@
 //! What a replica has heard from the others of its group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -66,6 +66,12 @@ pub(super) struct Peer {
     pub(super) told: u64,
     /// The nonce of its last recovery.
     pub(super) asked: Option<u64>,
+    /// The nodes that have forwarded its question since the last answer.
+    pub(super) asked_via: BTreeSet<Address>,
+    /// The round of this node's that its last status echoed.
+    pub(super) echoed_round: Option<u64>,
+    /// Since when it has reached more voters than this replica.
+    pub(super) reaches_more_since: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -163,6 +169,9 @@ impl Peers {
             knows: 0,
             told: 0,
             asked: None,
+            asked_via: BTreeSet::new(),
+            echoed_round: None,
+            reaches_more_since: None,
         })
     }
 

@@ -3,10 +3,11 @@
 use embedps_protocol::peer::{Body, Testimony};
 use embedps_protocol::{Address, Holder, Member, Membership, Position, ReplicaId};
 
-use super::{Replica, Stage};
+use super::{Replica, Sender, Stage};
 use crate::consensus::{MAX_INDEX, Role, is_sound};
 use crate::context::Context;
 use crate::disk::{MarkedLife, Trust};
+use crate::link::forwarding;
 use crate::trust::{EarlyCommit, Own, Recovery, is_bare_majority};
 
 /// Stands for a vote that may have been cast and forgotten.
@@ -61,10 +62,30 @@ impl Replica {
         }
         if self.former_life.is_none() {
             for id in recovery.poll_questions(cx.now, &cx.limits) {
-                self.send(cx, id, Body::Ask { nonce: recovery.nonce() });
+                let ask = Body::Ask { nonce: recovery.nonce() };
+                if recovery.is_late(id, cx.now, &cx.limits) {
+                    let others = self.meta.members.others(self.meta.id).filter(|other| other.id != id);
+                    self.forward(cx, id, &ask, others.map(|other| &other.node));
+                }
+                self.send(cx, id, ask);
             }
         }
         self.recovery = Some(recovery);
+    }
+
+    /// Sends the note by way of each of these nodes.
+    pub(super) fn forward<'a>(
+        &self,
+        cx: &mut Context,
+        to: ReplicaId,
+        body: &Body,
+        vias: impl Iterator<Item = &'a Address>,
+    ) {
+        let Some(peer) = self.peers.get(to) else { return };
+        for via in vias {
+            let note = forwarding::wrap(&cx.address, &peer.node, self.note_for(to, body.clone()));
+            cx.send(via, note);
+        }
     }
 
     fn testimony(&self, asker: ReplicaId) -> Testimony {
@@ -79,8 +100,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_ask(&mut self, cx: &mut Context, from: ReplicaId, nonce: u64) {
+    pub(super) fn handle_ask(
+        &mut self,
+        cx: &mut Context,
+        (from, via): (ReplicaId, Option<&Address>),
+        nonce: u64,
+    ) {
         let Some(peer) = self.peers.get_mut(from) else { return };
+        peer.asked_via.extend(via.cloned());
         let is_new = peer.asked.replace(nonce) != Some(nonce);
         if let Some((role, term)) = self.engine.role().zip(self.engine.term())
             && is_new
@@ -113,23 +140,26 @@ impl Replica {
             testimony.last = synced.max(self.meta.origin.position());
             testimony.memberships.retain(|it| it.index <= synced.index.max(self.meta.members.index));
         }
-        self.send(cx, to, Body::Tell { nonce, testimony });
+        self.release(cx, to, Body::Tell { nonce, testimony });
     }
 
     pub(super) fn handle_tell(
         &mut self,
         cx: &mut Context,
-        (from, node): (ReplicaId, &Address),
+        (from, sender): (ReplicaId, &Sender),
         nonce: u64,
         testimony: Testimony,
     ) {
         let Some(recovery) = self.recovery.as_mut().filter(|recovery| recovery.nonce() == nonce) else {
             return;
         };
+        if sender.via.is_none() {
+            recovery.note_direct_answer(from, cx.now);
+        }
         let plausible = testimony.term.max(testimony.last.term).max(testimony.last.index) < MAX_INDEX;
         if let Some(members) = testimony.memberships.first().filter(|_| plausible).cloned() {
             recovery.hear(from, testimony);
-            self.hear_members(cx, members, Holder::Node(node.clone()));
+            self.hear_members(cx, members, Holder::Node(sender.node.clone()));
         }
     }
 

@@ -63,6 +63,7 @@ impl Replica {
         (committed, round): (Position, Option<u64>),
         status: Status,
     ) {
+        self.note_reach(cx, from, round, status.prospects.unreached);
         let Some(peer) = self.peers.get_mut(from) else { return };
         if let Some(round) = round.filter(|_| self.meta.members.is_voter(from)) {
             self.early_commit.hear_voter(round);

@@ -10,6 +10,7 @@
 mod batches;
 mod delay;
 mod effort;
+pub(crate) mod forwarding;
 mod fragments;
 mod probes;
 mod rounds;

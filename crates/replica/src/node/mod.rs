@@ -37,7 +37,7 @@ use self::steward::Steward;
 use crate::context::{Context, Env, Outbox};
 use crate::disk::{CheckpointHead, CheckpointOp, DiskEvent, DiskRoom, Found, Record, Ticket};
 use crate::group::{Fate, Read, Replica, Sender, map_in, retire_record, tables_in};
-use crate::link::{Ages, CpuTimes, Outgoing};
+use crate::link::{Ages, CpuTimes, Outgoing, forwarding};
 use crate::{Config, Output, RowResult};
 
 /// How long a stopping node may take to hand its leaderships over.
@@ -147,7 +147,7 @@ impl Node {
             self.cx.delays.hear(self.cx.now, &self.cx.env.limits, &frame.from, frame.delay);
             let echo = self.cx.links.hear(&frame.from, &frame.link);
             let (out_of_memory, map_version) = (frame.out_of_memory, frame.map_version);
-            let sender = Sender { node: &frame.from, out_of_memory, map_version, echo };
+            let sender = Sender { node: &frame.from, out_of_memory, map_version, echo, via: None };
             for note in frame.notes {
                 self.handle_note(&sender, note);
             }
@@ -199,6 +199,18 @@ impl Node {
             }
             Note::GotFragment { id, offset } => self.cx.links.handle_got_fragment(sender.node, id, offset),
             Note::Lobby(note) => self.handle_lobby(sender.node, note),
+            Note::Forward { from, to, note } if to != self.cx.address => {
+                self.cx.send(&to.clone(), Note::Forward { from, to, note })
+            }
+            Note::Forward { from, note, .. } => {
+                if let Some(note) = forwarding::open(note) {
+                    self.cx.cover("note arrives by way of another node");
+                    self.handle_note(
+                        &Sender { node: &from, echo: None, via: Some(sender.node), ..*sender },
+                        note,
+                    );
+                }
+            }
         }
     }
 
@@ -406,7 +418,7 @@ impl Node {
             }
             for (node, note) in own {
                 let (out_of_memory, map_version) = (self.cx.memory.out_of_memory, self.cx.map_version());
-                let sender = Sender { node: &node, out_of_memory, map_version, echo: None };
+                let sender = Sender { node: &node, out_of_memory, map_version, echo: None, via: None };
                 self.handle_note(&sender, note);
             }
         }

@@ -8,6 +8,7 @@
 //!   confirmation from the asker's earlier life, counted or still on its way.
 //! - Once all have answered, the asker begins a new life, and asks again until all have synced that (`group/lives.rs`).
 //!   One whose disk hangs answers from memory, and keeps that life in its mark instead (`group/recovery.rs`).
+//! - While an answer is late, the question and its answer also go by way of the other members (`link/forwarding.rs`).
 //! - The asker takes the highest term it hears, and casts no vote in it.
 //! - It takes the best log end it hears from then on as its *floor*, and enters the group. It votes for no shorter log,
 //!   and neither stands nor serves until Raft's usual catching up has taken its own log that far.
@@ -60,6 +61,8 @@ pub(crate) struct Recovery {
     began: Time,
     next_ask_at: Time,
     witnesses: BTreeMap<ReplicaId, Witness>,
+    /// When each last answered over its own link.
+    answered: BTreeMap<ReplicaId, Time>,
     asked: Vec<ReplicaId>,
     /// Those of them whose answer, or whose log, the next step needs.
     awaited: Vec<ReplicaId>,
@@ -108,6 +111,7 @@ impl Recovery {
             began: now,
             next_ask_at: now,
             witnesses: BTreeMap::new(),
+            answered: BTreeMap::new(),
             asked: Vec::new(),
             awaited: Vec::new(),
             life: None,
@@ -138,6 +142,15 @@ impl Recovery {
     pub(crate) fn hear(&mut self, from: ReplicaId, testimony: Testimony) {
         let earlier = self.witnesses.remove(&from);
         self.witnesses.insert(from, Witness::after(earlier, testimony));
+    }
+
+    pub(crate) fn note_direct_answer(&mut self, from: ReplicaId, now: Time) {
+        self.answered.insert(from, now);
+    }
+
+    /// Whether the link to that voter may be cut.
+    pub(crate) fn is_late(&self, id: ReplicaId, now: Time, limits: &Limits) -> bool {
+        now - self.answered.get(&id).copied().unwrap_or(self.began) > limits.election_timeout()
     }
 
     /// Draws the conclusions from all that has been heard.

@@ -84,9 +84,7 @@ fn a_voter_that_cannot_reach_the_learner_gets_over_a_reboot_before_the_promotion
     }
 }
 
-/// Open bug: Two voters that cannot reach each other do not get over a reboot.
 #[test]
-#[should_panic(expected = "a shard gives the workers no service")]
 fn a_shard_gets_over_a_power_cut_though_its_new_voter_cannot_reach_another() {
     tell(one_shard, |world| {
         let [_, returned, _] = cast(world);

@@ -1,4 +1,4 @@
-//! Seeds that fail, and have no story of their own yet. Any change of timing may make one pass without mending its bug.
+//! Seeds that have failed. Any change of timing shifts what a seed does, so each bug also has a story of its own.
 
 use embedps_sim::{Failure, Success, run, run_lasting};
 
@@ -15,16 +15,12 @@ fn five_nodes_with_tiny_logs_are_all_fresh_at_some_time() {
     demand(run(61_013_287));
 }
 
-/// Open bug: A sound node that cannot reach one other can lose its replicas until that link is mended.
 #[test]
-#[should_panic(expected = "a minority has removed a sound voter")]
 fn a_node_that_one_peer_cannot_hear_stays_a_voter() {
     demand(run_lasting(61_016_844));
 }
 
-/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
 #[test]
-#[should_panic(expected = "a sound majority does not serve")]
 fn a_sound_majority_serves_beside_two_lasting_faults() {
     demand(run_lasting(61_026_538));
 }
@@ -43,9 +39,7 @@ fn replicas_give_digests_after_a_lasting_fault() {
     demand(run_lasting(61_036_499));
 }
 
-/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
 #[test]
-#[should_panic(expected = "the log outgrows its bound")]
 fn a_log_keeps_its_bound_beside_a_lasting_fault() {
     demand(run_lasting(61_039_781));
 }

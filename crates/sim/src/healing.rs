@@ -104,8 +104,9 @@ impl World {
             });
         }
         self.ledger.judge_finally();
-        // A stall from the bad weather can outlast it, and keep one voter from its leader.
-        self.run_for(self.network.clear_at().saturating_sub(self.now));
+        // A stall from the bad weather can outlast it, and keep one voter from its leader. So can a sync that a slowed disk began.
+        let ends = self.machines.iter().map(|machine| machine.disk_busy_until);
+        self.run_for(ends.fold(self.network.clear_at(), Duration::max).saturating_sub(self.now));
         for shard in self.shards() {
             let compared = (0..DIGEST_ATTEMPTS).any(|_| self.compare_replicas(shard).is_some());
             assert!(compared, "replicas give no digests: shard {shard}\n{}", self.picture());

@@ -40,6 +40,8 @@ pub(crate) struct Machine {
     pub(crate) address: Address,
     pub(crate) zone: String,
     pub(crate) disk: Disk,
+    /// When the steps that the disk has begun are over.
+    pub(crate) disk_busy_until: Duration,
     pub(crate) cpu: Cpu,
     pub(crate) process: Option<Box<Process>>,
     /// Takes effect at the next start.
@@ -92,6 +94,7 @@ impl World {
             address,
             zone: number.checked_rem(self.plan.zones).map(|zone| format!("z{zone}")).unwrap_or_default(),
             disk: Disk::default(),
+            disk_busy_until: Duration::ZERO,
             cpu: Cpu::default(),
             process: None,
             row_bytes: self.plan.memory_limit(number),
@@ -374,6 +377,7 @@ impl World {
                 self.process(node).disk_is_busy[stream as usize] = true;
                 let due =
                     self.now + self.dice.latency(self.weather.disk_delay) + self.machines[node].disk.delay;
+                self.machines[node].disk_busy_until = due.max(self.machines[node].disk_busy_until);
                 self.agenda.add(due, Event::Disk(pid, stream, count));
             }
         }

@@ -32,9 +32,7 @@ fn a_sound_majority_serves_beside_another_lasting_fault() {
     demand(run_lasting(61_028_201));
 }
 
-/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
 #[test]
-#[should_panic(expected = "replicas give no digests")]
 fn replicas_give_digests_after_a_lasting_fault() {
     demand(run_lasting(61_036_499));
 }

@@ -157,7 +157,10 @@ impl Lasting {
             let (node, outage) = (self.aim(), self.dice.span(ms(100)..=ms(5000)));
             let mut seats = self.seats_of(node);
             let Self { world, dice, minority, .. } = self;
-            match dice.below(10) {
+            let fault = dice.below(10);
+            let is_silenced =
+                matches!(fault, 2 | 3) || (matches!(fault, 0 | 1 | 5) && world.is_on_disk(ShardId(0)));
+            match fault {
                 9 if world.workers.len() < MAX_WORKERS => _ = world.add_worker(),
                 8 if !world.machines.iter().any(|it| it.draining) => {
                     world.add_node();
@@ -196,6 +199,13 @@ impl Lasting {
             }
             if !minority.contains(&node) && is_given_up(world, node) {
                 seats.extend(self.seats_of(node));
+                self.given_up.extend(seats);
+            } else if !minority.contains(&node) && !world.machines[node].draining && is_silenced {
+                // An announcement from before its fault may have come late, so that the map has it as active again.
+                let is_short_of_it = |voters: Vec<usize>| {
+                    voters.len() < world.plan.settings.replicas as usize && !voters.contains(&node)
+                };
+                seats.retain(|(_, group)| is_short_of_it(world.voters(*group)));
                 self.given_up.extend(seats);
             }
             self.world.run_for(self.dice.span(ms(10)..=ms(2000)));

@@ -25,9 +25,7 @@ fn a_sound_majority_serves_beside_two_lasting_faults() {
     demand(run_lasting(61_026_538));
 }
 
-/// Open bug: Five more simulated runs beside lasting faults fail, and have not been studied.
 #[test]
-#[should_panic(expected = "a sound majority does not serve")]
 fn a_sound_majority_serves_beside_another_lasting_fault() {
     demand(run_lasting(61_028_201));
 }

@@ -5,8 +5,8 @@
 //! make for elections and new maps. Once those are mended, every shard must serve every worker, and go on doing so.
 //!
 //! If a sound node was given up while it was away, and has yet to become a voter again, the minority may be half of the voters that
-//! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, `recover` may be run
-//! at the end, for that group alone, and must lose nothing.
+//! are left. No service is demanded while that is so, but the faults go on. If one of two voters loses its data, or one of
+//! four does and another reboots, `recover` may be run at the end, for that group alone, and must lose nothing.
 //!
 //! One kind of fault is left out, because the README's known issues list it:
 //! - A node reboots beside the minority only if that can still be heard, or is no voter any more ("If a node reboots before a
@@ -46,6 +46,9 @@ struct Lasting {
     given_up: Vec<(usize, ShardId)>,
     /// The replicas that lost their data while their group may have had only one other voter.
     lost_of_two: Vec<(ShardId, ReplicaId)>,
+    /// Those of the minority that have lost their disks, and those that have lost their power.
+    wiped: Vec<usize>,
+    rebooted: Vec<usize>,
 }
 
 /// Returns the world with the minority's faults still in place, unless it may have needed `recover`.
@@ -59,7 +62,8 @@ pub(crate) fn suffer_lasting_faults(seed: u64) -> World {
     plan.settings.grace = dice.pick(&[plan.settings.grace, ms(600_000)]);
     (plan.workload.scratch, plan.timeouts) = (true, true);
     let (world, (minority, mute, given_up, lost_of_two)) = (World::found(plan), Default::default());
-    let mut lasting = Lasting { world, dice, minority, mute, given_up, lost_of_two };
+    let (wiped, rebooted) = Default::default();
+    let mut lasting = Lasting { world, dice, minority, mute, given_up, lost_of_two, wiped, rebooted };
     for _ in 0..lasting.world.plan.settings.replicas / 2 {
         lasting.disturb();
         lasting.afflict();
@@ -106,8 +110,10 @@ impl Lasting {
             self.lost_of_two.extend(self.losses_of_two(node, is_wiped));
             self.mute.push(node);
             if is_wiped {
+                self.wiped.push(node);
                 self.world.wipe(node)
             } else {
+                self.rebooted.push(node);
                 self.world.power_off(node)
             }
             self.world.start(node);
@@ -120,7 +126,7 @@ impl Lasting {
 
     fn deal_lasting_fault(&mut self, node: usize) {
         let lost_in_a_crash = self.losses_of_two(node, false);
-        let Self { world, dice, mute, lost_of_two, .. } = self;
+        let Self { world, dice, mute, lost_of_two, rebooted, .. } = self;
         let share = dice.pick(&[0.4, 0.7, 1.0]);
         let others: Vec<_> =
             (0..world.machines.len()).filter(|it| *it != node && dice.chance(share)).collect();
@@ -129,6 +135,7 @@ impl Lasting {
         let links = others.into_iter().flat_map(ways).flatten();
         let fault = dice.below(13);
         mute.extend(matches!(fault, 0..=2 | 8 | 9).then_some(node));
+        rebooted.extend((fault == 1).then_some(node));
         lost_of_two.extend(lost_in_a_crash.into_iter().filter(|_| fault <= 1));
         match fault {
             0 => world.crash(node),
@@ -285,12 +292,20 @@ impl Lasting {
             .collect()
     }
 
-    /// The groups that have lost one of two voters, and have not got over that.
+    /// The groups that have lost one of two voters, or the word of two of four, and have not got over that.
     fn may_need_recover(&self) -> Vec<ShardId> {
         let is_still_voter = |group, id| self.world.newest_members(group).is_voter(id);
         let is_short =
             |group: &ShardId| self.lost_of_two.iter().any(|(of, id)| of == group && is_still_voter(*of, *id));
-        self.groups().into_iter().filter(is_short).collect()
+        let lacks_witness = |group: &ShardId| {
+            let voters = self.world.voters(*group);
+            let has_rebooted_besides =
+                |lost| self.rebooted.iter().any(|it| it != lost && voters.contains(it));
+            voters.len() == 4
+                && self.is_excused(*group)
+                && self.wiped.iter().any(|lost| voters.contains(lost) && has_rebooted_besides(lost))
+        };
+        self.groups().into_iter().filter(|group| is_short(group) || lacks_witness(group)).collect()
     }
 
     /// Whether the group has no sound majority, for want of a sound voter of its own that was given up while it was away.

@@ -31,6 +31,11 @@ fn a_sound_majority_serves_beside_another_lasting_fault() {
 }
 
 #[test]
+fn nothing_is_lost_if_one_of_four_voters_loses_its_disk_and_another_its_power() {
+    demand(run_lasting(61_040_624));
+}
+
+#[test]
 fn replicas_give_digests_after_a_lasting_fault() {
     demand(run_lasting(61_036_499));
 }

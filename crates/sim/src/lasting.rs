@@ -16,6 +16,7 @@
 //!
 //! No link or lane stays cut between two sound nodes, or between one and a worker, and a worker's connection across a cut always
 //! times out. That is because the sockets, which are not simulated, replace a connection that carries nothing.
+//! So do a faulty node's connections for small notes, if it is cut off from a worker as well. Otherwise even those stay dead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -153,6 +154,12 @@ impl Lasting {
                     [&[Lane::Control], &[Lane::Log], &[Lane::Copy], &[Lane::Log, Lane::Copy]];
                 let lanes = dice.pick(&lanes);
                 mute.extend((lanes != [Lane::Log]).then_some(node));
+                let is_cut = |a, b| world.network.is_cut(a, b) || world.network.is_cut(b, a);
+                let needs_relays =
+                    (0..world.workers.len()).any(|it| is_cut(Host::Node(node), Host::Worker(it)));
+                if needs_relays && lanes == [Lane::Control] {
+                    return links.for_each(|(from, to)| world.stall_connection(from, to));
+                }
                 links.for_each(|(from, to)| lanes.iter().for_each(|lane| world.cut_lane(from, to, *lane)));
             }
         }

@@ -70,6 +70,24 @@ def test_pushes_are_refused_before_the_process_reaches_a_small_limit(
             client.flush(PATIENCE_S)
 
 
+def test_a_small_node_gives_back_the_memory_of_a_dropped_table(start_cluster: StartCluster) -> None:
+    """Many threads and many small replicas leave the allocator many pages that are nearly empty."""
+    cluster = start_cluster(
+        shards=256,
+        serve_arguments=["--memory-limit", "64MiB"],
+        prepare=lambda node: setattr(node, "threads", 8),
+    )
+    with cluster.connect() as client:
+        table, ids = client.table("large", dim=64), np.arange(2000)
+        while not table.push(ids, np.ones((len(ids), 64), np.float32), PATIENCE_S).exception(PATIENCE_S):
+            ids += len(ids)
+        with suppress(embedps.PushError):
+            client.flush(PATIENCE_S)
+        client.drop_table("large", PATIENCE_S)
+        client.table("next", dim=64, timeout=PATIENCE_S)
+        eventually(lambda: max(map(anonymous_bytes, cluster.nodes)) < 36 << 20, "the processes to shrink")
+
+
 def at_rest_with_a_shortfall(cluster: Cluster, dead: Node) -> dict[str, Any]:
     """A dead voter is removed, but stays in a target until another node has room to take its place."""
     status = cluster.status()

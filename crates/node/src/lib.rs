@@ -52,6 +52,7 @@ use crate::identity::OwnIdentity;
 use crate::inbox::Urgent;
 use crate::limits::Budget;
 pub use crate::machine::raise_descriptor_limit;
+pub use crate::memory::Frugality;
 use crate::memory::Gauge;
 use crate::outlets::Clients;
 use crate::peers::{Exchange, Peers};
@@ -85,8 +86,8 @@ pub struct Options {
     pub threads: Option<usize>,
     /// For the whole process.
     pub memory_limit_bytes: Option<u64>,
-    /// With `true`, has the allocator give back what is free, now and from now on. With `false`, it may keep some again.
-    pub set_frugal: fn(bool),
+    /// Tells the allocator how to behave from now on. Unless it may be lavish, it also gives back what is free now.
+    pub set_frugal: fn(Frugality),
     /// For the log on disk.
     pub log_limit_bytes: Option<u64>,
     /// `host:port` for metrics and the status page.

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use crate::limits::Budget;
+use crate::machine::thread_cpu;
 
 /// With less slack, one burst of freed buffers and half-used huge pages would fill it between two looks.
 const MIN_LAVISH_SLACK_BYTES: u64 = 512 << 20;
@@ -25,6 +26,20 @@ const MAX_PERIOD_MS: u64 = 100;
 /// It must stay short: the kernel ends a peer's connection that stands still for 5 s, and its message then starts over.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_millis(2);
+/// To give back free memory, the allocator walks all of it. That takes at most this part of the driver's time.
+const PAUSES_PER_PURGE: u32 = 50;
+const MIN_PURGE_PAUSE: Duration = Duration::from_millis(25);
+
+/// How much speed the allocator gives up to keep the process small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Frugality {
+    /// It keeps free memory for some seconds.
+    Lavish,
+    /// It gives free memory back at once.
+    Frugal,
+    /// It also packs blocks tightly. A process that has begun this never ends it.
+    Compact,
+}
 
 pub(crate) struct Gauge {
     pub(crate) gate: Arc<Gate>,
@@ -34,13 +49,14 @@ pub(crate) struct Gauge {
     frugal_bytes: u64,
     /// From here on pushes are refused. The rest is for those under way.
     full_bytes: u64,
-    is_frugal: bool,
-    set_frugal: fn(bool),
+    frugality: Frugality,
+    set_frugal: fn(Frugality),
+    purge_due: Time,
 }
 
 impl Gauge {
     /// Should come before the process takes much memory: huge pages that it has already are not split.
-    pub(crate) fn new(budget: &Budget, set_frugal: fn(bool)) -> Self {
+    pub(crate) fn new(budget: &Budget, set_frugal: fn(Frugality)) -> Self {
         let (limit_bytes, slack_bytes) = (budget.row_bytes + budget.slack_bytes, budget.slack_bytes);
         let is_small = slack_bytes < MIN_LAVISH_SLACK_BYTES;
         if is_small {
@@ -48,16 +64,17 @@ impl Gauge {
             if rustix::thread::disable_transparent_huge_pages(true).is_ok() {
                 embedps_table::count_small_pages();
             }
-            set_frugal(true);
+            set_frugal(Frugality::Compact);
         }
         Self {
             gate: Arc::new(Gate::new(budget)),
             period: Duration::from_millis((slack_bytes / SLACK_BYTES_PER_MS).min(MAX_PERIOD_MS)),
             due: Time::default(),
-            frugal_bytes: if is_small { 0 } else { limit_bytes - slack_bytes / 2 },
+            frugal_bytes: limit_bytes - slack_bytes / 2,
             full_bytes: limit_bytes - slack_bytes / 4,
-            is_frugal: is_small,
+            frugality: if is_small { Frugality::Compact } else { Frugality::Lavish },
             set_frugal,
+            purge_due: Time::default(),
         }
     }
 
@@ -68,9 +85,18 @@ impl Gauge {
         }
         self.due = now + self.period;
         let mut held_bytes = self.gate.held_bytes()?;
-        if self.is_frugal != (held_bytes >= self.frugal_bytes) {
-            self.is_frugal = !self.is_frugal;
-            (self.set_frugal)(self.is_frugal);
+        let is_near = held_bytes >= self.frugal_bytes;
+        let frugality = match self.frugality {
+            Frugality::Compact => Frugality::Compact,
+            _ if is_near => Frugality::Frugal,
+            _ => Frugality::Lavish,
+        };
+        if std::mem::replace(&mut self.frugality, frugality) != frugality
+            || (is_near && now >= self.purge_due)
+        {
+            let began = thread_cpu();
+            (self.set_frugal)(frugality);
+            self.purge_due = now + MIN_PURGE_PAUSE.max(thread_cpu().saturating_sub(began) * PAUSES_PER_PURGE);
             held_bytes = self.gate.held_bytes()?;
         }
         Some(self.full_bytes.saturating_sub(held_bytes))

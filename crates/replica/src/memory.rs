@@ -14,6 +14,7 @@
 
 use std::collections::VecDeque;
 
+use embedps_protocol::Time;
 use embedps_protocol::peer::{Room, Want};
 use embedps_table::CutRoom;
 
@@ -43,6 +44,8 @@ pub(crate) struct Memory {
     pub(crate) unfit_restore: Option<u64>,
     /// The key of the restore that has crowded this node and is still here, and for how many ticks.
     given_up: Option<(u64, u32)>,
+    /// When the node last had room, or was asked to make some by dropping a table.
+    pub(crate) relieved_at: Time,
 }
 
 impl Memory {

@@ -166,6 +166,12 @@ impl World {
         Some(process.node.report(process.clock.read(self.now)))
     }
 
+    /// Tells a running node how much more its whole process may take, as the kernel would. It holds until the next call.
+    pub fn set_process_room(&mut self, node: usize, free_bytes: u64) {
+        self.announce(node, "fault: new memory limit");
+        self.process(node).node.note_process_room(free_bytes);
+    }
+
     pub(crate) fn pid(&self, node: usize) -> Option<Pid> {
         let machine = &self.machines[node];
         machine.process.is_some().then_some(Pid { node, number: machine.starts })

@@ -172,7 +172,14 @@ impl Node {
             Op::CreateTable { name, .. }
                 if self.cx.memory.out_of_memory && map.tables.named(&name).is_none() =>
             {
-                return Some(Ok(Answer::Refused(Refusal::OutOfMemory)));
+                // A refusal is final, so it must not rest on a burst of buffers, or on rows that are about to go.
+                let may_pass =
+                    self.cx.now - self.cx.memory.relieved_at < self.cx.limits.out_of_memory_lifetime;
+                return Some(if may_pass {
+                    Err(Decline::Busy)
+                } else {
+                    Ok(Answer::Refused(Refusal::OutOfMemory))
+                });
             }
             Op::CreateTable { name, spec } => {
                 if let Err(why) = check_table(&name, &spec) {
@@ -214,6 +221,7 @@ impl Node {
                 }
             }
             Op::DropTable { id } => {
+                self.cx.memory.relieved_at = self.cx.now;
                 self.steward.iter_mut().for_each(|steward| steward.hear_drop(&self.cx, map));
                 edit(vec![Change::DropTable(id)])
             }

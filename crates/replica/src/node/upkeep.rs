@@ -224,6 +224,9 @@ impl Node {
         }
         self.count_large_entries();
         self.cx.memory.out_of_memory = out_of_memory;
+        if !out_of_memory {
+            self.cx.memory.relieved_at = self.cx.now;
+        }
         self.give_room(memory_bytes, staged_bytes);
         // No checkpoint frees these. If they counted, they could keep out the very entries that would commit them,
         // and those of a shard without a majority could stop all the others. Leaders' windows bound them.

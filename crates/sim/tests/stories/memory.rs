@@ -1,8 +1,9 @@
 //! The cluster is nearly full, or its nodes are unequal. No move may stop the pushes.
 
 use embedps_protocol::peer::Lane;
-use embedps_protocol::{Durability, Phase, ShardId};
+use embedps_protocol::{Answer, Decline, Durability, Op, Phase, Refusal, ShardId};
 use embedps_sim::{Plan, World, ms};
+use embedps_table::{Init, Optimizer, TableSpec};
 
 use crate::{SHARD, assert_no_errors, cast, tell};
 
@@ -229,6 +230,25 @@ fn a_follower_that_does_not_say_whether_it_has_room_does_not_hold_up_every_push(
             world.run_for(ms(8000));
             let service = world.service(SHARD, since);
             assert!(service.pushes_saved > 30 && service.slowest_push < ms(2000), "{service:?}");
+        },
+    );
+}
+
+#[test]
+fn a_table_is_refused_for_memory_only_if_the_lack_of_it_lasts() {
+    tell(
+        |_| {},
+        |world| {
+            let leader = world.leader(ShardId::CATALOG).unwrap();
+            let spec = TableSpec::new(1, Optimizer::Sgd { lr: 1.0 }, Init::Zeros, 0);
+            let create = |world: &mut World| world.ask(leader, Op::CreateTable { name: "late".into(), spec });
+            world.set_process_room(leader, 0);
+            assert_eq!(create(world), Some(Err(Decline::Busy)));
+            world.run_for(ms(3000));
+            assert_eq!(create(world), Some(Ok(Answer::Refused(Refusal::OutOfMemory))));
+            world.set_process_room(leader, u64::MAX);
+            world.run_for(ms(100));
+            assert!(matches!(create(world), Some(Ok(Answer::Table { .. }))));
         },
     );
 }

@@ -6,15 +6,14 @@
 
 #![allow(unsafe_code)]
 
+mod heap;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ffi::c_long;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use mimalloc::{MiMalloc, sys};
-use rustix::mm::{Advice, madvise};
+use self::heap::Heap;
+pub(crate) use self::heap::set_frugal;
 
 /// Small blocks are aligned to this.
 const STEP_BYTES: usize = 16;
@@ -26,41 +25,8 @@ const SIZES: usize = EVEN_SIZES + 5 * 4;
 /// Of each size, so that a thread keeps at most 1.6 MiB.
 const KEPT_BLOCKS: usize = 15;
 
-/// While it is frugal, a free block of this size gives back its pages, though its neighbours are in use. A table's chunks do.
-const MIN_RELEASED_BYTES: usize = 32 << 10;
-
-static IS_FRUGAL: AtomicBool = AtomicBool::new(false);
-
 /// For `#[global_allocator]`.
 pub struct Allocator;
-
-/// Whether free pages go back to the kernel at once, beginning with those that are free now, or after some seconds.
-pub(crate) fn set_frugal(is_frugal: bool) {
-    static USUAL_DELAY_MS: OnceLock<c_long> = OnceLock::new();
-    IS_FRUGAL.store(is_frugal, Ordering::Relaxed);
-    // SAFETY: these take only integers. An option is an atomic, which mimalloc reads anew whenever it frees a page.
-    unsafe {
-        let usual_ms = *USUAL_DELAY_MS.get_or_init(|| sys::mi_option_get(sys::mi_option_purge_delay));
-        sys::mi_option_set(sys::mi_option_purge_delay, if is_frugal { 0 } else { usual_ms });
-        if is_frugal {
-            sys::mi_arenas_purge();
-        }
-    }
-}
-
-/// Gives the kernel the pages that lie wholly in a block.
-///
-/// # Safety
-///
-/// The block is the caller's, who has no more use for what it holds.
-#[cold]
-unsafe fn release(block: *mut u8, bytes: usize) {
-    let page_bytes = rustix::param::page_size();
-    let skipped = block.addr().wrapping_neg() % page_bytes;
-    let whole_bytes = bytes.saturating_sub(skipped) / page_bytes * page_bytes;
-    // SAFETY: it only zeroes a part of the block. If it fails, the pages are kept.
-    let _ = unsafe { madvise(block.wrapping_add(skipped).cast(), whole_bytes, Advice::LinuxDontNeed) };
-}
 
 /// Free blocks of one size.
 struct Stack {
@@ -98,8 +64,8 @@ impl Drop for Kept {
     fn drop(&mut self) {
         for (size, stack) in self.0.iter().enumerate() {
             while let Some(block) = stack.pop() {
-                // SAFETY: a kept block came from mimalloc with its size's layout, and nobody else has it.
-                unsafe { MiMalloc.dealloc(block, layout_of(size)) };
+                // SAFETY: a kept block came from the heap with its size's layout, and nobody else has it.
+                unsafe { Heap.dealloc(block, layout_of(size)) };
             }
         }
     }
@@ -124,7 +90,7 @@ fn layout_of(size: usize) -> Layout {
     Layout::from_size_align(bytes, STEP_BYTES).expect("it is small")
 }
 
-// SAFETY: every block comes from mimalloc, with the caller's layout or with that of its small size, which is no smaller
+// SAFETY: every block comes from the heap, with the caller's layout or with that of its small size, which is no smaller
 // and no less aligned. It goes back with the same. A kept block is in one thread's stack until it is handed out again.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -133,26 +99,23 @@ unsafe impl GlobalAlloc for Allocator {
         // A thread that is ending has no stacks any more.
         let kept = size.and_then(|size| KEPT.try_with(|kept| kept.0[size].pop()).ok()?);
         // SAFETY: neither layout is empty.
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(size.map_or(layout, layout_of)) })
+        kept.unwrap_or_else(|| unsafe { Heap.alloc(size.map_or(layout, layout_of)) })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let size = small_size(layout);
-        if !size.is_some_and(|size| KEPT.try_with(|kept| kept.0[size].push(block)) == Ok(true)) {
-            if layout.size() >= MIN_RELEASED_BYTES && IS_FRUGAL.load(Ordering::Relaxed) {
-                // SAFETY: the caller has given it up, and mimalloc does not have it yet.
-                unsafe { release(block, layout.size()) };
-            }
+        let keep = |size: usize| KEPT.try_with(|kept| kept.0[size].push(block)) == Ok(true);
+        if heap::is_compact() || !size.is_some_and(keep) {
             // SAFETY: it was allocated with this layout.
-            unsafe { MiMalloc.dealloc(block, size.map_or(layout, layout_of)) };
+            unsafe { Heap.dealloc(block, size.map_or(layout, layout_of)) };
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: neither layout is empty.
-        unsafe { MiMalloc.alloc_zeroed(small_size(layout).map_or(layout, layout_of)) }
+        unsafe { Heap.alloc_zeroed(small_size(layout).map_or(layout, layout_of)) }
     }
 
     #[inline]
@@ -161,7 +124,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(new_bytes, layout.align());
             match (small_size(layout), small_size(new)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_bytes),
+                (None, None) => Heap.realloc(block, layout, new_bytes),
                 (before, after) if before == after => block,
                 _ => {
                     let moved = self.alloc(new);
@@ -178,13 +141,19 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
+    use embedps_node::Frugality;
+
     use super::*;
 
     #[test]
     fn blocks_are_aligned_apart_and_intact_through_every_change_of_size() {
         let mut held: Vec<(*mut u8, Layout, u8)> = Vec::new();
         for step in 0..50_000u64 {
-            set_frugal(step >= 25_000);
+            match step {
+                15_000 => set_frugal(Frugality::Frugal),
+                30_000 | 40_000 => set_frugal(Frugality::Compact),
+                _ => {}
+            }
             let draw = |salt: u64, below: usize| embedps_table::mix(step << 8 | salt) as usize % below;
             let (bytes, fill) = (1 + draw(0, 1 << draw(5, 18)), step as u8);
             // SAFETY: each block is used within its layout, and is given back once, with that layout.

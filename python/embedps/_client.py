@@ -13,6 +13,7 @@ from typing import Any
 
 from numpy.typing import ArrayLike
 
+from embedps import _native
 from embedps._arguments import DEFAULT_TIMEOUT_S, Rows, as_addresses, as_batch, as_seconds
 from embedps._connection import Connection, warn
 from embedps._definitions import Definition, Initializer, Lifetime, Optimizer, Storage, Wire
@@ -132,13 +133,19 @@ class Client:
         def left_s() -> float:
             return max(0.0, deadline - time.monotonic())
 
+        def as_table(opened: _native.Table) -> Table:
+            table = renew(self._connection, opened)
+            if dim is not None:
+                table._left_out = frozenset({"optimizer", "init"} - given.keys())
+            return table
+
         def create_or_compare(defaults: Definition) -> Table:
-            return renew(self._connection, native.create_table(name, replace(defaults, **given), left_s()))
+            return as_table(native.create_table(name, replace(defaults, **given), left_s()))
 
         # Opening comes first, because it is the one step that can do without the catalog.
         while True:
             try:
-                existing = renew(self._connection, native.open_table(name, left_s()))
+                existing = as_table(native.open_table(name, left_s()))
             except TableNotFound:
                 if dim is None:
                     raise

@@ -42,6 +42,8 @@ class Table:
     def __init__(self, connection: Connection, native: _native.Table) -> None:
         self._connection = connection
         self._native = native
+        # Which of "optimizer" and "init" a call that could have created the table did not give.
+        self._left_out: frozenset[str] = frozenset()
         connection.tables.add(weakref.ref(self, connection.tables.discard))
 
     @property

@@ -46,8 +46,9 @@ class S3:
         """Those that hang already go on hanging."""
         self._countdown = itertools.count(requests, -1)
 
-    def call(self, method: str, rest: str) -> str:
-        request = urllib.request.Request(f"{self.endpoint}/bucket{rest}", method=method)
+    def call(self, method: str, rest: str, body: bytes | None = None) -> str:
+        headers = {"Content-Type": "application/octet-stream"}
+        request = urllib.request.Request(f"{self.endpoint}/bucket{rest}", body, headers, method=method)
         with urllib.request.urlopen(request) as response:
             return str(response.read().decode())
 

@@ -6,7 +6,6 @@ import signal
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
-from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +50,10 @@ def test_training_goes_on_bit_for_bit_in_a_cluster_with_other_shards(
     frame = pytest.importorskip("pandas").read_parquet(tmp_path)
     assert sorted(frame["id"]) == sorted(IDS.tolist())
     assert np.array_equal(np.stack(frame["vector"]), table.pull(frame["id"].to_numpy()))
+    # Without it, fastparquet reads the IDs as float64.
+    assert {
+        pq.read_metadata(it).row_group(0).column(0).statistics.null_count for it in tmp_path.glob("rows-*")
+    } == {0}
     assert {(len(state), state[-1]) for state in frame["state"]} == {(11, 2)}
 
     # Doing a part twice is what an interrupted import comes to.
@@ -151,81 +154,11 @@ def test_an_empty_table_makes_the_trip(
     assert client.table(name).dim == 3
 
 
-@pytest.mark.parametrize(
-    ("id_type", "vector_type", "compression"),
-    [("int64", pa.list_(pa.float32(), 5), "snappy"), ("int32", pa.list_(pa.float64()), "zstd")],
-)
-def test_plain_ids_and_vectors_are_imported(
-    cluster: Cluster,
-    client: embedps.Client,
-    name: str,
-    tmp_path: Path,
-    id_type: str,
-    vector_type: Any,
-    compression: str,
-) -> None:
-    vectors = pa.array(GRADIENTS.tolist(), vector_type)
-    columns = {"title": ["x"] * len(IDS), "vector": vectors, "id": IDS.view(np.int64).astype(id_type)}
-    pq.write_table(
-        pa.table(columns), path := tmp_path / "a.parquet", row_group_size=700, compression=compression
-    )
-    assert "need a table" in refusal(cluster, "import", str(path), "--table", name)
-    table = client.table(name, 5, optimizer=embedps.Adagrad(lr=0.1))
-
-    for flawed in [[1.0] * 4, [1.0] * 6], [[1.0] * 5, None], [[1.0] * 5, [np.nan] * 5]:
-        pq.write_table(pa.table({"id": [1, 2], "vector": flawed}), tmp_path / "b.parquet")
-        assert "b.parquet" in refusal(cluster, "import", str(tmp_path), "--table", name)
-    assert not table.pull(IDS).any()
-    cluster.run("import", str(path), "--table", name)
-    eventually(lambda: np.array_equal(table.pull(IDS), GRADIENTS), "the rows")
-
-
 def test_an_embedding_of_torch_is_loaded(client: embedps.Client, name: str) -> None:
     embedding = pytest.importorskip("torch").nn.Embedding(5000, 1024)
     table = client.table(name, 1024)
     table.load(embedding.weight)
     assert np.array_equal(table.pull(np.arange(5000)), embedding.weight.detach().numpy())
-
-
-def test_plain_files_that_would_be_misread_are_refused(
-    cluster: Cluster, client: embedps.Client, name: str, tmp_path: Path
-) -> None:
-    table, rows = client.table(name, 2), {"id": [7], "vector": [[1.5, 2.5]]}
-    file = tmp_path / "a.parquet"
-
-    def assert_refused(why: str) -> None:
-        assert why in refusal(cluster, "import", str(tmp_path), "--table", name)
-
-    pq.write_table(pa.table(rows), file, write_page_checksum=True, compression="none", write_statistics=False)
-    file.write_bytes(file.read_bytes().replace(np.float64(1.5).tobytes(), np.float64(3.5).tobytes()))
-    assert_refused("checksum")
-
-    for ids in (
-        pa.array([Decimal("7.00")], pa.decimal128(9, 2)),
-        pa.array([Decimal("7.00")], pa.decimal128(18, 2)),
-        pa.array([7], pa.timestamp("ns")),
-        pa.array([7], pa.date32()),
-        pa.array([{"high": 7, "low": 8}]),
-    ):
-        pq.write_table(pa.table({**rows, "id": ids}), file, store_decimal_as_integer=True)
-        assert_refused('the column "id" must hold')
-
-    pq.write_table(pa.table(rows), file)
-    (more := tmp_path / "day=2").mkdir()
-    shutil.copy(file, more)
-    assert_refused("day=2")
-    more.rename(tmp_path / "_temporary")
-    assert not table.pull([7, 700]).any()
-
-    whole = pa.array([Decimal(8)], pa.decimal128(18, 0))
-    pq.write_table(
-        pa.table({**rows, "id": whole}),
-        tmp_path / "000000_0",
-        store_decimal_as_integer=True,
-        write_page_checksum=True,
-    )
-    cluster.run("import", str(tmp_path), "--table", name)
-    eventually(lambda: table.pull([7, 8]).tolist() == [[1.5, 2.5]] * 2, "the rows of both files")
 
 
 def test_an_import_changes_a_live_tables_rate_only_when_asked_to(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::Args;
 use embedps_admin::MIN_PATIENCE;
 use embedps_client::{Client, Config};
-use embedps_export::{Job, NOTHING_RESTORED, Notes, Part, Restored};
+use embedps_export::{ColumnNames, ImportOptions, Job, NOTHING_RESTORED, Notes, Part, Restored};
 
 use crate::args::{Cluster, duration};
 use crate::{Outcome, show, tell};
@@ -35,6 +35,12 @@ pub(crate) struct Import {
     /// Give a table that exists the learning rate of the export
     #[arg(long)]
     restore_lr: bool,
+    /// The column of plain files that holds the IDs
+    #[arg(long, value_name = "NAME", default_value_t = ColumnNames::default().id)]
+    id_column: String,
+    /// The column of plain files that holds the vectors
+    #[arg(long, value_name = "NAME", default_value_t = ColumnNames::default().vector)]
+    vector_column: String,
 }
 
 #[derive(Args)]
@@ -82,10 +88,10 @@ pub(crate) async fn export(Export { table, share, transfer }: Export) -> Outcome
     transfer.run(share.part, async |job| embedps_export::export(job, &table).await).await
 }
 
-pub(crate) async fn import(Import { table, restore_lr, share, transfer }: Import) -> Outcome {
-    transfer
-        .run(share.part, async |job| embedps_export::import(job, table.as_deref(), restore_lr).await)
-        .await
+pub(crate) async fn import(args: Import) -> Outcome {
+    let columns = ColumnNames { id: args.id_column, vector: args.vector_column };
+    let options = ImportOptions { table: args.table, restore_lr: args.restore_lr, columns };
+    args.transfer.run(args.share.part, async |job| embedps_export::import(job, options).await).await
 }
 
 pub(crate) async fn snapshot(Snapshot { share, transfer, tables, metadata }: Snapshot) -> Outcome {

@@ -16,10 +16,11 @@ use std::io::BufReader;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::Part;
 use crate::folder::Folder;
-use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest, Subject};
+use crate::job::Part;
+use crate::manifest::{CLAIM_NAME, MANIFEST_PREFIX, Manifest};
 use crate::notes::Notes;
+use crate::subject::Subject;
 
 /// S3 may turn a write away for another that is still under way, and whose file cannot be read yet.
 const TRIES: usize = 3;

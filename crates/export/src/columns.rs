@@ -1,27 +1,21 @@
 //! Rows in Parquet: the columns `id`, `vector` and, if the optimizer has any, `state`.
 //!
-//! What is written is uint64 and lists of float32. What is read may be any integers and lists of any floats. A page
-//! that has a checksum must match it.
+//! They are written as uint64 and lists of float32.
 
-use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::Result;
 use embedps_table::TableSpec;
 use embedps_table::batch::Section;
-use parquet::basic::{ConvertedType, LogicalType, Type};
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::{DataType, FloatType, Int64Type};
+use parquet::data_type::{FloatType, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
-use parquet::schema::types::ColumnDescPtr;
 
 /// Marks the files of an export, which must not pass for plain ones when their manifest is missing.
 const CREATED_BY: &str = concat!("embedps version ", env!("CARGO_PKG_VERSION"));
 /// The floats that are handed to the writer, or taken from the reader, at once.
-const CHUNK_FLOATS: usize = 1 << 20;
+pub(crate) const CHUNK_FLOATS: usize = 1 << 20;
 
 /// Some rows, column by column.
 #[derive(Default)]
@@ -77,7 +71,9 @@ impl Columns {
         let properties = WriterProperties::builder()
             .set_created_by(CREATED_BY.into())
             .set_dictionary_enabled(false)
-            .set_statistics_enabled(EnabledStatistics::None);
+            .set_statistics_enabled(EnabledStatistics::None)
+            // Without a count of nulls, fastparquet reads integers as float64, which rounds large IDs.
+            .set_column_statistics_enabled("id".into(), EnabledStatistics::Chunk);
         let buffer = Vec::with_capacity(self.byte_len() * 9 / 8);
         let mut file = SerializedFileWriter::new(buffer, Arc::new(schema), Arc::new(properties.build()))?;
         let mut group = file.next_row_group()?;
@@ -101,121 +97,4 @@ impl Columns {
         group.close()?;
         Ok(file.into_inner()?)
     }
-}
-
-/// A Parquet file from anywhere.
-pub(crate) struct Reader(SerializedFileReader<File>);
-
-impl Reader {
-    pub(crate) fn open(file: File) -> Result<Self> {
-        Ok(Self(SerializedFileReader::new(file)?))
-    }
-
-    pub(crate) fn is_of_an_export(&self) -> bool {
-        self.0.metadata().file_metadata().created_by().is_some_and(|writer| writer.starts_with("embedps "))
-    }
-
-    pub(crate) fn rows(&self) -> u64 {
-        self.0.metadata().file_metadata().num_rows().unsigned_abs()
-    }
-
-    /// Hands over the rows a few megabytes at a time. A state of width 0 is not read.
-    pub(crate) fn read(
-        &self,
-        widths: Widths,
-        max_rows: usize,
-        mut take: impl FnMut(Columns) -> Result<()>,
-    ) -> Result<()> {
-        // An ID takes as much as two floats.
-        let chunk_rows = (CHUNK_FLOATS / (2 + widths.vector + widths.state)).min(max_rows).max(1);
-        for group in 0..self.0.num_row_groups() {
-            let group = self.0.get_row_group(group)?;
-            let (mut ids, mut vectors) = (Column::find(&*group, "id")?, Column::find(&*group, "vector")?);
-            let mut states = (widths.state > 0).then(|| Column::find(&*group, "state")).transpose()?;
-            let mut left = usize::try_from(group.metadata().num_rows())?;
-            while left > 0 {
-                let rows = left.min(chunk_rows);
-                let states = states.as_mut().map(|states| states.floats(rows, widths.state)).transpose()?;
-                let (ids, vectors) = (ids.integers(rows)?, vectors.floats(rows, widths.vector)?);
-                take(Columns { ids, vectors, states: states.unwrap_or_default() })?;
-                left -= rows;
-            }
-        }
-        Ok(())
-    }
-}
-
-struct Column {
-    name: &'static str,
-    kind: ColumnDescPtr,
-    reader: ColumnReader,
-}
-
-impl Column {
-    fn find(group: &dyn RowGroupReader, name: &'static str) -> Result<Self> {
-        let leaves = group.metadata().schema_descr().columns();
-        let mut found = (0..leaves.len()).filter(|at| leaves[*at].path().parts()[0] == name);
-        let at = found.next().with_context(|| format!("it has no column {name:?}"))?;
-        ensure!(
-            found.next().is_none(),
-            "the column {name:?} must hold one kind of value, not several fields"
-        );
-        Ok(Self { name, kind: leaves[at].clone(), reader: group.get_column_reader(at)? })
-    }
-
-    /// Negative ones are read as the bits of an int64.
-    fn integers(&mut self, rows: usize) -> Result<Vec<u64>> {
-        ensure!(
-            self.is_stored_as_it_reads(),
-            "the column {:?} must hold integers, not text, fractions, dates or times; cast it to int64",
-            self.name
-        );
-        let mask =
-            if self.kind.converted_type() == ConvertedType::UINT_32 { u32::MAX.into() } else { u64::MAX };
-        let ids = match &mut self.reader {
-            ColumnReader::Int64ColumnReader(reader) => read(reader, rows, 1, i64::cast_unsigned),
-            ColumnReader::Int32ColumnReader(reader) => {
-                read(reader, rows, 1, |id| i64::from(id).cast_unsigned() & mask)
-            }
-            _ => bail!("the column {:?} must hold integers, not {}", self.name, self.kind.physical_type()),
-        };
-        ids.with_context(|| format!("in the column {:?}", self.name))
-    }
-
-    /// Parquet stores other things as integers too: the decimal 7.00 as 700.
-    fn is_stored_as_it_reads(&self) -> bool {
-        use ConvertedType as Is;
-        match self.kind.converted_type() {
-            Is::NONE => matches!(self.kind.logical_type_ref(), None | Some(LogicalType::Integer(_))),
-            Is::DECIMAL => self.kind.type_scale() == 0,
-            Is::INT_8 | Is::INT_16 | Is::INT_32 | Is::INT_64 => true,
-            Is::UINT_8 | Is::UINT_16 | Is::UINT_32 | Is::UINT_64 => true,
-            _ => false,
-        }
-    }
-
-    fn floats(&mut self, rows: usize, width: usize) -> Result<Vec<f32>> {
-        let kind: Type = self.kind.physical_type();
-        let floats = match &mut self.reader {
-            ColumnReader::FloatColumnReader(reader) => read(reader, rows, width, |value| value),
-            ColumnReader::DoubleColumnReader(reader) => read(reader, rows, width, |value| value as f32),
-            _ => bail!("the column {:?} must hold lists of float32 or float64, not {kind}", self.name),
-        };
-        floats.with_context(|| format!("in the column {:?}", self.name))
-    }
-}
-
-fn read<T: DataType, U>(
-    reader: &mut ColumnReaderImpl<T>,
-    rows: usize,
-    width: usize,
-    convert: impl Fn(T::T) -> U,
-) -> Result<Vec<U>> {
-    let (mut defined, mut repeats, mut values) = (Vec::new(), Vec::new(), Vec::new());
-    let (records, _, levels) =
-        reader.read_records(rows, Some(&mut defined), Some(&mut repeats), &mut values)?;
-    let is_even = repeats.chunks(width).all(|row| row[0] == 0);
-    let is_full = records == rows && levels == rows * width && values.len() == levels;
-    ensure!(is_full && is_even, "every row must have {width} values for this table, and none of them null");
-    Ok(values.into_iter().map(convert).collect())
 }

@@ -11,9 +11,10 @@ use tokio::task::spawn_blocking;
 
 use crate::columns::{Columns, Widths};
 use crate::folder::Folder;
-use crate::manifest::{Described, Listed, Manifest, sha256};
+use crate::job::{Job, PARALLEL_FILES, progress_bar};
+use crate::manifest::{Listed, Manifest, sha256};
 use crate::publish::Publisher;
-use crate::{Job, PARALLEL_FILES, progress_bar};
+use crate::subject::Described;
 
 /// A file ends once it has this many bytes of rows.
 const FILE_BYTES: usize = 64 << 20;

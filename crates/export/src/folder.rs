@@ -1,9 +1,12 @@
 //! A folder on this machine or in S3-compatible storage. A file appears in it whole and durable, or not at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{ErrorKind, Seek, Write};
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,7 +17,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    ClientConfigKey, Error, GetOptions, GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode,
+    ClientConfigKey, Error, GetOptions, GetResult, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode,
 };
 
 /// The library ends a request to S3 after 30 s, even while its bytes move. So a larger file than this gets longer...
@@ -24,8 +27,22 @@ const UPLOAD_TIMEOUT: &str = "2h";
 /// ...as long as S3 answers another request this often.
 const UPLOAD_CHECK_PERIOD: Duration = Duration::from_secs(15);
 
+/// What lies directly in a folder.
+pub(crate) struct Listing {
+    /// With their sizes.
+    pub(crate) files: BTreeMap<String, u64>,
+    pub(crate) subfolders: BTreeSet<String>,
+}
+
+impl Listing {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.subfolders.is_empty()
+    }
+}
+
+#[derive(Clone)]
 pub(crate) struct Folder {
-    store: Box<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
     /// The same with more patience, for large files on their way to S3.
     uploads: Option<AmazonS3>,
     path: Path,
@@ -39,7 +56,7 @@ impl Folder {
     /// S3 is set up by the usual `AWS_*` variables.
     pub(crate) fn open(location: &str) -> Result<Self> {
         let (mut local, mut uploads) = (None, None);
-        let (store, path): (Box<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
+        let (store, path): (Arc<dyn ObjectStore>, _) = if let Some(rest) = location.strip_prefix("s3://") {
             // It fails only if another part of the program has chosen already.
             #[allow(deprecated, reason = "the other provider takes minutes to compile")]
             let _ = rustls::crypto::ring::default_provider().install_default();
@@ -50,11 +67,11 @@ impl Folder {
                 let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
                 uploads = Some(builder.clone().with_config(timeout, UPLOAD_TIMEOUT).build()?);
             }
-            (Box::new(builder.build()?), Path::parse(prefix)?)
+            (Arc::new(builder.build()?), Path::parse(prefix)?)
         } else {
             anyhow::ensure!(!location.contains("://"), "{location} is neither a path nor s3://bucket/prefix");
             (
-                Box::new(LocalFileSystem::new().with_fsync(true)),
+                Arc::new(LocalFileSystem::new().with_fsync(true)),
                 Path::from_absolute_path(local.insert(resolve(location)?))?,
             )
         };
@@ -70,22 +87,56 @@ impl Folder {
         Some((name, bytes))
     }
 
+    pub(crate) fn is_local(&self) -> bool {
+        self.local.is_some()
+    }
+
+    pub(crate) fn subfolder(&self, name: &str) -> Result<Self> {
+        let (local, location) = (self.local.as_ref(), self.location.trim_end_matches('/'));
+        let (local, location) = (local.map(|it| it.join(name)), format!("{location}/{name}"));
+        Ok(Self { path: self.child(name)?, local, location, ..self.clone() })
+    }
+
+    /// The folder that holds this one, and this one's name.
+    pub(crate) fn parent(&self) -> Option<(Self, String)> {
+        let (name, path) = (self.path.filename()?, self.path.parent().unwrap_or_default());
+        let local = self.local.as_ref().and_then(|it| it.parent()).map(PathBuf::from);
+        let location = match &local {
+            Some(local) => local.display().to_string(),
+            None => self.location.trim_end_matches('/').strip_suffix(name)?.into(),
+        };
+        Some((Self { path, local, location, ..self.clone() }, name.into()))
+    }
+
     /// The names and sizes of the files directly in it.
     pub(crate) async fn list(&self) -> Result<BTreeMap<String, u64>> {
-        let files = self.listing().await?.objects.into_iter();
-        // Some tools mark a folder in S3 by an empty object of its name.
-        let files = files.filter(|file| file.location != self.path);
-        Ok(files.filter_map(|file| Some((file.location.filename()?.to_owned(), file.size))).collect())
+        Ok(self.listing().await?.files)
     }
 
-    pub(crate) async fn subfolders(&self) -> Result<Vec<String>> {
-        let folders = self.listing().await?.common_prefixes;
-        Ok(folders.iter().filter_map(Path::filename).map(String::from).collect())
-    }
-
-    async fn listing(&self) -> Result<ListResult> {
+    pub(crate) async fn listing(&self) -> Result<Listing> {
         let listing = self.store.list_with_delimiter(Some(&self.path)).await;
-        listing.with_context(|| format!("cannot list {}", self.location))
+        let listing = listing.with_context(|| format!("cannot list {}", self.location))?;
+        // Some tools mark a folder in S3 by an empty object of its name.
+        let files = listing.objects.iter().filter(|file| file.location != self.path);
+        Ok(Listing {
+            files: files.filter_map(|file| Some((file.location.filename()?.into(), file.size))).collect(),
+            subfolders: listing.common_prefixes.iter().filter_map(Path::filename).map(String::from).collect(),
+        })
+    }
+
+    /// What the listing of a local folder passes over in silence, such as links to nothing.
+    pub(crate) fn unlisted(&self, listing: &Listing) -> Result<Vec<String>> {
+        let Some(local) = self.local.as_ref().filter(|it| it.is_dir()) else { return Ok(Vec::new()) };
+        let mut names = Vec::new();
+        for entry in std::fs::read_dir(local)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let is_file = listing.files.contains_key(&name) && entry.path().is_file();
+            if !is_file && !listing.subfolders.contains(&name) {
+                names.push(name);
+            }
+        }
+        Ok(names)
     }
 
     pub(crate) async fn has(&self, name: &str) -> Result<bool> {
@@ -161,40 +212,53 @@ impl Folder {
 
     /// A remote file is downloaded to a temporary one, since it may be larger than the memory.
     pub(crate) async fn read(&self, name: &str) -> Result<File> {
-        self.open_or_download(name).await.with_context(|| format!("cannot read {name} in {}", self.location))
+        let reading = async {
+            let answer = self.store.get(&self.child(name)?).await?;
+            if let GetResultPayload::File(file, _) = answer.payload {
+                return Ok(file);
+            }
+            let file = scratch_file()?;
+            self.receive(answer, &file).await.map(|()| file)
+        };
+        reading.await.with_context(|| format!("cannot read {name} in {}", self.location))
     }
 
-    async fn open_or_download(&self, name: &str) -> Result<File> {
-        let path = self.child(name)?;
-        let answer = self.store.get(&path).await?;
-        let (version, size) = (answer.meta.e_tag.clone(), answer.meta.size);
-        let mut stream = match answer.payload {
-            GetResultPayload::File(file, _) => return Ok(file),
-            GetResultPayload::Stream(stream) => stream,
-        };
-        let (mut file, mut has_moved) = (tempfile::tempfile()?, false);
-        while file.stream_position()? < size {
+    /// Copies these bytes of a file to the same place in another.
+    pub(crate) async fn download(&self, name: &str, range: Range<u64>, to: &File) -> Result<()> {
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        self.receive(self.store.get_opts(&self.child(name)?, options).await?, to).await
+    }
+
+    async fn receive(&self, answer: GetResult, to: &File) -> Result<()> {
+        let (meta, mut left) = (answer.meta.clone(), answer.range.clone());
+        let (mut stream, mut has_moved) = (answer.into_stream(), false);
+        while !left.is_empty() {
             match stream.try_next().await {
                 Ok(bytes) => {
-                    file.write_all(&bytes.context("it ends early")?)?;
-                    has_moved = true;
+                    let bytes = bytes.context("it ends early")?;
+                    to.write_all_at(&bytes, left.start)?;
+                    (left.start, has_moved) = (left.start + bytes.len() as u64, true);
                 }
-                // The library gives up after three minutes, even while the bytes move.
+                // The library gives up after a while, even if the bytes move.
                 Err(_) if std::mem::take(&mut has_moved) => {
-                    let range = Some((file.stream_position()?..size).into());
-                    let rest = GetOptions { range, if_match: version.clone(), ..GetOptions::default() };
-                    stream = self.store.get_opts(&path, rest).await?.into_stream();
+                    let (range, if_match) = (Some(left.clone().into()), meta.e_tag.clone());
+                    let rest = GetOptions { range, if_match, ..GetOptions::default() };
+                    stream = self.store.get_opts(&meta.location, rest).await?.into_stream();
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        file.rewind()?;
-        Ok(file)
+        Ok(())
     }
 
     fn child(&self, name: &str) -> Result<Path> {
         Ok(Path::parse(format!("{}/{name}", self.path))?)
     }
+}
+
+/// It is deleted when it is closed.
+pub(crate) fn scratch_file() -> Result<File> {
+    tempfile::tempfile().context("cannot create a temporary file; set TMPDIR to a folder that can be written")
 }
 
 /// An absolute path without `..`, whose end need not exist.

@@ -11,80 +11,23 @@ mod columns;
 mod export;
 mod folder;
 mod import;
+mod job;
+mod load;
 mod manifest;
 mod notes;
+mod plain;
 mod positions;
 mod publish;
+mod reader;
+mod repeats;
 mod restore;
 mod snapshot;
-
-use std::fmt;
-use std::str::FromStr;
-use std::time::Duration;
-
-use embedps_admin::Admin;
-use embedps_client::Client;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use serde::{Deserialize, Serialize};
+mod subject;
 
 pub use self::export::export;
-pub use self::import::import;
+pub use self::import::{ImportOptions, import};
+pub use self::job::{Job, Part};
 pub use self::notes::{NoStep, Notes};
+pub use self::reader::ColumnNames;
 pub use self::restore::{NOTHING_RESTORED, Restored, restore, snapshot_notes};
 pub use self::snapshot::snapshot;
-
-/// Shards or files that are worked on at once. Each holds the rows of two files in memory, twice over at most.
-const PARALLEL_FILES: usize = 4;
-
-/// What an export, an import, a snapshot and a restore all need.
-pub struct Job<'a> {
-    /// Of the cluster.
-    pub client: &'a Client,
-    /// Of the same cluster.
-    pub admin: &'a Admin,
-    /// A path, or `s3://bucket/prefix`.
-    pub location: &'a str,
-    /// This machine's share.
-    pub part: Part,
-    /// How long a shard may fail to serve.
-    pub patience: Duration,
-}
-
-/// One of several machines' share of the work. It is written `I/N`, with I from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    index: u32,
-    count: u32,
-}
-
-impl Part {
-    /// All of the work.
-    pub const WHOLE: Self = Self { index: 0, count: 1 };
-
-    fn takes(self, nth: usize) -> bool {
-        nth % self.count as usize == self.index as usize
-    }
-}
-
-impl FromStr for Part {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let numbers =
-            text.split_once('/').and_then(|(index, count)| index.parse().ok().zip(count.parse().ok()));
-        let part = numbers.map(|(index, count)| Self { index, count });
-        part.filter(|part| part.index < part.count).ok_or("a part is I/N, with I from 0 to N - 1")
-    }
-}
-
-impl fmt::Display for Part {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}", self.index, self.count)
-    }
-}
-
-/// It shows only on a terminal.
-fn progress_bar(verb: &'static str, length: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("it parses");
-    ProgressBar::new(length).with_style(style).with_message(verb).with_finish(ProgressFinish::AndClear)
-}

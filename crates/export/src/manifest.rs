@@ -5,16 +5,13 @@ use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use embedps_table::{Rate, Table, TableSpec};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
-use crate::Part;
 use crate::folder::Folder;
-use crate::notes::Notes;
-use crate::snapshot::Snapshot;
+use crate::job::Part;
+use crate::subject::Subject;
 
 /// Grows when an older program would misread an export.
 const FORMAT: u32 = 1;
@@ -26,58 +23,7 @@ pub(crate) const CLAIM_NAME: &str = "_claim.json";
 pub(crate) const RETRIED_NAME: &str = "_tried-twice";
 const CHOICE_PREFIX: &str = "_chosen-";
 const DRAFT_PREFIX: &str = "_draft-";
-const ROWS_PREFIX: &str = "rows-";
-
-/// What the files of a manifest are of.
-pub(crate) trait Subject: Clone + Serialize + DeserializeOwned {
-    /// Also the name of the command that writes it.
-    const NOUN: &str;
-    /// What to do about a part that is missing.
-    const TO_FINISH: &str;
-    /// What is easily mistaken for it.
-    type Other: Subject;
-    /// What to tell someone who has taken it for the other.
-    const IF_MISTAKEN: &str;
-
-    /// What its caller has given, and must give to all parts.
-    fn notes(&self) -> Option<&Notes> {
-        None
-    }
-}
-
-/// A table, and so the subject of an export.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Described {
-    pub(crate) table: String,
-    pub(crate) definition: TableSpec,
-    pub(crate) lr: f32,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) lr_is_chosen: bool,
-}
-
-impl Described {
-    pub(crate) fn new(table: &Table) -> Self {
-        let Rate { lr, is_chosen } = table.rate;
-        Self { table: table.name.clone(), definition: table.spec, lr, lr_is_chosen: is_chosen }
-    }
-
-    pub(crate) fn rate(&self) -> Rate {
-        Rate { lr: self.lr, is_chosen: self.lr_is_chosen }
-    }
-
-    /// A rate that nobody has changed must not look changed in a table that was created with another.
-    pub(crate) fn rate_for(&self, spec: &TableSpec) -> Rate {
-        let is_first = self.lr == self.definition.optimizer.lr();
-        if is_first && self.lr != spec.optimizer.lr() { Rate::chosen(self.lr) } else { self.rate() }
-    }
-}
-
-impl Subject for Described {
-    const NOUN: &str = "export";
-    const TO_FINISH: &str = "; run `embedps export` for it";
-    type Other = Snapshot;
-    const IF_MISTAKEN: &str = "the folder holds an export, and no snapshot; load it with `embedps import`";
-}
+pub(crate) const ROWS_PREFIX: &str = "rows-";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Manifest<T> {
@@ -236,6 +182,7 @@ mod tests {
     use embedps_table::Storage;
 
     use super::*;
+    use crate::subject::Described;
 
     #[test]
     fn a_manifest_that_names_no_storage_is_of_float32() {

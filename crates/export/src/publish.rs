@@ -23,8 +23,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::claim::Claim;
 use crate::folder::Folder;
-use crate::manifest::{CLAIM_NAME, Listed, Manifest, Subject, sha256};
-use crate::{PARALLEL_FILES, Part};
+use crate::job::{PARALLEL_FILES, Part};
+use crate::manifest::{CLAIM_NAME, Listed, Manifest, sha256};
+use crate::subject::Subject;
 
 /// Between the listings of a part that waits for another.
 const LOOK_PERIOD: Duration = Duration::from_millis(500);
@@ -236,7 +237,7 @@ mod tests {
     use embedps_table::{Init, Optimizer, Table, TableId, TableSpec};
 
     use super::*;
-    use crate::manifest::Described;
+    use crate::subject::Described;
 
     /// Drafts one file, and offers its manifest.
     async fn run(publisher: &Publisher<'_>, rows: &'static str) -> Manifest<Described> {

@@ -13,14 +13,15 @@ use embedps_table::Table;
 use futures_util::future::{Either, select};
 use tokio::time::sleep;
 
-use crate::Job;
 use crate::columns::Widths;
 use crate::folder::Folder;
-use crate::import::{Source, load};
-use crate::manifest::{Described, Listed, Manifest};
+use crate::job::Job;
+use crate::load::{Source, load};
+use crate::manifest::{Listed, Manifest};
 use crate::notes::Notes;
 use crate::positions::{Disputes, ShardPositions};
-use crate::snapshot::Snapshot;
+use crate::reader::{ColumnNames, Layout};
+use crate::subject::{Described, Snapshot};
 
 /// How the error of a restore that has changed nothing begins, also if it could not connect.
 pub const NOTHING_RESTORED: &str = "nothing was restored";
@@ -149,9 +150,8 @@ async fn load_all(
         let sources: Vec<_> = files_of(parts, &table.name).map(Source::listed).collect();
         let rows = files_of(parts, &table.name).map(|file| file.rows).sum();
         let flight_rows = (staged.flight_bytes() / table.spec.row_memory_bytes()) as usize;
-        load(job, folder, &sources, table, Widths::whole(&table.spec), rows, flight_rows)
-            .await
-            .map_err(explain)?;
+        let layout = Layout { names: ColumnNames::default(), widths: Widths::whole(&table.spec) };
+        load(job, folder, &sources, table, &layout, rows, flight_rows).await.map_err(explain)?;
         all_rows += rows;
     }
     // The last rows may have filled a node, which would refuse everybody's pushes once they are in place.
@@ -205,8 +205,7 @@ mod tests {
     use embedps_table::{Init, Optimizer, TableSpec};
 
     use super::*;
-    use crate::Part;
-    use crate::manifest::Described;
+    use crate::job::Part;
 
     async fn is_one_snapshot(metadata: [&str; 2]) -> bool {
         let path = tempfile::tempdir().unwrap();

@@ -12,18 +12,18 @@ use embedps_protocol::ShardId;
 use embedps_table::{Cursor, Table};
 use futures_util::future::{Either, join_all, maybe_done, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::Claim;
 use crate::export::{SHARD_HASHES, write_rows};
 use crate::folder::Folder;
-use crate::manifest::{CLAIM_NAME, Described, Listed, MANIFEST_PREFIX, Manifest, RETRIED_NAME, Subject};
+use crate::job::{Job, PARALLEL_FILES, progress_bar};
+use crate::manifest::{CLAIM_NAME, Listed, MANIFEST_PREFIX, Manifest, RETRIED_NAME};
 use crate::notes::{NoStep, Notes};
 use crate::positions::ShardPositions;
 use crate::publish::Publisher;
-use crate::{Job, PARALLEL_FILES, progress_bar};
+use crate::subject::{Described, Snapshot};
 
 /// How soon a shard hears that rows have been read, and stops putting them aside.
 const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
@@ -31,26 +31,6 @@ const PROGRESS_PERIOD: Duration = Duration::from_millis(50);
 const RELEASE_TIME: Duration = Duration::from_millis(500);
 /// Of a table's name, in those of its files.
 const MAX_NAME_CHARS: usize = 64;
-
-/// What the manifest of a snapshot's part says besides its files.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Snapshot {
-    #[serde(flatten)]
-    pub(crate) notes: Notes,
-    pub(crate) tables: Vec<Described>,
-    pub(crate) writers: ShardPositions,
-}
-
-impl Subject for Snapshot {
-    const NOUN: &str = "snapshot";
-    const TO_FINISH: &str = "; wait for its writer, or use another snapshot";
-    type Other = Described;
-    const IF_MISTAKEN: &str = "the folder holds a snapshot, and no export; load it with `embedps restore`";
-
-    fn notes(&self) -> Option<&Notes> {
-        Some(&self.notes)
-    }
-}
 
 /// Writes this part's shards of the named tables, or of all, and says what it has done. `on_cut` is called once later
 /// pushes can no longer get into it.
